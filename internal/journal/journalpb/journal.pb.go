@@ -128,16 +128,17 @@ type Entry struct {
 	AgeMs uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	Era   uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history and ids are filed under
 	// A shard takes its part of a backup before it applies a later epoch.
-	BackupEpoch   uint64     `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	Turns         []*Turn    `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
-	Trims         []*Trim    `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
-	OldestEra     uint32     `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
-	Redaction     *Redaction `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
-	Padding       Padding    `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
-	Headless      uint64     `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                             // what that of Meta must be before this entry
-	Waivers       []uint64   `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                       // join those of Meta
-	NotesWaivers  bool       `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"` // this and all later entries have theirs
-	Load          *Load      `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
+	BackupEpoch   uint64      `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	Turns         []*Turn     `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
+	Trims         []*Trim     `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
+	OldestEra     uint32      `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
+	Redaction     *Redaction  `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
+	SliceRows     []*SliceRow `protobuf:"bytes,65,rep,name=slice_rows,json=sliceRows,proto3" json:"slice_rows,omitempty"`
+	Padding       Padding     `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
+	Headless      uint64      `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                             // what that of Meta must be before this entry
+	Waivers       []uint64    `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                       // join those of Meta
+	NotesWaivers  bool        `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"` // this and all later entries have theirs
+	Load          *Load       `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *Entry) GetRedaction() *Redaction {
 	return nil
 }
 
+func (x *Entry) GetSliceRows() []*SliceRow {
+	if x != nil {
+		return x.SliceRows
+	}
+	return nil
+}
+
 func (x *Entry) GetPadding() Padding {
 	if x != nil {
 		return x.Padding
@@ -323,6 +331,75 @@ func (x *Load) GetAgeMs() uint64 {
 	return 0
 }
 
+// SliceRow puts a row that belongs to no actor into each of some slices. Replicas do not look inside.
+type SliceRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Slices        []uint32               `protobuf:"varint,2,rep,packed,name=slices,proto3" json:"slices,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceRow) Reset() {
+	*x = SliceRow{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceRow) ProtoMessage() {}
+
+func (x *SliceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceRow.ProtoReflect.Descriptor instead.
+func (*SliceRow) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SliceRow) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *SliceRow) GetSlices() []uint32 {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *SliceRow) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *SliceRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Redaction is a step in taking bodies and replies out of an erased actor's rows.
 type Redaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +413,7 @@ type Redaction struct {
 
 func (x *Redaction) Reset() {
 	*x = Redaction{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +425,7 @@ func (x *Redaction) String() string {
 func (*Redaction) ProtoMessage() {}
 
 func (x *Redaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +438,7 @@ func (x *Redaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redaction.ProtoReflect.Descriptor instead.
 func (*Redaction) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Redaction) GetActor() string {
@@ -396,13 +473,14 @@ type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`    // for the token
 	KeepsIds      bool                   `protobuf:"varint,2,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"` // sets that of Meta
+	Sweeps        bool                   `protobuf:"varint,65,opt,name=sweeps,proto3" json:"sweeps,omitempty"`                    // sets Meta.born_swept, if the shard has never had a host or a row
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +492,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +505,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetAtLeast() uint64 {
@@ -440,6 +518,13 @@ func (x *Fence) GetAtLeast() uint64 {
 func (x *Fence) GetKeepsIds() bool {
 	if x != nil {
 		return x.KeepsIds
+	}
+	return false
+}
+
+func (x *Fence) GetSweeps() bool {
+	if x != nil {
+		return x.Sweeps
 	}
 	return false
 }
@@ -467,7 +552,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +564,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +577,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Turn) GetActor() string {
@@ -608,14 +693,15 @@ type Write struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`   // goes after it
 	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	Delete        bool                   `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
-	Expires       bool                   `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"` // a receipt that is not kept for the actor's life
+	Replaces      bool                   `protobuf:"varint,65,opt,name=replaces,proto3" json:"replaces,omitempty"` // it is void if the row is gone, as mail is once it has been trimmed
+	Expires       bool                   `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`    // a receipt that is not kept for the actor's life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +713,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +726,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetKind() uint32 {
@@ -678,6 +764,13 @@ func (x *Write) GetDelete() bool {
 	return false
 }
 
+func (x *Write) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 func (x *Write) GetExpires() bool {
 	if x != nil {
 		return x.Expires
@@ -699,7 +792,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +804,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +817,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trim) GetFrom() string {
@@ -774,9 +867,10 @@ type Meta struct {
 	FeedEras    []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
 	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
 	// those that do expire have partitions of their own.
-	KeepsIds bool    `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
-	Padding  Padding `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
-	Headless uint64  `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"` // how many entries since the fence have had a headless aside
+	KeepsIds  bool    `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
+	Padding   Padding `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
+	BornSwept bool    `protobuf:"varint,65,opt,name=born_swept,json=bornSwept,proto3" json:"born_swept,omitempty"` // it began empty at cluster version 11 or later, so a slice with no Swept row needs no sweep
+	Headless  uint64  `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"`                    // how many entries since the fence have had a headless aside
 	// Digests of the kinds of message that have left an id that expires, and one more than
 	// the age of the last entry that did not note those, or 0 if none has yet. See waivers.go.
 	Waivers       []uint64  `protobuf:"fixed64,11,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`
@@ -788,7 +882,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +894,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +907,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Meta) GetToken() uint64 {
@@ -879,6 +973,13 @@ func (x *Meta) GetPadding() Padding {
 	return Padding_PADDING_UNKNOWN
 }
 
+func (x *Meta) GetBornSwept() bool {
+	if x != nil {
+		return x.BornSwept
+	}
+	return false
+}
+
 func (x *Meta) GetHeadless() uint64 {
 	if x != nil {
 		return x.Headless
@@ -918,7 +1019,7 @@ type FeedEra struct {
 
 func (x *FeedEra) Reset() {
 	*x = FeedEra{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1031,7 @@ func (x *FeedEra) String() string {
 func (*FeedEra) ProtoMessage() {}
 
 func (x *FeedEra) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1044,7 @@ func (x *FeedEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEra.ProtoReflect.Descriptor instead.
 func (*FeedEra) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedEra) GetEra() uint32 {
@@ -970,7 +1071,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1083,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1096,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restored) GetAgeMs() uint64 {
@@ -1018,7 +1119,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1131,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1144,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetPosition() uint64 {
@@ -1081,6 +1182,152 @@ func (x *Head) GetNames() []byte {
 	return nil
 }
 
+// Swept is how far a job of the sweep has come in a slice. An empty one says that it has yet to begin.
+type Swept struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Passed bool                   `protobuf:"varint,1,opt,name=passed,proto3" json:"passed,omitempty"` // it has looked at every row
+	Next   []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`      // or else the key at which it goes on
+	// The rows that it has had to leave: those that the program cannot read, and those that may yet go.
+	Unreadable    uint64      `protobuf:"varint,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Waiting       uint64      `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Leftovers     []*Leftover `protobuf:"bytes,5,rep,name=leftovers,proto3" json:"leftovers,omitempty"` // the first few of them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swept) Reset() {
+	*x = Swept{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swept) ProtoMessage() {}
+
+func (x *Swept) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swept.ProtoReflect.Descriptor instead.
+func (*Swept) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Swept) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+func (x *Swept) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Swept) GetUnreadable() uint64 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
+}
+
+func (x *Swept) GetWaiting() uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *Swept) GetLeftovers() []*Leftover {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
+type Leftover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"` // which of its values
+	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Waits         bool                   `protobuf:"varint,4,opt,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leftover) Reset() {
+	*x = Leftover{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leftover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leftover) ProtoMessage() {}
+
+func (x *Leftover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
+func (*Leftover) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Leftover) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Leftover) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Leftover) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Leftover) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
 // Erasure says that an actor's turns up to a position are erased, though their rows may not show it yet.
 type Erasure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1091,7 +1338,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1350,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1363,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Erasure) GetPosition() uint64 {
@@ -1151,7 +1398,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1410,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1423,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -1295,7 +1542,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1554,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1567,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -1354,7 +1601,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1613,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1626,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -1455,7 +1702,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1714,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1727,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -1549,7 +1796,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1808,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1821,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -1648,7 +1895,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1907,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1920,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scope) GetId() []byte {
@@ -1726,7 +1973,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1985,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1998,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -1801,7 +2048,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2060,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2073,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -1868,7 +2115,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2127,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2140,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tally) GetPieces() uint64 {
@@ -1971,7 +2218,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2230,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2243,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -2129,7 +2376,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2388,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2401,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -2217,7 +2464,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x8a\x04\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc5\x04\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -2228,7 +2475,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\b \x01(\rR\toldestEra\x129\n" +
-	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x123\n" +
+	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x129\n" +
+	"\n" +
+	"slice_rows\x18A \x03(\v2\x1a.keelhaul.journal.SliceRowR\tsliceRows\x123\n" +
 	"\apadding\x18\n" +
 	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
 	"\bheadless\x18\v \x01(\x04R\bheadless\x12\x18\n" +
@@ -2237,15 +2486,21 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"e\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"`\n" +
+	"\bSliceRow\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
+	"\x06slices\x18\x02 \x03(\rR\x06slices\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"e\n" +
 	"\tRedaction\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"?\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"W\n" +
 	"\x05Fence\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
-	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\"\xb5\x03\n" +
+	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x16\n" +
+	"\x06sweeps\x18A \x01(\bR\x06sweeps\"\xb5\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -2267,20 +2522,21 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\vdrops_items\x18\r \x01(\bR\n" +
 	"dropsItems\x12\x12\n" +
 	"\x04feed\x18\x0e \x01(\bR\x04feed\x12\x1a\n" +
-	"\bheadless\x18\x0f \x01(\bR\bheadless\"\x8d\x01\n" +
+	"\bheadless\x18\x0f \x01(\bR\bheadless\"\xa9\x01\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x18\n" +
+	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x1a\n" +
+	"\breplaces\x18A \x01(\bR\breplaces\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\bR\aexpires\"l\n" +
 	"\x04Trim\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xb9\x03\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xd8\x03\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -2291,7 +2547,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
 	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +
-	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
+	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1d\n" +
+	"\n" +
+	"born_swept\x18A \x01(\bR\tbornSwept\x12\x1a\n" +
 	"\bheadless\x18\n" +
 	" \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\v \x03(\x06R\awaivers\x12&\n" +
@@ -2309,7 +2567,20 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"activation\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12\x14\n" +
-	"\x05names\x18\x05 \x01(\fR\x05names\"%\n" +
+	"\x05names\x18\x05 \x01(\fR\x05names\"\xa7\x01\n" +
+	"\x05Swept\x12\x16\n" +
+	"\x06passed\x18\x01 \x01(\bR\x06passed\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x03 \x01(\x04R\n" +
+	"unreadable\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\x04R\awaiting\x128\n" +
+	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"`\n" +
+	"\bLeftover\x12\x14\n" +
+	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
+	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\x96\x03\n" +
 	"\x06Record\x12\x14\n" +
@@ -2433,59 +2704,64 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),      // 0: keelhaul.journal.Padding
 	(Outcome)(0),      // 1: keelhaul.journal.Outcome
 	(*Entry)(nil),     // 2: keelhaul.journal.Entry
 	(*Load)(nil),      // 3: keelhaul.journal.Load
-	(*Redaction)(nil), // 4: keelhaul.journal.Redaction
-	(*Fence)(nil),     // 5: keelhaul.journal.Fence
-	(*Turn)(nil),      // 6: keelhaul.journal.Turn
-	(*Write)(nil),     // 7: keelhaul.journal.Write
-	(*Trim)(nil),      // 8: keelhaul.journal.Trim
-	(*Meta)(nil),      // 9: keelhaul.journal.Meta
-	(*FeedEra)(nil),   // 10: keelhaul.journal.FeedEra
-	(*Restored)(nil),  // 11: keelhaul.journal.Restored
-	(*Head)(nil),      // 12: keelhaul.journal.Head
-	(*Erasure)(nil),   // 13: keelhaul.journal.Erasure
-	(*Record)(nil),    // 14: keelhaul.journal.Record
-	(*Result)(nil),    // 15: keelhaul.journal.Result
-	(*Receipt)(nil),   // 16: keelhaul.journal.Receipt
-	(*Count)(nil),     // 17: keelhaul.journal.Count
-	(*Mail)(nil),      // 18: keelhaul.journal.Mail
-	(*Scope)(nil),     // 19: keelhaul.journal.Scope
-	(*Hop)(nil),       // 20: keelhaul.journal.Hop
-	(*HopsSeen)(nil),  // 21: keelhaul.journal.HopsSeen
-	(*Tally)(nil),     // 22: keelhaul.journal.Tally
-	(*Timer)(nil),     // 23: keelhaul.journal.Timer
-	(*Stuck)(nil),     // 24: keelhaul.journal.Stuck
+	(*SliceRow)(nil),  // 4: keelhaul.journal.SliceRow
+	(*Redaction)(nil), // 5: keelhaul.journal.Redaction
+	(*Fence)(nil),     // 6: keelhaul.journal.Fence
+	(*Turn)(nil),      // 7: keelhaul.journal.Turn
+	(*Write)(nil),     // 8: keelhaul.journal.Write
+	(*Trim)(nil),      // 9: keelhaul.journal.Trim
+	(*Meta)(nil),      // 10: keelhaul.journal.Meta
+	(*FeedEra)(nil),   // 11: keelhaul.journal.FeedEra
+	(*Restored)(nil),  // 12: keelhaul.journal.Restored
+	(*Head)(nil),      // 13: keelhaul.journal.Head
+	(*Swept)(nil),     // 14: keelhaul.journal.Swept
+	(*Leftover)(nil),  // 15: keelhaul.journal.Leftover
+	(*Erasure)(nil),   // 16: keelhaul.journal.Erasure
+	(*Record)(nil),    // 17: keelhaul.journal.Record
+	(*Result)(nil),    // 18: keelhaul.journal.Result
+	(*Receipt)(nil),   // 19: keelhaul.journal.Receipt
+	(*Count)(nil),     // 20: keelhaul.journal.Count
+	(*Mail)(nil),      // 21: keelhaul.journal.Mail
+	(*Scope)(nil),     // 22: keelhaul.journal.Scope
+	(*Hop)(nil),       // 23: keelhaul.journal.Hop
+	(*HopsSeen)(nil),  // 24: keelhaul.journal.HopsSeen
+	(*Tally)(nil),     // 25: keelhaul.journal.Tally
+	(*Timer)(nil),     // 26: keelhaul.journal.Timer
+	(*Stuck)(nil),     // 27: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	5,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	6,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	8,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	4,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
-	0,  // 4: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
-	3,  // 5: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	7,  // 6: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	10, // 7: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	0,  // 8: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	11, // 9: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	1,  // 10: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	15, // 11: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	19, // 12: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	20, // 13: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	21, // 14: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	19, // 15: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	15, // 16: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	14, // 17: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	19, // 18: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	7,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	9,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	5,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	4,  // 4: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
+	0,  // 5: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
+	3,  // 6: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	8,  // 7: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	11, // 8: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 9: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	12, // 10: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	15, // 11: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	1,  // 12: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	18, // 13: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	22, // 14: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	23, // 15: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	24, // 16: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	22, // 17: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	18, // 18: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	17, // 19: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	22, // 20: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -2499,7 +2775,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
