@@ -48,7 +48,12 @@ type SweepStatus struct {
 	Slices int
 	// Unreadable and Waiting count the rows that it has left.
 	Unreadable, Waiting int
+	// Unknown says that the session has yet to read all that.
+	Unknown bool
 }
+
+// Ended reports whether the job has ended in all of the shard's slices.
+func (s SweepStatus) Ended() bool { return !s.Unknown && s.Slices == 0 }
 
 // sweepProgress keeps a job's rows of progress, and sums them up.
 //
@@ -239,10 +244,8 @@ func (w *Sweep) Status() (st SweepStatus) {
 	p := w.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.loaded && !p.s.meta.Load().BornSwept {
-		return SweepStatus{Slices: int(p.s.desc.Range.End - p.s.desc.Range.Start)}
-	} else if !p.loaded {
-		return SweepStatus{Slices: 1} // one may have been reopened
+	if !p.loaded {
+		return SweepStatus{Unknown: true}
 	}
 	for _, o := range p.open {
 		if !o.passed || o.waiting > 0 {

@@ -70,7 +70,7 @@ func (w world) sweep(s *journal.Session, job *journal.SweepJob, before func([]*j
 
 func (w world) awaitEnd(sweep *journal.Sweep) {
 	w.t.Helper()
-	w.Await("the sweep's end", func() bool { return sweep.Status().Slices == 0 })
+	w.Await("the sweep's end", func() bool { return sweep.Status().Ended() })
 }
 
 func keepNone(string) (kept, waits bool) { return false, false }
@@ -114,8 +114,8 @@ func TestSweepGoesOnWhereTheLastHostStopped(t *testing.T) {
 					session.Close()
 				}
 			})
-			w.Await("the session's end or the sweep's", func() bool { return s.Context().Err() != nil || sweep.Status().Slices == 0 })
-			if status := sweep.Status(); status.Slices == 0 {
+			w.Await("the session's end or the sweep's", func() bool { return s.Context().Err() != nil || sweep.Status().Ended() })
+			if status := sweep.Status(); status.Ended() {
 				if host < 3 || status.Unreadable != 2*items/10 {
 					t.Errorf("host %d ended with %+v", host, status)
 				}
@@ -160,7 +160,7 @@ func TestRowWrittenBehindTheSweepReopensItsSlice(t *testing.T) {
 				sweep.Load().Reopen(box.Slice())
 			}
 		}))
-		w.Await("the first pass", func() bool { return sweep.Load().Status().Slices <= 1 })
+		w.Await("the first pass", func() bool { return sweep.Load().Status().Slices == 1 })
 		s.Close() // so the next host must know from the disk
 
 		s, _ = w.host(w.Nodes[0], week)

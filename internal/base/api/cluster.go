@@ -45,6 +45,8 @@ type Cluster struct {
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`
 	Restoring bool   `json:"restoring,omitempty"`
+	// Sweeping says that values which an earlier release stored may not all have been looked at yet.
+	Sweeping bool `json:"sweeping,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
 }
