@@ -32,7 +32,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Stamp: s.Stamp, Cluster: uint64(s.Cluster), ClusterVersion: s.ClusterVersion, History: uint64(s.History),
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
-			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), LeaptTo: s.LeaptTo,
+			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), LeaptTo: s.LeaptTo, SweptAt: s.SweptAt,
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -48,7 +48,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Stamp: s.Stamp, Cluster: ident.Cluster(s.Cluster), ClusterVersion: s.ClusterVersion, History: ident.History(s.History),
 			Replicas: int(s.Replicas), Retention: time.Duration(s.RetentionMs) * time.Millisecond,
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
-			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), LeaptTo: s.LeaptTo,
+			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), LeaptTo: s.LeaptTo, SweptAt: s.SweptAt,
 		}
 	}
 	if s := u.GetSchemas(); s != nil {

@@ -100,6 +100,9 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		Restoring:      c.Backup != "",
 		Ancestor:       c.Ancestor,
 	}}
+	if c.Backup == "" {
+		rows.Settings.SweptAt = 1 + ident.Slices*uint64(c.Epoch) // see [Table.SweepMark]
+	}
 	if c.Schemas != "" {
 		rows.Schemas = &Schemas{Record: c.Schemas}
 	}

@@ -128,6 +128,7 @@ type Settings struct {
 	PiecesPerNode  uint32                 `protobuf:"varint,7,opt,name=pieces_per_node,json=piecesPerNode,proto3" json:"pieces_per_node,omitempty"`
 	Backup         string                 `protobuf:"bytes,8,opt,name=backup,proto3" json:"backup,omitempty"`
 	Restoring      bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	SweptAt        uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
 	Ancestor       uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing       uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo        uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
@@ -233,6 +234,13 @@ func (x *Settings) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *Settings) GetSweptAt() uint64 {
+	if x != nil {
+		return x.SweptAt
+	}
+	return 0
 }
 
 func (x *Settings) GetAncestor() uint64 {
@@ -1553,6 +1561,7 @@ type Counters struct {
 	SyncingNs     int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
 	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
 	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Sweeps        []*Sweep               `protobuf:"bytes,65,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
 	IdledNs       int64                  `protobuf:"varint,7,opt,name=idled_ns,json=idledNs,proto3" json:"idled_ns,omitempty"` // by the processors that it may use; zero if not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1630,11 +1639,87 @@ func (x *Counters) GetTallies() []*Tally {
 	return nil
 }
 
+func (x *Counters) GetSweeps() []*Sweep {
+	if x != nil {
+		return x.Sweeps
+	}
+	return nil
+}
+
 func (x *Counters) GetIdledNs() int64 {
 	if x != nil {
 		return x.IdledNs
 	}
 	return 0
+}
+
+// Sweep says whether old values are left in a shard that the node hosts.
+type Sweep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint32                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Sweep) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Sweep) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Sweep) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Sweep) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 // Tally is the turns that a shard has committed under one token.
@@ -1649,7 +1734,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1746,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1759,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1719,7 +1804,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1816,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1829,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1841,7 +1926,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1938,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1951,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -1893,7 +1978,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1990,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2003,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -1945,7 +2030,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2042,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2055,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1999,7 +2084,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x85\x03\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xa0\x03\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2010,7 +2095,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x01(\rR\x06pieces\x12&\n" +
 	"\x0fpieces_per_node\x18\a \x01(\rR\rpiecesPerNode\x12\x16\n" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
-	"\trestoring\x18\t \x01(\bR\trestoring\x12\x1a\n" +
+	"\trestoring\x18\t \x01(\bR\trestoring\x12\x19\n" +
+	"\bswept_at\x18A \x01(\x04R\asweptAt\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
@@ -2123,7 +2209,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aexcused\x18) \x01(\bR\aexcused\x126\n" +
 	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
-	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\xe9\x01\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\x9c\x02\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -2133,8 +2219,14 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x123\n" +
-	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\x12\x19\n" +
-	"\bidled_ns\x18\a \x01(\x03R\aidledNs\"I\n" +
+	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\x121\n" +
+	"\x06sweeps\x18A \x03(\v2\x19.keelhaul.directory.SweepR\x06sweeps\x12\x19\n" +
+	"\bidled_ns\x18\a \x01(\x03R\aidledNs\"[\n" +
+	"\x05Sweep\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\"I\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -2178,7 +2270,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -2196,11 +2288,12 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*StateChange)(nil), // 13: keelhaul.directory.StateChange
 	(*Answer)(nil),      // 14: keelhaul.directory.Answer
 	(*Counters)(nil),    // 15: keelhaul.directory.Counters
-	(*Tally)(nil),       // 16: keelhaul.directory.Tally
-	(*Holding)(nil),     // 17: keelhaul.directory.Holding
-	(*ParentLog)(nil),   // 18: keelhaul.directory.ParentLog
-	(*Mark)(nil),        // 19: keelhaul.directory.Mark
-	(*Range)(nil),       // 20: keelhaul.directory.Range
+	(*Sweep)(nil),       // 16: keelhaul.directory.Sweep
+	(*Tally)(nil),       // 17: keelhaul.directory.Tally
+	(*Holding)(nil),     // 18: keelhaul.directory.Holding
+	(*ParentLog)(nil),   // 19: keelhaul.directory.ParentLog
+	(*Mark)(nil),        // 20: keelhaul.directory.Mark
+	(*Range)(nil),       // 21: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -2220,21 +2313,22 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	11, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
 	10, // 15: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
 	0,  // 16: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	17, // 17: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	18, // 17: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
 	15, // 18: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
 	0,  // 19: keelhaul.directory.Answer.promises:type_name -> keelhaul.directory.Update
 	11, // 20: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	16, // 21: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	6,  // 22: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	20, // 23: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	19, // 24: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	18, // 25: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	19, // 26: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 21: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	16, // 22: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	6,  // 23: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	21, // 24: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	20, // 25: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	19, // 26: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	20, // 27: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2266,7 +2360,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
