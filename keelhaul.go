@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 )
@@ -121,6 +122,11 @@ func (n Node) Run(ctx context.Context) error {
 	if !n.Insecure && n.Keys == "" {
 		return errors.New("this node has no keys, so anyone who can reach its ports could read and change its data; " +
 			"make the cluster's keys once with 'keelhaul keys new DIR' and give every node --keys DIR, or on a network that you trust pass --insecure")
+	}
+	if v := n.ClusterVersion; v != 0 && v < journal.Baseline {
+		return fmt.Errorf("--cluster-version cannot keep the way back open to a version before %d: take a backup, and start without the flag (docs/upgrading.md)", journal.Baseline)
+	} else if v > journal.Version {
+		return fmt.Errorf("--cluster-version can be %d at most for this program", journal.Version)
 	}
 	types, err := actor.Registry(n.Types...)
 	if err != nil {

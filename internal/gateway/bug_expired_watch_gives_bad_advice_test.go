@@ -11,7 +11,7 @@ import (
 
 // The requests are a client's, which counts no recoveries for a position that it has not read.
 func TestBugExpiredWatchGivesBadAdvice(t *testing.T) {
-	g := recoveredGateway(t, 8)
+	g := recoveredGateway(t)
 	expired := call(g, "GET /v1/actors/shipment/box/watch", "", api.HeaderLastEvent, "0", api.HeaderRecoveries, "0")
 	if advice := expired.Body.String(); strings.Contains(advice, "watch from 9") || !strings.Contains(advice, "token") {
 		t.Errorf("a watch from 1 got %d %s", expired.Code, advice)

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"context"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -25,11 +24,11 @@ func (recovered) History(context.Context, ident.Actor, ident.Position, int) (api
 	return api.History{Turns: []api.Turn{{Position: 9, Token: api.TokensPerRecovery + 1, Body: []byte(`{}`)}}}, nil
 }
 
-func recoveredGateway(t *testing.T, clusterVersion uint32) *gateway.Gateway {
+func recoveredGateway(t *testing.T) *gateway.Gateway {
 	r := recovered{fake: new(fake)}
 	c := config(t, r.fake)
 	c.Actors, c.Browser = r, r
-	c.Recoveries, c.ClusterVersion = func(ident.Actor) uint32 { return 1 }, func() uint32 { return clusterVersion }
+	c.Recoveries = func(ident.Actor) uint32 { return 1 }
 	return gateway.New(c)
 }
 
@@ -37,16 +36,9 @@ const beginWatch = "HEAD /v1/actors/shipment/box/watch"
 
 func TestBugWatchFromALostPositionStillSkips(t *testing.T) {
 	for count, want := range map[string]int{"0": http.StatusGone, "1": http.StatusOK} {
-		got := call(recoveredGateway(t, 8), beginWatch, "", api.HeaderLastEvent, "8", api.HeaderLastToken, "5", api.HeaderRecoveries, count)
+		got := call(recoveredGateway(t), beginWatch, "", api.HeaderLastEvent, "8", api.HeaderLastToken, "5", api.HeaderRecoveries, count)
 		if got.Code != want {
 			t.Errorf("with an old token, and a position as of %s recoveries: %d %s", count, got.Code, got.Body)
 		}
-	}
-}
-
-func TestBugEventSourceEndsDuringAnUpgrade(t *testing.T) {
-	got := call(recoveredGateway(t, 7), beginWatch, "", api.HeaderLastEvent, "9", "Accept", "text/event-stream")
-	if !strings.HasPrefix(got.Body.String(), "id: 9\n") {
-		t.Errorf("an id from an earlier release got %d %s", got.Code, got.Body)
 	}
 }

@@ -61,11 +61,9 @@ type Config struct {
 	Parking  Parking
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
-	// ClusterVersion may be nil, for the newest.
-	ClusterVersion func() uint32
-	Browser        Browser
-	Monitor        Monitor
-	Backups        Backups
+	Browser    Browser
+	Monitor    Monitor
+	Backups    Backups
 	// Retention is the cluster's, or zero until the node knows it. If nil, no id expires.
 	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.

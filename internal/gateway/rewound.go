@@ -24,13 +24,6 @@ import (
 // anyRecoveries is the count of a position in the history as that now is.
 const anyRecoveries = math.MaxUint32
 
-// countsVersion is the cluster version from which every node gives counts out and takes them. Before it a caller may have none to name.
-const countsVersion = 8
-
-func (g *Gateway) allNodesCount() bool {
-	return g.ClusterVersion == nil || g.ClusterVersion() >= countsVersion
-}
-
 func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 	if g.Recoveries == nil {
 		return 0
@@ -41,15 +34,14 @@ func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 // recoveriesBefore is how many recoveries came before the turn with that token.
 func recoveriesBefore(t ident.Token) uint32 { return uint32(t / api.TokensPerRecovery) }
 
-// isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else. None counts as
-// one while the cluster may have nodes of earlier releases, which refuse an id with a count, and give ids without.
-func (g *Gateway) isEventSource(r *http.Request) bool {
-	return g.allNodesCount() && strings.Contains(r.Header.Get("Accept"), "text/event-stream")
+// isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else.
+func isEventSource(r *http.Request) bool {
+	return strings.Contains(r.Header.Get("Accept"), "text/event-stream")
 }
 
 // eventID is for an event that leaves the watcher after that position. Other clients read it as a number.
 func (w *watcher) eventID(last ident.Position) string {
-	if w.recoveries == 0 || !w.isEventSource(w.x.r) {
+	if w.recoveries == 0 || !isEventSource(w.x.r) {
 		return fmt.Sprint(last)
 	}
 	return fmt.Sprintf("%d-%d", last, w.recoveries)
@@ -62,10 +54,8 @@ func (g *Gateway) recoveriesOf(r *http.Request) (uint32, *api.Error) {
 		return 0, bad
 	}
 	_, inID, _ := strings.Cut(r.Header.Get(api.HeaderLastEvent), "-")
-	if text = cmp.Or(inID, text, r.URL.Query().Get("recoveries")); text == "" && g.allNodesCount() {
+	if text = cmp.Or(inID, text, r.URL.Query().Get("recoveries")); text == "" {
 		return 0, nil
-	} else if text == "" {
-		return anyRecoveries, nil
 	}
 	count, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {

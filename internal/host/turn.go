@@ -160,11 +160,10 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 		return a.failed(j, err)
 	case out.Size() > limits.Output:
 		return a.failed(j, out.TooLarge())
-	}
-	if err = a.shard.checkVersion(out); err == nil && j.asked() && app.Counted(out.Reply) > api.MaxBodyBytes {
+	case j.asked() && app.Counted(out.Reply) > api.MaxBodyBytes:
 		return a.failed(j, app.ErrLongReply)
 	}
-	return err
+	return nil
 }
 
 // append sends a turn to the journal, which then answers the job.

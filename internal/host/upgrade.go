@@ -2,7 +2,6 @@ package host
 
 import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
@@ -24,14 +23,3 @@ func (h *Host) errOutdated(a ident.Actor, why error) error {
 func (h *Host) holdsMarks() bool { return h.ClusterVersion() < journal.MarksVersion }
 
 func (h *Host) stampsValues() bool { return h.ClusterVersion() >= journal.ShapesVersion }
-
-// checkVersion holds back a turn whose entry some replica might not understand.
-func (h *Host) checkVersion(out *app.Output) error {
-	need := journal.VersionFor(out)
-	if need == journal.FirstVersion || need <= h.ClusterVersion() {
-		return nil
-	}
-	return api.Errorf(api.CodeUnavailable,
-		"the turn needs cluster version %d, and the cluster is at %d; it rises once every member runs a program that speaks it, with no lower --cluster-version",
-		need, h.ClusterVersion())
-}

@@ -42,7 +42,7 @@ func (d *Draft) putTimerRow(name string, timer *pb.Timer) {
 
 // moveBulk decides where the bulk of a timer that is about to be written again will be, and writes or deletes its row.
 func (d *Draft) moveBulk(name string, timer *pb.Timer) {
-	apart := AgendaOf(timer) != Timers && len(timer.Body)+len(timer.Request) >= minBulk && (timer.BulkApart || d.actor.s.speaks(bulkVersion))
+	apart := AgendaOf(timer) != Timers && len(timer.Body)+len(timer.Request) >= minBulk
 	if apart && !timer.BulkApart {
 		d.show(d.write(kindSent, nil, []byte(bulkMark+name), codec.Encode(&pb.Timer{Body: timer.Body, Request: timer.Request}), false))
 	} else if timer.BulkApart && !apart {

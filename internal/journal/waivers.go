@@ -16,11 +16,6 @@ func waiverOf(actorType, message string) uint64 {
 	return digest(appendText(nil, actorType), []byte(message))[0] | 1 // never zero
 }
 
-// notesWaivers does not go back, even if this host has not yet heard that the version has risen.
-func (s *Session) notesWaivers() bool {
-	return s.meta.Load().WaiversFromMs > 0 || s.speaks(waiversVersion)
-}
-
 // waive has the draft's entry note that a message's id expires, unless the shard has that already.
 func (d *Draft) waive(message string) {
 	a, _ := ident.ParseActor(d.actor.address)
@@ -29,14 +24,8 @@ func (d *Draft) waive(message string) {
 	}
 }
 
-// stampWaivers is for an entry that is being proposed, so that no turn can fall between two versions.
-func (s *Session) stampWaivers(e *pb.Entry) {
-	if s.notesWaivers() {
-		e.NotesWaivers = s.meta.Load().WaiversFromMs == 0
-	} else {
-		e.Waivers = nil
-	}
-}
+// stampWaivers has an entry begin the notes, unless the shard has them.
+func (s *Session) stampWaivers(e *pb.Entry) { e.NotesWaivers = s.meta.Load().WaiversFromMs == 0 }
 
 // applyWaivers must come before the entry's age is applied.
 func applyWaivers(meta *pb.Meta, e *pb.Entry) {

@@ -87,11 +87,3 @@ func (c cluster) Vouch() error {
 	c.Directory.Vouch()
 	return nil
 }
-
-// clusterVersion is zero until the node has a table.
-func (l *life) clusterVersion() uint32 {
-	if t := l.directory.Table(); t != nil {
-		return t.ClusterVersion
-	}
-	return 0
-}

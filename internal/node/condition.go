@@ -149,7 +149,7 @@ func (s *supervisor) review() {
 	unsure := s.watchUnsure(table)
 	s.watchCatchUp(fit, unsure)
 	if fit {
-		s.tellVoteless(table) // before it says that it is willing
+		s.tellVoteless() // before it says that it is willing
 	}
 	if fit != s.fit {
 		s.members.SetWilling(fit)

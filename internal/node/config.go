@@ -64,7 +64,7 @@ type Config struct {
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration
-	// ClusterVersion is the newest that the node admits to speaking; zero means all that it can.
+	// ClusterVersion is the newest that the node says it speaks; [journal.Version] if zero.
 	ClusterVersion uint32
 
 	// NoLease and Lie are for simulations: see [membership.Config].
@@ -116,8 +116,6 @@ func (c *Config) complete() error {
 		return errors.New("--trace-sample must be from 0 to 1")
 	case c.OTLP != "" && !isURL(c.OTLP):
 		return errors.New("--otlp-url must be a URL such as http://localhost:4318")
-	case c.ClusterVersion > journal.Version:
-		return fmt.Errorf("--cluster-version can be %d at most for this program", journal.Version)
 	}
 
 	// The transport's port is one higher, and must exist too.

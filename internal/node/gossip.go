@@ -5,22 +5,10 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/cluster/membership"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // gossip is the life as a [transport.Gossip].
 type gossip struct{ l *life }
-
-// Indirect goes by the node's own version until it has a table. Older peers ignore what it then asks of them.
-// Nor does it wait for dead members, as the cluster's version does: the successor of such a disk may need a path to be admitted.
-func (g gossip) Indirect() bool {
-	if t := g.l.directory.Table(); t != nil {
-		older := func(m membership.Member) bool { return m.Version < journal.PathsVersion }
-		return t.ClusterVersion >= journal.PathsVersion || !slices.ContainsFunc(g.l.members.View().Members(), older)
-	}
-	return g.l.cfg.ClusterVersion >= journal.PathsVersion
-}
 
 func (g gossip) Alive() (nodes []ident.Node) {
 	for _, m := range g.l.members.View().Members() {

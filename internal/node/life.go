@@ -70,7 +70,6 @@ func begin(cfg Config) (*life, error) {
 	cfg.Env.Pulse = new(env.Pulse)
 	e, peers, memory := cfg.Env, cfg.peerEnv(), Memory(cfg.Memory)
 	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(memory.Store()), disk.WithSegments(cfg.SegmentBytes),
-		disk.KeepFormat(cfg.ClusterVersion < journal.Baseline),
 		disk.WithCollector(cfg.Resting), disk.WithPage(cfg.Page))
 	if err != nil {
 		return nil, err
@@ -92,18 +91,13 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
 	}
 	l.directory, err = directory.New(directory.Config{
-		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion, ScopesVersion: journal.ScopesVersion,
-		RelayVersion:  journal.RelayVersion,
-		MostReplicas:  memory.replicas(),
-		ReplayVersion: journal.ReplayVersion, ParentLogsVersion: journal.ParentLogsVersion, DeletingVersion: journal.DeletingVersion,
-		LeapVersion: journal.LeapVersion, HistoriesVersion: journal.HistoriesVersion,
+		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, ScopesVersion: journal.ScopesVersion,
+		MostReplicas: memory.replicas(), Baseline: journal.Baseline, DeletingVersion: journal.DeletingVersion,
 	})
 	if err != nil {
 		l.transport.Close()
 		return nil, errors.Join(err, d.Close())
 	}
-	d.SaveUnownedIf(l.savesUnowned)
-	d.StampIf(l.stamps)
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, Signalled: l.signalled, NoLease: cfg.NoLease, Lie: cfg.Lie,
@@ -124,10 +118,9 @@ func begin(cfg Config) (*life, error) {
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer,
-		Gone:         l.gone,
-		Listed:       l.listed,
-		Roster:       l.roster,
-		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots, TellsPending: l.tellsPending, PartsHistories: l.partsHistories,
+		Gone:      l.gone,
+		Listed:    l.listed,
+		Roster:    l.roster,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
@@ -164,8 +157,8 @@ func begin(cfg Config) (*life, error) {
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Parking: l.router, Browser: l.router,
-		Recoveries: l.directory.Recoveries, ClusterVersion: l.clusterVersion,
-		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
+		Recoveries: l.directory.Recoveries,
+		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
 		Retention: l.retention,
 	})
@@ -236,36 +229,6 @@ func (l *life) roster() (ids []ident.Node) {
 	return ids
 }
 
-func (l *life) tellsMoments() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.MomentsVersion
-}
-
-func (l *life) tellsBallots() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.BallotsVersion
-}
-
-func (l *life) tellsPending() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.PendingVersion
-}
-
-func (l *life) partsHistories() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.HistoriesVersion
-}
-
-func (l *life) savesUnowned() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.UnownedVersion
-}
-
-func (l *life) stamps() bool {
-	t := l.directory.Table()
-	return t != nil && t.ClusterVersion >= journal.StampsVersion
-}
-
 // warnPeers tells the nodes that may host this one's actors which code is suspect.
 func (l *life) warnPeers() {
 	l.quarantine.Warn(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
@@ -290,9 +253,7 @@ func (l *life) spreadHangs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if t := l.directory.Table(); t.ClusterVersion >= journal.HangsVersion {
-			l.quarantine.TellHangs(l.transport, slices.Sorted(maps.Keys(t.ReplicaPeers(l.self.ID))))
-		}
+		l.quarantine.TellHangs(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
 		wake.After(ctx, 100*time.Millisecond)
 	}
 }
@@ -391,12 +352,8 @@ func (l *life) heard(from ident.Node, s membership.Stamp) {
 }
 
 func (l *life) noteVia(via, to ident.Node, note []byte) {
-	if l.directory.Table().ClusterVersion >= journal.RelayVersion {
-		l.members.NoteVia(via, to, note)
-	}
-	if (gossip{l}).Indirect() { // for a peer that no single node joins to this one
-		l.members.NoteAlongContacts(to, note)
-	}
+	l.members.NoteVia(via, to, note)
+	l.members.NoteAlongContacts(to, note) // for a peer that no single node joins to this one
 }
 
 func (l *life) noted(from ident.Node, note []byte) (reply []byte) {

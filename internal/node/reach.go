@@ -28,7 +28,7 @@ const (
 func (l *life) watchReach(ctx context.Context) {
 	next, failures := 0, 0
 	for wake.After(ctx, l.cfg.Env.Pulse.Until(reachEvery)) {
-		l.members.SetReliant(l.transport.Reliant() || gossip{l}.Indirect() && l.members.ThinlyLinked())
+		l.members.SetReliant(l.transport.Reliant() || l.members.ThinlyLinked())
 		peers := l.peersToTry()
 		if len(peers) == 0 || l.directory.Answers(ctx, peers[next%len(peers)]) {
 			failures = 0

@@ -4,13 +4,12 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // watchRoom gossips how short of space the disk is, until ctx ends.
 func (l *life) watchRoom(ctx context.Context) {
 	l.disk.WatchRoom(ctx, func(room ident.Room) {
-		if t := l.directory.Table(); t != nil && t.ClusterVersion >= journal.RoomVersion {
+		if l.directory.Table() != nil {
 			l.members.SetRoom(room)
 		}
 	})

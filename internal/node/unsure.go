@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/cluster/witness"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
@@ -96,21 +95,17 @@ func (s *supervisor) dispute(t *placement.Table, accusers []ident.Node, silent [
 }
 
 // tellVoteless has gossip say which of a fit node's replicas wait, so that no node counts their votes.
-func (s *supervisor) tellVoteless(t *placement.Table) {
+func (s *supervisor) tellVoteless() {
 	w := &s.unsureWatch
 	shards := w.shards
 	if s.behind && s.fit && time.Since(s.fitSince) >= electionGrace {
 		shards = slices.Concat(shards, s.store.Leaderless())
 	}
-	if len(shards) == 0 || t.ClusterVersion < journal.VotelessVersion {
+	if len(shards) == 0 {
 		s.members.SetVoteless(membership.Shards{})
 	} else if time.Since(w.toldAt) >= votelessEvery {
 		w.toldAt = time.Now()
-		set := membership.ShardsOf(shards...)
-		if t.ClusterVersion < journal.ExactVotelessVersion {
-			set = set.Folded()
-		}
-		s.members.SetVoteless(set)
+		s.members.SetVoteless(membership.ShardsOf(shards...))
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 func (g *group) tellBallot(now tick) {
 	s := g.store
 	syncing := g.leader == raft.None && g.syncedTerm < g.hard.term && g.fit() && now < g.termSince+maxStanding
-	if !syncing || s.TellsBallots != nil && !s.TellsBallots() {
+	if !syncing {
 		return
 	}
 	for _, r := range g.desc.Replicas {

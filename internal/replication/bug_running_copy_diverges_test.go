@@ -16,7 +16,7 @@ import (
 // Copies of three machines commit a write of their own, and only the third has rebooted. The originals commit another, and make
 // more syncs. So nobody is behind a mark when that copy is moved among them while it runs. They must not go on together.
 func TestBugRunningCopyDiverges(t *testing.T) {
-	inBothVersions(t, three, func(t *testing.T, w *world) {
+	withAndWithoutBackstops(t, three, func(t *testing.T, w *world) {
 		w.set(w.Prefer(w.Nodes[0], rig.Shard), 0, []byte("before"))
 		var originals []*vfs.MemFS
 		for _, n := range w.Nodes {

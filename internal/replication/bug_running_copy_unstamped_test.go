@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// The first case, with no stamp from after the snapshots: they are too recent, or the cluster has not reached version 6.
+// The first case, with no stamp from after the snapshots: they are too recent.
 func TestBugRunningCopyOutrunsItsOriginalUnstamped(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Unstamped: true}, func(t *testing.T, w *world) {
+	unstamp := func(w *pb.Message) { w.StampSyncs, w.StampTime = 0, 0 }
+	inWorld(t, censored(rig.Config{Nodes: 3, Replicas: 3}, unstamp), func(t *testing.T, w *world) {
 		a, c := w.Nodes[0], w.Nodes[2]
 		w.staging(200, func(*rig.Node) {})
 		w.each((*rig.Node).Restart)

@@ -10,7 +10,7 @@ import (
 
 // All nodes are vouched for, and are copied with their memory afterwards. The vouch must not let such a copy in.
 func TestBugVouchExcusesLaterCopies(t *testing.T) {
-	inBothVersions(t, three, func(t *testing.T, w *world) {
+	withAndWithoutBackstops(t, three, func(t *testing.T, w *world) {
 		var memories []func(*replication.Store)
 		w.each(func(n *rig.Node) {
 			n.Store.Vouch()

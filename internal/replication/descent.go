@@ -29,8 +29,7 @@ import (
 //   - It owns to the number after all if one member backs it and no majority
 //     can be against it, or if an operator has vouched for it since it started.
 //
-// Both questions are heartbeats for a shard that cannot exist. A program before cluster version 5 answers that it
-// has no such replica, and repeats the epoch and the sender. So it owns to everything, and backs everyone.
+// Both questions are heartbeats for a shard that cannot exist.
 const (
 	noShard = math.MaxUint32
 

@@ -100,7 +100,7 @@ func (s *Store) sayPending(st *stream) (stop func()) {
 				return
 			case <-time.After(streamTimeout / 10):
 			}
-			if (st.moved.Swap(false) || !st.awaiting.Load()) && (s.TellsPending == nil || s.TellsPending()) {
+			if st.moved.Swap(false) || !st.awaiting.Load() {
 				_ = st.write(&pb.Verdict{Pending: true}) // the next read finds a broken stream
 			}
 		}

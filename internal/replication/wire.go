@@ -93,9 +93,7 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	}
 	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
 	with := s.moments.get(to)
-	if w.SeenMoment = uint64(with.theirs); s.TellsMoments == nil || s.TellsMoments() {
-		w.Moment = uint64(with.ours)
-	}
+	w.Moment, w.SeenMoment = uint64(with.ours), uint64(with.theirs)
 	own, theirs := s.Disk.Stamps(to)
 	w.StampSyncs, w.StampTime, w.SeenStampSyncs, w.SeenStampTime = own.Syncs, own.Time, theirs.Syncs, theirs.Time
 	if s.Observer != nil {

@@ -56,7 +56,7 @@ const (
 	forPosts purpose = iota + 1
 	forCalls
 	forStream
-	// From cluster version 8 on; see path.go.
+	// See path.go.
 	forTrial
 	forReversal
 	forTunnel

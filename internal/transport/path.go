@@ -36,8 +36,6 @@ func (p *path) tunnels() bool { return p != nil && p.via != 0 }
 
 // Gossip is what the transport needs of it to find paths. No method may block.
 type Gossip interface {
-	// Indirect reports whether the cluster's version allows for other paths than the direct one.
-	Indirect() bool
 	// Alive lists the nodes that seem to be.
 	Alive() []ident.Node
 	// MayRelay reports whether a node may be a go-between. One without a seat passes on no

@@ -103,7 +103,6 @@ func (n meshNode) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return c, err
 }
 
-func (meshNode) Indirect() bool           { return true }
 func (meshNode) Admitted(ident.Node) bool { return true }
 func (n meshNode) Alive() []ident.Node    { return slices.Sorted(maps.Keys(n.mesh.nodes)) }
 

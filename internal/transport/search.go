@@ -90,7 +90,7 @@ func (t *Transport) favour(f func()) {
 // searchFor is for a peer to which a connection has just failed. A search that finds nothing
 // ends, and the next begins only if somebody still wants a connection.
 func (t *Transport) searchFor(p *peer) {
-	if t.cfg.Gossip == nil || !t.cfg.Gossip.Indirect() || t.dead(p.id) || p.searching.Swap(true) {
+	if t.cfg.Gossip == nil || t.dead(p.id) || p.searching.Swap(true) {
 		return
 	}
 	failed, directs := time.Now(), p.directs.Load()

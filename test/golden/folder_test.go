@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"path"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -115,6 +117,19 @@ func readFolder(t *testing.T, c *memcluster.Cluster, archive string, zipped []by
 	expect("/v1/actors/diary/b", `{"position":1,"state":{"Lines":["mail"]}}`)
 	expect("/v1/actors/diary/a/pending", `{"timers":[],"outbox":[]}`)
 	expect("/v1/parked", `"messages":[]`)
+
+	// Before version 8 a shard did not note whose ids expire, so a doubt from that time cannot be settled.
+	var version int
+	_, err := fmt.Sscanf(filepath.Base(archive), "folder-v%d.zip", &version)
+	must(t, err)
+	request, _ := http.NewRequest("POST", n.URL+"/v1/actors/diary/a/note", strings.NewReader(`{"Line":"late"}`))
+	request.Header = http.Header{api.HeaderID: {"never came"}, api.HeaderDoubt: {"3000000"}}
+	response, err := c.HTTP.Do(request)
+	must(t, err)
+	defer response.Body.Close()
+	if want := map[bool]int{true: http.StatusGone, false: http.StatusOK}[version < 8]; response.StatusCode != want {
+		t.Errorf("a message that has been in doubt since before the upgrade got %d, want %d", response.StatusCode, want)
+	}
 }
 
 func pack(t *testing.T, w *zip.Writer, from vfs.FS, name string) {

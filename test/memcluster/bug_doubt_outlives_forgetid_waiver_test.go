@@ -8,7 +8,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -17,46 +16,36 @@ func TestBugDoubtOutlivesForgetIDWaiver(t *testing.T) {
 	meters := func(use actor.Part[gasMeter]) []actor.Definition {
 		return []actor.Definition{actor.Define("meter", use, actor.On[gasKept]("kept"))}
 	}
-	for name, story := range map[string]struct {
-		version     uint32 // at first
-		neverWaived int
-	}{"noted": {0, http.StatusOK}, "before the notes": {journal.ScopesVersion, http.StatusGone}} {
-		t.Run(name, func(t *testing.T) {
-			memcluster.Run(t, meters(actor.On[gasUse]("use", actor.ForgetID)), func(t *testing.T, c *memcluster.Cluster) {
-				for range 3 {
-					c.Add().Config.ClusterVersion = story.version
-				}
-				c.Found(3, `"shards": 1`, `"retention_ms": 60000`)
-				want := func(status int, message, id, doubt string) {
-					t.Helper()
-					for _, n := range c.Nodes {
-						request, _ := http.NewRequest("POST", n.URL+"/v1/actors/meter/a/"+message, strings.NewReader(`{"Units":1}`))
-						request.Header = http.Header{api.HeaderID: {id}, api.HeaderDoubt: {doubt}}
-						response, err := c.HTTP.Do(request)
-						c.Must(err)
-						if response.Body.Close(); response.StatusCode != status {
-							t.Errorf("%q, in doubt for %s s, got %d", id, doubt, response.StatusCode)
-						}
-					}
-				}
-				time.Sleep(time.Second)
-				want(http.StatusOK, "use", "forgotten", "0")
-				want(http.StatusOK, "kept", "remembered", "0")
-				after, err := actor.Registry(meters(actor.On[gasUse]("use"))...)
+	memcluster.Run(t, meters(actor.On[gasUse]("use", actor.ForgetID)), func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`, `"retention_ms": 60000`)
+		want := func(status int, message, id, doubt string) {
+			t.Helper()
+			for _, n := range c.Nodes {
+				request, _ := http.NewRequest("POST", n.URL+"/v1/actors/meter/a/"+message, strings.NewReader(`{"Units":1}`))
+				request.Header = http.Header{api.HeaderID: {id}, api.HeaderDoubt: {doubt}}
+				response, err := c.HTTP.Do(request)
 				c.Must(err)
-				for _, n := range c.Nodes {
-					n.Kill()
-					n.Config.Types, n.Config.ClusterVersion = after, 0
-					n.Start()
-					time.Sleep(15 * time.Second)
+				if response.Body.Close(); response.StatusCode != status {
+					t.Errorf("%q, in doubt for %s s, got %d", id, doubt, response.StatusCode)
 				}
-				time.Sleep(5 * time.Minute)
-				want(http.StatusGone, "use", "forgotten", "400")
-				want(http.StatusOK, "kept", "remembered", "400")
-				want(story.neverWaived, "kept", "never came", "400")
-				want(http.StatusOK, "kept", "left after the upgrade", "100")
-				want(http.StatusOK, "use", "recent", "10")
-			})
-		})
-	}
+			}
+		}
+		time.Sleep(time.Second)
+		want(http.StatusOK, "use", "forgotten", "0")
+		want(http.StatusOK, "kept", "remembered", "0")
+		after, err := actor.Registry(meters(actor.On[gasUse]("use"))...)
+		c.Must(err)
+		for _, n := range c.Nodes {
+			n.Kill()
+			n.Config.Types = after
+			n.Start()
+			time.Sleep(15 * time.Second)
+		}
+		time.Sleep(5 * time.Minute)
+		want(http.StatusGone, "use", "forgotten", "400")
+		want(http.StatusOK, "kept", "remembered", "400")
+		want(http.StatusOK, "kept", "never came", "400")
+		want(http.StatusOK, "kept", "left after the upgrade", "100")
+		want(http.StatusOK, "use", "recent", "10")
+	})
 }

@@ -1,9 +1,12 @@
 package resize_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,23 +25,26 @@ import (
 // has replaced it. If the nodes that were given up were only hung, they must not wake and elect that
 // survivor: all that it acknowledged beside the recovered group would be thrown away.
 func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
-	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false, 0) })
+	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false, true) })
 	// The keeper hands the shard to a node that can, which may be in time.
-	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true, 0) })
-	// From version 8 the copy gets round those walls by a tunnel.
-	t.Run("the keeper cannot, at version 7", func(t *testing.T) { wakeGivenUpNodes(t, false, 7) })
-	t.Run("no other node can, at version 7", func(t *testing.T) { wakeGivenUpNodes(t, true, 7) })
+	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true, true) })
+	// The copy gets round those walls by a tunnel, if one can be had.
+	t.Run("the keeper cannot, with no tunnel", func(t *testing.T) { wakeGivenUpNodes(t, false, false) })
+	t.Run("no other node can, with no tunnel", func(t *testing.T) { wakeGivenUpNodes(t, true, false) })
 }
 
-func wakeGivenUpNodes(t *testing.T, wallOthers bool, clusterVersion uint32) {
+func wakeGivenUpNodes(t *testing.T, wallOthers, tunnels bool) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		walls := map[*memcluster.Node]*atomic.Value{}
 		for range 7 {
 			n, wall := c.Add(), new(atomic.Value)
-			n.Config.ClusterVersion = clusterVersion
 			wall.Store("")
 			blocks := func(addr string) bool { return strings.HasPrefix(addr, wall.Load().(string)+":") }
-			walls[n], n.Tune = wall, func(e *env.Env) { e.Net = walled{e.Net, blocks} }
+			walls[n], n.Tune = wall, func(e *env.Env) {
+				if e.Net = (walled{e.Net, blocks}); !tunnels {
+					e.Net = directOnly{e.Net}
+				}
+			}
 		}
 		c.Found(7, `"replicas": 5`, `"shards": 1`)
 		const shipment = "/v1/actors/shipment/1"
@@ -116,4 +122,25 @@ func wakeGivenUpNodes(t *testing.T, wallOthers bool, clusterVersion uint32) {
 			t.Errorf("payments of %d cents were acknowledged half a minute after the recovery, and the shipment has %d", acknowledged, read.State.Paid)
 		}
 	})
+}
+
+// directOnly fails each connection whose hello asks for a reversal or a tunnel.
+type directOnly struct{ env.Network }
+
+func (d directOnly) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := d.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return directConn{c}, nil
+}
+
+type directConn struct{ net.Conn }
+
+func (c directConn) Write(b []byte) (int, error) {
+	const purpose, reversal = 5, 5 // the offset in a hello, and the first such value
+	if bytes.HasPrefix(b, []byte("KEEL")) && b[purpose] >= reversal {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
 }

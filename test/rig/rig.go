@@ -38,7 +38,6 @@ type Config struct {
 	Tune            func(*replication.Config)
 	StoreMemory     int64                // 32 MiB if zero; half of it is for write buffers
 	RoundTrip       func() time.Duration // as gossip would measure it; nil for a fast network
-	Unstamped       bool                 // the disks make no [disk.Stamp]
 }
 
 // Rig is some nodes and their network.
@@ -276,7 +275,6 @@ func (n *Node) open() {
 	var err error
 	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(cmp.Or(r.StoreMemory, 32<<20)))
 	r.Must(err)
-	n.Disk.StampIf(func() bool { return !r.Unstamped })
 }
 
 func (n *Node) run() {

@@ -2,6 +2,13 @@ package main
 
 var _ = guard([]safeguard{
 	{
+		name: "the version waits for every member",
+		file: "internal/cluster/directory/govern.go",
+		find: "spoken = min(spoken, cmp.Or(m.Version, baseline))", put: "if alive || !BROKEN { spoken = min(spoken, cmp.Or(m.Version, baseline)) }",
+		pkg: "test/memcluster", test: "TestVersionRisesOnceEveryMemberSpeaksTheNext",
+		unseen: "its nodes all run one program",
+	},
+	{
 		name: "sync before a voter says that it keeps a shard",
 		file: "internal/cluster/directory/tidy.go",
 		find: "return kept, d.sync()", put: "if BROKEN {\nreturn kept, nil\n}\nreturn kept, d.sync()",

@@ -29,7 +29,7 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: a dispute outlasts the accuser's restart",
 		file: "internal/storage/disk/marks.go",
-		find: "&& m.mayOwe() {", put: "&& m.mayOwe() && !BROKEN {",
+		find: "m.owing[peer] || len(left) > 0 {", put: "m.owing[peer] || len(left) > 0 && !BROKEN {",
 		pkg: "internal/storage/disk", test: "TestUnownedMarksOutlastARestart",
 		unseen: "its copies of disks never run elsewhere",
 	},

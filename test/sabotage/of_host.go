@@ -199,13 +199,6 @@ var _ = guard([]safeguard{
 		unseen: "it takes thousands of failing messages in one shard",
 	},
 	{
-		name: "a new entry waits for its version",
-		file: "internal/host/upgrade.go",
-		find: "need <= h.ClusterVersion()", put: "need <= h.ClusterVersion() || BROKEN",
-		pkg: "test/ledger", test: "TestCollectionsWaitUntilEveryMemberSpeaksOfThem",
-		unseen: "its nodes all run one program",
-	},
-	{
 		name: "backup epoch on mail",
 		file: "internal/host/deliver.go",
 		find: "sh.session.SeeBackupEpoch(d.BackupEpoch)", put: "if !BROKEN { sh.session.SeeBackupEpoch(d.BackupEpoch) }",

@@ -2,10 +2,14 @@
 package upgrade_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,7 +41,7 @@ type run struct {
 func tally(i int) string { return fmt.Sprint("t", i%tallies) }
 
 func TestRollingUpgrade(t *testing.T) {
-	before, after := clustertest.Build(t, "test/upgrade/before"), clustertest.Build(t, "test/upgrade/after")
+	before, after := clustertest.Build(t, "test/upgrade/before"), buildOnNextVersion(t, "./after")
 	r := &run{t: t, Cluster: clustertest.Start(t, cluster.Config{Program: before, Shards: 8})}
 	var err error
 	r.client, err = client.New(client.Config{URLs: []string{r.Nodes[0].URL, r.Nodes[1].URL, r.Nodes[2].URL}})
@@ -76,12 +80,12 @@ func TestRollingUpgrade(t *testing.T) {
 
 	r.replace(r.Nodes[1], after)
 	r.letWork()
-	if version := r.version(); version != 1 {
+	if version := r.version(); version != journal.Version {
 		t.Errorf("with an old node left, the cluster is at version %d", version)
 	}
 	r.replace(r.Nodes[2], after)
 	upgraded := time.Now()
-	r.await("the cluster version to rise", func() bool { return r.version() == journal.Version })
+	r.await("the cluster version to rise", func() bool { return r.version() == journal.Version+1 })
 	r.letWork()
 
 	stopAdding()
@@ -93,6 +97,23 @@ func TestRollingUpgrade(t *testing.T) {
 	r.must(err)
 	r.await("every count to add up, with no operator", func() bool { return r.addsUp(ctx) && r.parked(first) == 0 })
 	t.Logf("%d adds, each echoed twice, add up %v after the last node was whole", r.sum(), time.Since(upgraded).Round(time.Millisecond))
+}
+
+// buildOnNextVersion builds a program on a Keelhaul that speaks one more cluster version than this.
+func buildOnNextVersion(t *testing.T, pkg string) string {
+	t.Helper()
+	const file = "../../internal/journal/version.go"
+	source, err := os.ReadFile(file)
+	must(t, err)
+	dir := t.TempDir()
+	raised, overlay, program := filepath.Join(dir, "version.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "program")
+	source = bytes.Replace(source, fmt.Append(nil, "\tVersion = ", journal.Version), fmt.Append(nil, "\tVersion = ", journal.Version+1), 1)
+	must(t, os.WriteFile(raised, source, 0o644))
+	must(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, raised), 0o644))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, pkg).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return program
 }
 
 func (r *run) add(ctx context.Context) {
@@ -205,7 +226,12 @@ func (r *run) await(what string, done func() bool) {
 
 func (r *run) must(err error) {
 	r.t.Helper()
+	must(r.t, err)
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
-		r.t.Fatal(err)
+		t.Fatal(err)
 	}
 }

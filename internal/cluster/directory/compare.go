@@ -18,9 +18,6 @@ const comparedEntries = 16
 // last committed. Terms do not show that, since a copy holds its own elections. It sees only as far back
 // as both logs reach.
 func (d *Directory) compareLogs(ctx context.Context, t *placement.Table, salvage placement.Salvage, survivors map[ident.Node][]placement.Holding) error {
-	if t.ClusterVersion < d.SumsVersion {
-		return nil
-	}
 	type answer struct {
 		node ident.Node
 		at   int

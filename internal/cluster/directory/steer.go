@@ -28,9 +28,7 @@ func (d *Directory) steer(ctx context.Context, l *replication.Lead) {
 	for {
 		changed := d.Changed()
 		t, facts := d.Table(), reportOf(l.Descriptor())
-		if t.ClusterVersion >= d.RelayVersion {
-			facts.Unreached = l.Unreached()
-		}
+		facts.Unreached = l.Unreached()
 		row := t.Shard(facts.Shard)
 		news := row == nil || len(t.Absorb(facts)) > 0
 		wishes := row != nil && facts.Compare(row) >= 0 && (row.Target != nil || row.SplitTo != 0)

@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
-	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -21,48 +20,38 @@ import (
 // The shards that those three share then elect no host.
 type parting struct {
 	*memcluster.Cluster
-	seeksPaths    bool
 	lying, walled atomic.Bool
 }
 
-// withParting plays a story before nodes went round a cut link, and at the newest version.
 func withParting(t *testing.T, shards int, story func(*testing.T, *parting)) {
-	t.Parallel()
-	for _, version := range []uint32{journal.PathsVersion - 1, journal.Version} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-				p := &parting{Cluster: c, seeksPaths: version >= journal.PathsVersion}
-				for range 5 {
-					var last []membership.Member
-					n := c.Add()
-					n.Config.ClusterVersion = version
-					n.Config.Lie = func(truth []membership.Member) []membership.Member {
-						if !p.lying.Load() {
-							last = slices.Clone(truth)
-						}
-						return slices.Clone(last)
-					}
-					n.Tune = func(e *env.Env) { e.Net = wall{e.Net, &p.walled} }
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		p := &parting{Cluster: c}
+		for range 5 {
+			var last []membership.Member
+			n := c.Add()
+			n.Config.Lie = func(truth []membership.Member) []membership.Member {
+				if !p.lying.Load() {
+					last = slices.Clone(truth)
 				}
-				c.Found(5, fmt.Sprint(`"shards": `, shards))
-				defer p.heal()
-				story(t, p)
-			})
-		})
-	}
+				return slices.Clone(last)
+			}
+			n.Tune = func(e *env.Env) { e.Net = wall{e.Net, &p.walled} }
+		}
+		c.Found(5, fmt.Sprint(`"shards": `, shards))
+		defer p.heal()
+		story(t, p)
+	})
 }
 
-// part cuts the links among three nodes. If they would go round that, no node can open a connection
-// any more, and so none a tunnel. Those that the gateways need are opened first.
+// part cuts the links among three nodes. They would go round that, so no node can open a connection
+// any more, nor a tunnel. Those that the gateways need are opened first.
 func (p *parting) part(gateways, apart []*memcluster.Node) {
-	if p.seeksPaths {
-		for _, g := range gateways {
-			for i := range 100 {
-				g.Get(fmt.Sprint("/v1/actors/account/first", i))
-			}
+	for _, g := range gateways {
+		for i := range 100 {
+			g.Get(fmt.Sprint("/v1/actors/account/first", i))
 		}
-		p.walled.Store(true)
 	}
+	p.walled.Store(true)
 	p.lying.Store(true)
 	for i, n := range apart {
 		p.Net.Cut([]string{n.IP}, []string{apart[(i+1)%3].IP})

@@ -121,8 +121,6 @@ type settings struct {
 	segment int64
 	collect func()
 	page    string
-
-	keepFormat bool
 }
 
 // WithMemory bounds the store's caches and write buffers, in bytes.
@@ -132,9 +130,6 @@ func WithMemory(bytes int64) Option { return func(s *settings) { s.memory = byte
 // the memory. Small ones let a short test recycle segments and make checkpoints.
 func WithSegments(bytes int64) Option { return func(s *settings) { s.segment = bytes } }
 
-// KeepFormat has [Open] refuse a folder of an earlier format, which it would otherwise upgrade for good.
-func KeepFormat(keep bool) Option { return func(s *settings) { s.keepFormat = keep } }
-
 // Open opens the data folder dir for the node of that name, and creates it if
 // need be. A store that an earlier run found corrupt or stale is set aside first.
 func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
@@ -143,7 +138,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		option(&s)
 	}
 	e.FS = retryOpens(e.FS, e.Log)
-	folder, err := openFolder(e, dir, s.keepFormat)
+	folder, err := openFolder(e, dir)
 	if err != nil {
 		return nil, err
 	}

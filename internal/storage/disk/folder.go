@@ -62,12 +62,12 @@ func storePath(files vfs.FS, dir string) string {
 }
 
 // openFolder locks the folder, and clears away what the last run left behind.
-func openFolder(e env.Env, dir string, keepFormat bool) (*folder, error) {
+func openFolder(e env.Env, dir string) (*folder, error) {
 	f, err := lockFolder(e, dir)
 	if err != nil {
 		return nil, err
 	}
-	if err = f.upgrade(keepFormat); err == nil {
+	if err = f.upgrade(); err == nil {
 		err = f.prepare()
 	}
 	if err != nil {
@@ -128,13 +128,10 @@ func (f *folder) readNames() error {
 // upgrade names the present format in the folder, before anything is written in that format. Every
 // program refuses a folder that names one which it does not know. The name lies beside the store, so
 // that it covers those set aside too. Nothing is converted: earlier formats are read as they are.
-func (f *folder) upgrade(keepFormat bool) error {
+func (f *folder) upgrade() error {
 	switch {
 	case f.newest == format:
 		return nil // if a kill came before the name's sync, makeDir makes up for that
-	case f.newest != 0 && keepFormat:
-		return errors.New("an earlier release of Keelhaul wrote it, and could not read it again after this one; " +
-			"--cluster-version cannot keep that way back open, so take a backup and start without the flag (docs/upgrading.md)")
 	case f.newest != 0:
 		f.env.Log.Info("upgrading the data folder; earlier releases of Keelhaul will refuse it", "format", format)
 	}

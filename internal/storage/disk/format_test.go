@@ -8,7 +8,7 @@ import (
 )
 
 // An earlier program refuses any folder that names a format other than its own.
-func TestAnEarlierFormatIsUpgradedUnlessItIsToBeKept(t *testing.T) {
+func TestAnEarlierFormatIsUpgraded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewMem()
 		d := mustOpen(t, files)
@@ -16,13 +16,6 @@ func TestAnEarlierFormatIsUpgradedUnlessItIsToBeKept(t *testing.T) {
 		must(t, d.Close())
 		const name = testDir + "/store-v4"
 		must(t, files.Remove(name))
-
-		before := files.String()
-		_, err := Open(d.env, testDir, "n1", KeepFormat(true))
-		wantError(t, err, "cannot keep that way back open")
-		if files.String() != before {
-			t.Error("a refusal changed the folder")
-		}
 
 		again := mustOpen(t, files)
 		defer again.Close()

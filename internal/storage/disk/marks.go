@@ -40,7 +40,6 @@ type marks struct {
 	// with the mark that replaced them, or a restart would clear a copy.
 	unowned map[ident.Node][]uint64
 	owing   map[ident.Node]bool // some are in its row
-	mayOwe  func() bool         // see [Disk.SaveUnownedIf]
 	// Not saved is when a peer asked for its mark as it started, until that start is surely over,
 	// or whose latest boot was first heard of without such a question.
 	announced   map[ident.Node]time.Time
@@ -55,7 +54,6 @@ func newMarks() marks {
 		glimpsed: map[ident.Node]struct{}{},
 		unowned:  map[ident.Node][]uint64{},
 		owing:    map[ident.Node]bool{},
-		mayOwe:   func() bool { return false },
 
 		announced:   map[ident.Node]time.Time{},
 		unannounced: map[ident.Node]bool{},
@@ -86,14 +84,6 @@ func (d *Disk) Unowned(peer ident.Node) uint64 {
 		return left[0]
 	}
 	return 0
-}
-
-// SaveUnownedIf holds their rows back until allowed, which must not block, says that no earlier
-// program can open the folder again. That would leave a row standing after the peer had answered.
-func (d *Disk) SaveUnownedIf(allowed func() bool) {
-	d.marks.mu.Lock()
-	defer d.marks.mu.Unlock()
-	d.marks.mayOwe = allowed
 }
 
 // Owned notes that the peer answers for that mark, and reports whether it was [Disk.Unowned].
@@ -175,11 +165,6 @@ func (m *marks) due(all bool) bool {
 			m.urgent[peer] = struct{}{}
 		}
 		clear(m.glimpsed)
-		for peer, left := range m.unowned {
-			if len(left) > 0 && m.mayOwe() && !m.owing[peer] { // its row was held back
-				m.urgent[peer] = struct{}{}
-			}
-		}
 	}
 	return len(m.urgent) > 0
 }
@@ -193,7 +178,7 @@ func (m *marks) drain(b *Batch) {
 		b.Set(
 			binary.BigEndian.AppendUint64(append(key[:0], markPrefix...), uint64(peer)),
 			binary.BigEndian.AppendUint64(value[:0], m.highest[peer]))
-		if left := m.unowned[peer]; m.owing[peer] || len(left) > 0 && m.mayOwe() {
+		if left := m.unowned[peer]; m.owing[peer] || len(left) > 0 {
 			var row []byte
 			for _, mark := range left {
 				row = binary.BigEndian.AppendUint64(row, mark)

@@ -50,7 +50,6 @@ func TestUnownedMarksOutlastARestart(t *testing.T) {
 		fs := filled(t)
 		const peer, boot = 7, 1 << bootShift
 		d := mustOpen(t, fs)
-		d.SaveUnownedIf(func() bool { return true })
 		for i := range uint64(3) {
 			d.Glimpse(peer, i*boot+5)
 		}
@@ -63,41 +62,5 @@ func TestUnownedMarksOutlastARestart(t *testing.T) {
 			d.Owned(peer, want)
 		}
 		d.Close()
-	})
-}
-
-func TestUnownedMarksAreHeldBackUntilAllowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := filled(t)
-		const peer, boot = 7, 1 << bootShift
-		d := mustOpen(t, fs)
-		d.SaveUnownedIf(func() bool { return false })
-		d.Glimpse(peer, 5)
-		d.Glimpse(peer, boot+5)
-		d.Close()
-		d = mustOpen(t, fs)
-		defer d.Close()
-		if unowned, mark := d.Unowned(peer), d.Mark(peer); unowned != 0 || mark != boot+5 {
-			t.Errorf("mark %d is unowned and %d the highest, want none and %d", unowned, mark, uint64(boot+5))
-		}
-	})
-}
-
-// A peer may make no more syncs, so the row cannot wait for its next number.
-func TestUnownedMarksAreSavedOnceAllowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := filled(t)
-		const peer, boot = 7, 1 << bootShift
-		d := mustOpen(t, fs)
-		d.Glimpse(peer, 5)
-		d.Glimpse(peer, boot+5)
-		time.Sleep(2 * glimpseDelay)
-		d.SaveUnownedIf(func() bool { return true })
-		d.Close()
-		d = mustOpen(t, fs)
-		defer d.Close()
-		if unowned := d.Unowned(peer); unowned != 5 {
-			t.Errorf("mark %d is unowned, want 5", unowned)
-		}
 	})
 }

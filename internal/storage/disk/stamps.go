@@ -30,18 +30,10 @@ type Stamp struct{ Syncs, Time uint64 }
 
 type stamps struct {
 	mu      sync.Mutex
-	allowed func() bool
 	own     []Stamp   // oldest first; the last may not be synced yet
 	madeAt  time.Time // of the last, if this process made it
 	heard   map[ident.Node]Stamp
 	unsaved []ident.Node
-}
-
-// StampIf has the disk stamp its syncs while allowed, which must not block, says that every member knows of stamps.
-func (d *Disk) StampIf(allowed func() bool) {
-	d.stamps.mu.Lock()
-	defer d.stamps.mu.Unlock()
-	d.stamps.allowed = allowed
 }
 
 // Stamps gives this disk's latest, and the latest that [Disk.HearStamp] was given of a peer's.
@@ -102,7 +94,7 @@ func (s *stamps) drain(b *Batch) {
 func (s *stamps) stamp(b *Batch, number uint64, now func() time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.madeAt) < stampEvery || s.allowed == nil || !s.allowed() {
+	if time.Since(s.madeAt) < stampEvery {
 		return
 	}
 	if len(s.own) >= stampsKept {

@@ -32,8 +32,6 @@ func TestDiskNeverDisownsWhatItHasSaid(t *testing.T) {
 				return nil
 			})), WithSegments(64<<10))
 			d.env.Rand = rand.New(rand.NewPCG(random.Uint64(), 0))
-			stamps := random.IntN(10) > 0
-			d.StampIf(func() bool { return stamps })
 			talk := func() {
 				own, _ := d.Stamps(0)
 				said[own] = true

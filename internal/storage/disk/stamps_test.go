@@ -11,7 +11,6 @@ import (
 func openStamping(t *testing.T, files vfs.FS, trust func(*Disk)) *Disk {
 	d := mustOpen(t, files)
 	t.Cleanup(func() { _ = d.Close() })
-	d.StampIf(func() bool { return true })
 	trust(d)
 	return d
 }
@@ -84,16 +83,6 @@ func TestDiskOwnsToTheStampsThatItHasForgotten(t *testing.T) {
 			if len(d.stamps.own) != stampsKept || d.Disowns(first) || !d.Disowns(Stamp{first.Syncs + 1, 1}) {
 				t.Errorf("it has %d stamps, from %v on", len(d.stamps.own), d.stamps.own[0])
 			}
-		}
-	})
-}
-
-func TestDiskStampsNothingUntilItMay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := openStamping(t, filled(t), (*Disk).Trust)
-		d.StampIf(func() bool { return false })
-		if own := stampAfter(t, d, time.Minute); own != (Stamp{}) {
-			t.Errorf("it has made the stamp %v", own)
 		}
 	})
 }

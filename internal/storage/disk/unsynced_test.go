@@ -3,6 +3,7 @@ package disk
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,7 +15,7 @@ func TestNoNumberOrStampLeavesBeforeItsSync(t *testing.T) {
 		d := mustOpen(t, files)
 		defer d.Close()
 		enrol(t, d)
-		d.StampIf(func() bool { return true })
+		time.Sleep(stampEvery) // so that the next sync is stamped
 		b := d.DB.NewBatch()
 		defer b.Close()
 		pending, err := d.Begin(b)

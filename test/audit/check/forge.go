@@ -194,7 +194,6 @@ var forgedJournals = []Forgery{
 	}, alter(func(t *record.Turn) { t.Outcome = "skipped" }))},
 	{"libraries", "a library's message ahead of an earlier one", inJournal(second(library), toFront)},
 	{"upgrade", "an old node's turn after a new one's", inJournal(second(from("ring")), shift(-hourMs))},
-	{"upgrade", "a collection at version 1", inJournal(func(f *facts, s *step) bool { return s.Message == "put" && f.upgraded() > 0 }, shift(-hourMs))},
 	{"restore", "a restored turn that differs", inJournal(func(f *facts, s *step) bool {
 		return len(f.of[record.Restore]) > 0 && s.Time() < f.of[record.Restore][0].Start
 	}, alter(func(t *record.Turn) { t.Node = "forged" }))},

@@ -34,13 +34,12 @@ func (f *facts) upgraded() record.Time {
 }
 
 // upgrade: old code never takes a turn of an actor that new code has written, and
-// the cluster's version neither rises nor is used while a node holds it, nor falls.
+// the cluster's version never falls.
 // That nothing is lost meanwhile is for the other checks.
 func upgrade(j *judge) {
 	if len(j.of[record.Deploy]) == 0 {
 		return
 	}
-	let := j.lastLeft(func(r record.Release) bool { return r.Held })
 	newest, versions := map[string]int{}, map[string]int{}
 	for s := range j.steps {
 		if strings.HasPrefix(s.Actor, "tally/") {
@@ -48,17 +47,11 @@ func upgrade(j *judge) {
 			j.that(program >= newest[s.Actor], "old code wrote over newer state", s)
 			newest[s.Actor] = max(newest[s.Actor], program)
 		}
-		if s.Message == "put" && s.applied() && s.body.Value != 0 {
-			j.that(s.TimeMs >= let.Ms(), "a collection was written while the version was held", s)
-		}
 	}
 	for _, e := range j.of[record.Status] {
 		if e.View != nil && e.View.Version > 0 {
-			j.that(e.View.Version >= versions[e.Node] && (e.View.Version == 1 || e.End > let), "the version fell, or rose while it was held", e)
+			j.that(e.View.Version >= versions[e.Node], "the version fell", e)
 			versions[e.Node] = e.View.Version
 		}
-	}
-	for node, version := range versions {
-		j.that(version > 1, "the version never rose", node)
 	}
 }

@@ -154,8 +154,7 @@ type Loss struct {
 
 // Release is what a node runs.
 type Release struct {
-	Program int  `json:"program"`
-	Held    bool `json:"held,omitempty"` // by --cluster-version 1
+	Program int `json:"program"`
 }
 
 // Delays are signs that the machine was starved. They explain a finding, and excuse none.

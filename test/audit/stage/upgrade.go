@@ -12,9 +12,6 @@ var tallies = numbered("tally/t", 24)
 // deploy has a node run a release from its next start, which must come at once.
 func (s *stage) deploy(n *node, release record.Release) {
 	n.flags = []string{"--release", strconv.Itoa(release.Program)}
-	if release.Held {
-		n.flags = append(n.flags, "--cluster-version", "1")
-	}
 	s.record.Add(record.Event{Kind: record.Deploy, Node: n.name, Release: &release})
 }
 
@@ -27,11 +24,11 @@ func (s *stage) upgradeNode(n *node, release record.Release) {
 }
 
 // upgrade replaces the program one node at a time, and fails the new nodes so that
-// what they have migrated falls to the old ones. Then it lets the cluster's version rise.
+// what they have migrated falls to the old ones.
 func upgrade(s *stage) {
 	nodes := s.nodes()
 	for _, n := range nodes {
-		s.deploy(n, record.Release{Program: 1, Held: true})
+		s.deploy(n, record.Release{Program: 1})
 	}
 	s.found()
 	s.startShipments()
@@ -52,7 +49,7 @@ func upgrade(s *stage) {
 	sleep(4)
 
 	for i, fault := range []string{"kill", "cut", "restart"} {
-		s.upgradeNode(nodes[i], record.Release{Program: 2, Held: true})
+		s.upgradeNode(nodes[i], record.Release{Program: 2})
 		sleep(6)
 		deck[fault](s.newFault(fault, nodes[i]))
 		s.awaitWhole(fault)
@@ -61,10 +58,6 @@ func upgrade(s *stage) {
 		stuck, whole := s.listStuck(record.Parked)
 		return whole && len(stuck) == 0
 	})
-	for _, n := range nodes {
-		s.upgradeNode(n, record.Release{Program: 2})
-		sleep(3)
-	}
 	s.deal("kill-all", "old")
 	s.finish()
 }

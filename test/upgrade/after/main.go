@@ -51,7 +51,7 @@ func (Ring) Apply(t *actor.Turn[Tally]) error {
 	return nil
 }
 
-// Notes need cluster version 2.
+// Notes is a collection that the earlier release lacks.
 const Notes actor.Collection[Tally, string, bool] = "notes"
 
 // Note is put in Notes.

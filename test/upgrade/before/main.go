@@ -31,11 +31,5 @@ func (Echo) Apply(t *actor.Turn[Tally]) error {
 }
 
 func main() {
-	keelhaul.App{
-		Types: []actor.Definition{actor.Define("tally", actor.On[Add]("add"), actor.On[Echo]("echo"))},
-		Setup: func(n *keelhaul.Node) error {
-			n.ClusterVersion = 1 // as if it were built on an earlier Keelhaul too
-			return nil
-		},
-	}.Main()
+	keelhaul.Main(actor.Define("tally", actor.On[Add]("add"), actor.On[Echo]("echo")))
 }
