@@ -23,7 +23,7 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 	err := change(d)
 	// That number is in the head, with the state, which an aside that comes again and again would write each time.
 	// So with a large state the shard counts the entry instead, and rejects all later ones if it is lost.
-	if d.turn.KeepsState && len(a.state.Data) >= minDeltaState && !a.names.grown && a.s.speaks(headlessVersion) {
+	if d.turn.KeepsState && len(a.state.Data) >= minDeltaState && !a.names.grown {
 		d.turn.Headless, d.turn.Activation = true, a.follows
 	}
 	return d.finish(err)

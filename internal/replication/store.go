@@ -37,12 +37,6 @@ type Config struct {
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool
-	// TellsMoments, unless nil, reports whether every member knows of moments.go. It must not block.
-	TellsMoments func() bool
-	// TellsBallots, unless nil, reports whether every member knows of ballot.go. It must not block.
-	TellsBallots func() bool
-	// TellsPending, unless nil, reports whether every member knows of a snapshot's pending verdict. It must not block.
-	TellsPending func() bool
 	// PartsHistories, unless nil, reports whether every member knows of a split's first term, and of
 	// appends that overrule: see givenup.go. It must not block.
 	PartsHistories func() bool

@@ -177,7 +177,7 @@ func (d *Directory) callAll(ctx context.Context, nodes []ident.Node, request *pb
 // replica could not be called, those that could are asked to pass the request on.
 func (d *Directory) callLeader(ctx context.Context, t *placement.Table, request *pb.Request) (ident.Node, error) {
 	leader, relays, err := d.tryReplicas(ctx, t, request)
-	if !relayable(request) || t.ClusterVersion < d.RelayVersion {
+	if !relayable(request) {
 		return leader, err
 	}
 	for _, n := range relays {

@@ -57,13 +57,10 @@ type Config struct {
 	Schemas string
 	// MayJoin, unless nil, can keep the node from asking for a seat in a cluster with that table.
 	MayJoin func(*placement.Table) error
-	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
-	SumsVersion uint32
+	// Baseline is the cluster version that every node speaks which can still take part.
+	Baseline uint32
 	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
 	ScopesVersion uint32
-	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader,
-	// and reports name the newcomers that are out of reach.
-	RelayVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
 	// DeletingVersion is the cluster version from which every vouch leaves a mark that shows it. A store from before

@@ -205,7 +205,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 		reported.Shards = append(reported.Shards, draft.AbsorbReported(reports[shard])...)
 	}
 	write(reported)
-	write(refresh(draft, view))
+	write(refresh(draft, view, g.Baseline))
 	write(g.firstHistory(draft))
 	for _, m := range draft.Members {
 		if _, timed := absent[m.ID]; !timed && !view.Willing(m.ID) {
@@ -232,12 +232,13 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 }
 
 // refresh returns the rows that gossip shows to be out of date: members that have
-// moved, and the cluster's version once every member speaks a newer one.
-func refresh(t *placement.Table, view *membership.View) (rows placement.Rows) {
+// moved, and the cluster's version once every member speaks a newer one. A member that is
+// away speaks the baseline, or it cannot come back.
+func refresh(t *placement.Table, view *membership.View, baseline uint32) (rows placement.Rows) {
 	spoken := ^uint32(0)
 	for _, row := range t.Members {
 		m, alive := view.Member(row.ID)
-		spoken = min(spoken, m.Version)
+		spoken = min(spoken, cmp.Or(m.Version, baseline))
 		// A new address waits until its disk has been checked. It could be a copy's, whose empty
 		// successor would then pass for the node on a new disk, and have the good one retired.
 		if now := describedBy(row, m); alive && now != row && (now.Addr == row.Addr || m.Willing) {
