@@ -30,6 +30,12 @@ type Type struct {
 	State reflect.Type
 	// Collections has the Go type of each collection's values, by name.
 	Collections map[string]reflect.Type
+	// Places says how the type's values are stored.
+	Places []Place
+	// RewriteState gives an [IsOld] state the present form, and returns any other as it is. It runs no migration.
+	RewriteState func(State) (State, error)
+	// RewriteItem is RewriteState for a value of one of the Collections.
+	RewriteItem func(collection string, value []byte) ([]byte, error)
 }
 
 // State is an actor's state as it is stored.
@@ -56,6 +62,12 @@ type Handler struct {
 	Vast func(body []byte) bool
 	// Alike, if not nil, reports whether two clients' bodies surely say the same. It runs none of the application's code.
 	Alike func(a, b []byte) bool
+	// Digest reads a client's body as Run does, and returns a digest of the message that no free change of its type alters.
+	Digest func(body []byte) ([16]byte, error)
+	// Schema is that of the message's [Place].
+	Schema []byte
+	// RewriteBody and RewriteResult are [Type.RewriteState] for a stored message, and for a sequel's reply. They keep its JSON.
+	RewriteBody, RewriteResult func([]byte) ([]byte, error)
 	// Message and Reply are the Go types. Reply is nil if there is none.
 	Message, Reply reflect.Type
 }

@@ -85,6 +85,10 @@ type Service struct {
 	Try         func(ctx context.Context, key string, request []byte) (Result, error)
 	Timeout     time.Duration // for one attempt
 	Concurrency int           // attempts at once, from one node
+	// Places says how its requests and replies are stored.
+	Places []Place
+	// RewriteRequest is [Handler.RewriteBody] for a request.
+	RewriteRequest func([]byte) ([]byte, error)
 }
 
 // AnsweredMs is when the time-out of a question is due once its answer has come: in the year 9999.

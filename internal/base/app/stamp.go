@@ -34,8 +34,13 @@ func Stamped(value []byte, parts ...[]byte) []byte {
 	return append(binary.BigEndian.AppendUint32(value, uint32(len(value)-size)), stampMagic...)
 }
 
-// Unstamped returns a stored value without its stamp, if it has one.
+// Unstamped returns the JSON of a stored message, in whichever form, or an old value without its stamp.
 func Unstamped(data []byte) []byte {
+	if v, whole := CutValue(data); whole {
+		return v.JSON
+	} else if v, parted := cutValue(data, partedMagic); parted {
+		return v.JSON
+	}
 	if end := len(data) - stampTrailer; end >= 0 && bytes.HasSuffix(data, []byte(stampMagic)) {
 		if size := binary.BigEndian.Uint32(data[end:]); uint64(size) <= uint64(end) {
 			return slices.Clip(data[:end-int(size)])
@@ -46,7 +51,7 @@ func Unstamped(data []byte) []byte {
 
 // CutStamp undoes [Stamped].
 func CutStamp(data []byte) (value []byte, parts [][]byte) {
-	if value = Unstamped(data); len(value) == len(data) {
+	if value = Unstamped(data); len(value) == len(data) || !bytes.HasSuffix(data, []byte(stampMagic)) {
 		return data, nil
 	}
 	for rest := data[len(value) : len(data)-stampTrailer]; len(rest) > 0; {

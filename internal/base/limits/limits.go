@@ -39,6 +39,8 @@ const (
 const (
 	// Stamp is how much of a stored value's stamp counts against no limit.
 	Stamp = 128 * kib
+	// Schema is what a stored value says of the type that wrote it.
+	Schema = 64 * kib
 	// Change is a turn or an aside in the log. Every row of an actor is written
 	// by one, and the journal measures each before it takes it.
 	Change = 12 * mib

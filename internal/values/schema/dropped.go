@@ -3,13 +3,12 @@ package schema
 import (
 	"reflect"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Dropped is the type of a field whose stored values are to be discarded.
-type Dropped struct{}
-
-// UnmarshalJSON accepts anything.
-func (*Dropped) UnmarshalJSON([]byte) error { return nil }
+type Dropped = values.Dropped
 
 // isDropped reports whether a lacking member is that of a [Dropped] field in t. A marshaler may give the JSON
 // another outline than the type has. The field's struct is then known by the other members that it has written.

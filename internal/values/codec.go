@@ -1,0 +1,229 @@
+package values
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+)
+
+// Codec writes values of one Go type, and reads them as that type or as one that it is converted from. Those are its forms,
+// which are numbered from 0 for the type itself. It is safe for concurrent use.
+type Codec struct {
+	schema
+	stored   []byte
+	own      *reading
+	readings sync.Map // of *reading, by the writer's stored schema
+}
+
+// For returns the codec of a type, given those that it is converted from, earliest first. Its error says what the program must change.
+func For(t reflect.Type, earlier ...reflect.Type) (*Codec, error) {
+	return newCodec(schema{}, false, append([]reflect.Type{t}, earlier...))
+}
+
+// ForState is [For] for an actor's state, whose binary methods count too.
+func ForState(t reflect.Type) (*Codec, error) { return newCodec(schema{}, true, []reflect.Type{t}) }
+
+// ForUnknownReader is [For] for a writer that does not know which conversions its reader has.
+func ForUnknownReader(t reflect.Type) (*Codec, error) {
+	return newCodec(schema{blind: true}, false, []reflect.Type{t})
+}
+
+func newCodec(s schema, state bool, types []reflect.Type) (*Codec, error) {
+	var errs []error
+	for _, t := range types {
+		f, err := describe(t, state)
+		s.forms, errs = append(s.forms, f), append(errs, err)
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	c := &Codec{schema: s, stored: s.bytes(), own: s.reading(s)}
+	if len(c.stored) > limits.Schema {
+		return nil, fmt.Errorf("%v has so many fields that its schema takes %d bytes, over the limit of %d", types[0], len(c.stored), limits.Schema)
+	}
+	return c, nil
+}
+
+// Schema returns what each of the codec's values says of its writer. It must not be changed.
+func (c *Codec) Schema() []byte { return c.stored }
+
+// ID identifies the form that a schema's values are written in.
+func ID(stored []byte) (id [16]byte) {
+	if s, err := parseSchema(stored); err == nil {
+		sum := sha256.Sum256(s.forms[0].stored)
+		copy(id[:], sum[:])
+	}
+	return id
+}
+
+// address guards the unsafe code from a pointer to another type.
+func (f form) address(pointer any) unsafe.Pointer {
+	v := reflect.ValueOf(pointer)
+	if v.Type().Elem() != f.typ || v.IsNil() {
+		panic(fmt.Sprintf("values: the codec of %v was given a %T, or nil", f.typ, pointer))
+	}
+	return v.UnsafePointer()
+}
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+// encode lends the fields of a value to use.
+func (c *Codec) encode(pointer any, use func(fields []byte)) (err error) {
+	e := encoders.Get().(*encoder)
+	*e = encoder{b: e.b[:0]}
+	defer encoders.Put(e)
+	defer catch(&err)
+	e.value(c.forms[0].node, c.forms[0].address(pointer), 0)
+	use(e.b)
+	return nil
+}
+
+// Encode returns the stored form of what a pointer points to, with some JSON to be kept beside that, which may be nil.
+func (c *Codec) Encode(json []byte, pointer any) (data []byte, err error) {
+	err = c.encode(pointer, func(fields []byte) { data = app.Value{JSON: json, Fields: fields, Schema: c.stored}.Bytes() })
+	return data, err
+}
+
+// Forms returns the form that is to read a stored value. It looks only at the schema. If it returns a second, the schema
+// does not say which of the two is meant, and they must come to the same. The result must not be changed.
+func (c *Codec) Forms(data []byte) ([]int, error) {
+	r, _, err := c.readingOf(data)
+	if err != nil {
+		return nil, err
+	}
+	return r.chosen, nil
+}
+
+// Decode reads a stored value as one of the forms, into the zero that a pointer points to. If that would lose something, the error is a [Misfit].
+func (c *Codec) Decode(data []byte, form int, pointer any) (err error) {
+	r, fields, err := c.readingOf(data)
+	if err != nil {
+		return err
+	}
+	defer catch(&err)
+	d, p := &decoder{b: fields}, c.forms[form].address(pointer)
+	r.forms[form].read(d, p)
+	d.end()
+	c.forms[form].load(p)
+	return nil
+}
+
+// Loaded calls the methods of that name within a value of the type itself, which has not come from [Codec.Decode].
+func (c *Codec) Loaded(pointer any) {
+	if f := c.forms[0]; f.loads {
+		f.load(f.address(pointer))
+	}
+}
+
+// ReadsAll reports whether the codec can read every value that has some schema. It cannot know that of a word or a sealed type.
+func (c *Codec) ReadsAll(stored []byte) bool {
+	r, err := c.readingFor(stored)
+	return err == nil && r.total
+}
+
+func (c *Codec) readingOf(data []byte) (*reading, []byte, error) {
+	v, whole := app.CutValue(data)
+	if !whole {
+		return nil, nil, fmt.Errorf("%w, or lacks its schema", errDamaged)
+	}
+	r, err := c.readingFor(v.Schema)
+	return r, v.Fields, err
+}
+
+func (c *Codec) readingFor(stored []byte) (*reading, error) {
+	if bytes.Equal(stored, c.stored) {
+		return c.own, nil
+	} else if r, known := c.readings.Load(string(stored)); known {
+		return r.(*reading), nil
+	}
+	writer, err := parseSchema(stored)
+	if err != nil {
+		return nil, err
+	}
+	r := c.reading(writer)
+	c.readings.Store(string(stored), r)
+	return r, nil
+}
+
+// Compare judges a release by the very rules that it would read by. It takes the schema of some stored values, and the release's own for their place.
+func Compare(written, reader []byte) ([]Misfit, error) {
+	w, err := parseSchema(written)
+	if err != nil {
+		return nil, err
+	}
+	s, err := parseSchema(reader)
+	if err != nil {
+		return nil, err
+	}
+	r := s.reading(w)
+	return r.forms[r.chosen[0]].misfits, nil
+}
+
+// reading is how a reader's forms read one writer's values.
+type reading struct {
+	forms  []resolution
+	chosen []int
+	total  bool // no value can fail
+}
+
+func (s schema) reading(writer schema) *reading {
+	r, w := &reading{}, writer.forms[0]
+	for _, f := range s.forms {
+		if bytes.Equal(f.stored, w.stored) {
+			r.forms = append(r.forms, resolve(f.node, f.node, "")) // which need not visit the fields that were left out
+		} else {
+			r.forms = append(r.forms, resolve(w.node, f.node, ""))
+		}
+	}
+	r.chosen = s.choose(writer, r.forms)
+	r.total = len(r.forms[r.chosen[0]].misfits) == 0 &&
+		!slices.ContainsFunc(s.forms[r.chosen[0]].all(), func(n *node) bool { return n.kind == kindWord || n.kind == kindSealed }) &&
+		!slices.ContainsFunc(w.all(), func(n *node) bool { return n.kind == kindWord })
+	return r
+}
+
+// choose returns the form that is just like the writer's. Failing that, it is the one with the fewest misfits, but never one that
+// the writer itself converted from. If several lose nothing, the writer had only the fields that they share, and so came
+// before the earliest. If all lose something, it came later, and the present one is nearest.
+func (s schema) choose(writer schema, reads []resolution) []int {
+	if i := slices.IndexFunc(s.forms, func(f form) bool { return bytes.Equal(f.stored, writer.forms[0].stored) }); i >= 0 {
+		return []int{i}
+	}
+	best := 0
+	for i := 1; i < len(s.forms); i++ {
+		distance := reads[i].distance()
+		// An earlier form changes too, when a type within it gains a field. So it is known by being nearer, and not by being the same.
+		if slices.ContainsFunc(writer.forms[1:], func(from form) bool {
+			return slices.Compare(resolve(from.node, s.forms[i].node, "").distance(), distance) < 0
+		}) {
+			continue
+		}
+		order := slices.Compare(distance[:2], reads[best].distance()[:2])
+		if order < 0 || order == 0 && best == 0 && distance[0] == 0 {
+			best = i
+		}
+	}
+	if writer.blind && best != 0 && reads[0].distance()[0] == 0 { // it may have come after the conversion
+		return []int{best, 0}
+	}
+	return []int{best}
+}
+
+// distance is the number of refusals, of warnings and of new fields.
+func (r resolution) distance() []int {
+	refusals := 0
+	for _, m := range r.misfits {
+		if m.Refused {
+			refusals++
+		}
+	}
+	return []int{refusals, len(r.misfits) - refusals, r.gained}
+}

@@ -1,0 +1,99 @@
+package values
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Dropped is the type of a field whose stored values are to be discarded.
+type Dropped struct{}
+
+// UnmarshalJSON accepts anything.
+func (*Dropped) UnmarshalJSON([]byte) error { return nil }
+
+// declaration is what a program has said of one type. If it has neither forms nor kinds, the type is stored by its fields.
+type declaration struct {
+	forms []string // the present one first
+	kinds map[string]reflect.Type
+	// err is a mistake in it. That is reported where the type is used, along with the program's others.
+	err error
+}
+
+// declared has the process's declarations. They belong to types, as methods do, and so not to one program's definitions.
+var declared = struct {
+	sync.Mutex
+	exact   map[reflect.Type]declaration
+	generic map[string]declaration // for the instances that have none of their own
+}{exact: map[reflect.Type]declaration{}, generic: map[string]declaration{}}
+
+// ByFields declares that a type's marshalers are only for clients.
+func ByFields(t reflect.Type) { declare(t, declaration{}) }
+
+// ByMethods declares that a type is stored as what its marshaler writes, which is called form, and that it also reads some earlier forms.
+func ByMethods(t reflect.Type, form string, earlier ...string) {
+	d := declaration{forms: append([]string{form}, earlier...)}
+	if slices.Contains(d.forms, "") || slices.Contains(earlier, form) {
+		d.err = errors.New("give each form of its actor.ByMethods a name of its own")
+	}
+	declare(t, d)
+}
+
+// Kinds declares what an interface may hold, by the names under which that is stored.
+func Kinds(union reflect.Type, kinds map[string]reflect.Type) {
+	d := declaration{kinds: maps.Clone(kinds)}
+	types := map[reflect.Type]bool{}
+	for name, t := range kinds {
+		if name == "" || t == nil || types[t] {
+			d.err = errors.New("give each of its actor.Kinds a name, and a value of a type of its own")
+		}
+		types[t] = true
+	}
+	if union.Kind() != reflect.Interface || len(kinds) == 0 {
+		d.err = errors.New("actor.Kinds takes an interface, and at least one kind")
+	}
+	declare(union, d)
+}
+
+func declare(t reflect.Type, d declaration) {
+	declared.Lock()
+	defer declared.Unlock()
+	for t.Kind() == reflect.Pointer && t.Name() == "" { // the methods are often a pointer's
+		t = t.Elem()
+	}
+	if t.Name() == "" {
+		d.err = errors.New("only a type with a name can be declared: give it one")
+	}
+	declared.exact[t] = d.merged(declared.exact[t], hasKey(declared.exact, t))
+	if name, generic := genericName(t); generic && d.kinds == nil {
+		declared.generic[name] = d.merged(declared.generic[name], hasKey(declared.generic, name))
+	}
+}
+
+func hasKey[K comparable](m map[K]declaration, key K) bool { _, ok := m[key]; return ok }
+
+func (d declaration) merged(before declaration, was bool) declaration {
+	if was && (before.err != nil || !slices.Equal(d.forms, before.forms) || !maps.Equal(d.kinds, before.kinds)) {
+		d.err = errors.New("it is declared in two ways: declare it once")
+	}
+	return d
+}
+
+func declarationOf(t reflect.Type) (declaration, bool) {
+	declared.Lock()
+	defer declared.Unlock()
+	d, ok := declared.exact[t]
+	if name, generic := genericName(t); !ok && generic {
+		d, ok = declared.generic[name]
+	}
+	return d, ok
+}
+
+func genericName(t reflect.Type) (string, bool) {
+	name, _, generic := strings.Cut(t.Name(), "[")
+	return fmt.Sprint(t.PkgPath(), ".", name), generic
+}

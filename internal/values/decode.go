@@ -1,0 +1,203 @@
+package values
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+var errDamaged = errors.New("the stored value is damaged")
+
+// decoder reads the bytes that an [encoder] wrote. It trusts none of them.
+type decoder struct {
+	b         []byte
+	s         string // a copy of b, which all strings share
+	at, depth int
+	// absent says that a field which was left out is being read. All its bytes are zero.
+	absent bool
+}
+
+func (d *decoder) check(sound bool) {
+	if !sound {
+		panic(failure{errDamaged})
+	}
+}
+
+func (d *decoder) end() { d.check(d.at == len(d.b)) }
+
+// enter bounds the recursion, with room for pointers and unions beside each level of JSON.
+func (d *decoder) enter() { d.depth++; d.check(d.depth <= 20*api.MaxBodyDepth) }
+func (d *decoder) leave() { d.depth-- }
+
+func (d *decoder) uvarint() uint64 {
+	if d.absent {
+		return 0
+	} else if d.at < len(d.b) && d.b[d.at] < 0x80 {
+		d.at++
+		return uint64(d.b[d.at-1])
+	}
+	v, n := binary.Uvarint(d.b[d.at:])
+	d.check(n > 0)
+	d.at += n
+	return v
+}
+
+func (d *decoder) varint() int64 { u := d.uvarint(); return int64(u>>1) ^ -int64(u&1) }
+
+// take returns nil within an absent field.
+func (d *decoder) take(n uint64) []byte {
+	if d.absent {
+		return nil
+	}
+	d.check(n <= uint64(len(d.b)-d.at))
+	d.at += int(n)
+	return d.b[d.at-int(n) : d.at]
+}
+
+func (d *decoder) bytes() []byte { return d.take(d.uvarint()) }
+
+func (d *decoder) optional() []byte {
+	if n := d.uvarint(); n > 0 {
+		return d.take(n - 1)
+	}
+	return nil
+}
+
+// count returns -1 for nil.
+func (d *decoder) count() int {
+	n := d.uvarint()
+	d.check(n <= uint64(len(d.b)-d.at)+1)
+	return int(n) - 1
+}
+
+func (d *decoder) uint(w *node) uint64 {
+	if w.size == 1 && !d.absent {
+		return uint64(d.take(1)[0])
+	}
+	return d.uvarint()
+}
+
+func (d *decoder) float(w *node) float64 {
+	head := d.varint()
+	if scale := int(head & 3); scale != wholeFloat {
+		return unscale(head>>2, scale, w.size)
+	}
+	f := math.Float64frombits(binary.LittleEndian.Uint64(d.take(8)))
+	d.check(f-f == 0 && (w.size == 8 || float64(float32(f)) == f))
+	return f
+}
+
+// digits gives an integer's exact value, even in a float. Any other number has the fewest digits that tell it from its neighbours, as in JSON.
+func (d *decoder) digits(w *node) string {
+	switch w.kind {
+	case kindInt:
+		return strconv.FormatInt(d.varint(), 10)
+	case kindUint:
+		return strconv.FormatUint(d.uint(w), 10)
+	}
+	return digitsOf(d.float(w), w.size)
+}
+
+func digitsOf(f float64, size int) string {
+	if f == 0 {
+		return "0"
+	} else if f == math.Trunc(f) {
+		return strconv.FormatFloat(f, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(f, 'f', -1, 8*size)
+}
+
+func (d *decoder) text() string {
+	n := len(d.bytes())
+	if n == 0 {
+		return ""
+	} else if d.s == "" {
+		d.s = string(d.b)
+	}
+	return d.s[d.at-n : d.at]
+}
+
+// time chooses the zone as [time.Parse] does.
+func (d *decoder) time() time.Time {
+	t, offset := time.Unix(d.varint()+zeroTime, int64(d.uvarint())), 60*int(d.varint())
+	if offset == 0 {
+		return t.UTC()
+	} else if _, local := t.Zone(); local == offset {
+		return t
+	}
+	return t.In(time.FixedZone("", offset))
+}
+
+// bitmap says which of a struct's fields are present.
+type bitmap []byte
+
+func (d *decoder) bitmap(w *node) bitmap { return d.take(uint64(bitmapSize(w))) }
+
+func (b bitmap) has(i int) bool { return b != nil && b[i/8]&(1<<(i%8)) != 0 }
+
+// skip passes over a value, and reports whether it is zero or empty.
+func (d *decoder) skip(w *node) (blank bool) {
+	if d.absent {
+		return true
+	}
+	switch w.kind {
+	case kindBool, kindInt, kindDropped:
+		return d.uvarint() == 0
+	case kindUint:
+		return d.uint(w) == 0
+	case kindFloat:
+		return d.float(w) == 0
+	case kindText, kindDigits:
+		return len(d.bytes()) == 0
+	case kindRaw, kindBigFloat, kindAny:
+		return d.optional() == nil
+	case kindTime:
+		return d.time() == time.Time{}
+	case kindWord, kindSealed:
+		data, flags := d.leaf()
+		return data == nil || flags&wasZero != 0
+	}
+	d.enter()
+	blank = true
+	switch w.kind {
+	case kindPointer:
+		if blank = d.uvarint() == 0; !blank {
+			d.skip(w.elem)
+		}
+	case kindList, kindMap:
+		for range d.count() {
+			if blank = false; w.kind == kindMap {
+				d.skip(w.key)
+			}
+			d.skip(w.elem)
+		}
+	case kindArray:
+		if w.size == 0 {
+			d.uvarint()
+		}
+		for range w.size {
+			blank = d.skip(w.elem) && blank
+		}
+	case kindStruct:
+		present := d.bitmap(w)
+		for i, f := range w.fields {
+			if present.has(i) {
+				blank = d.skip(f.node) && blank
+			}
+		}
+	}
+	d.leave()
+	return blank
+}
+
+// isBlank is [decoder.skip] without moving on.
+func (d *decoder) isBlank(w *node) bool {
+	at := d.at
+	blank := d.skip(w)
+	d.at = at
+	return blank
+}

@@ -1,0 +1,62 @@
+package values
+
+import (
+	"encoding/json"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func digestOf[T any](t *testing.T, body string) [16]byte {
+	t.Helper()
+	var m T
+	if err := json.Unmarshal([]byte(body), &m); err != nil {
+		t.Fatal(err)
+	}
+	sum, err := codecOf(t, m).Digest(&m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sum
+}
+
+func TestDigestOutlivesFreeChanges(t *testing.T) {
+	type (
+		first struct {
+			Cents int32
+			Lines []struct{ Kind string }
+			Limit *int
+			By    map[string]int
+			Port  string
+			Extra json.RawMessage
+		}
+		later struct {
+			Peer  netip.Addr
+			Stage stage
+			Rate  json.Number
+			Due   time.Time
+			Note  json.RawMessage
+			*More
+			Extra json.RawMessage
+			Port  port
+			By    map[string]int
+			Limit *int
+			Lines []struct {
+				Grams int
+				Kind  string
+			}
+			Cents *float64
+		}
+	)
+	was := digestOf[first](t, `{"Cents":900,"Lines":[{"Kind":"toll"}],"By":{"a":1,"b":2},"Port":"OSL","Extra":{"a":[{"x":"<","y":9007199254740993}],"b":2}}`)
+	const same = `{"Cents":900,"By":{"b":2,"a":1},"Lines":[{"Grams":0,"Kind":"toll"}],"Port":"osl","Extra":{"b":2, "a":[{"y":9007199254740993,"x":"\u003c"}]},`
+	for more, alike := range map[string]bool{
+		`"Peer":"","Stage":"booked","Due":"0001-01-01T00:00:00Z","Limit":null,"Rate":0,"Note":null,"W":0`: true,
+		`"Cents":901`: false, `"Limit":0`: false, `"Stage":"loaded"`: false, `"Rate":1`: false, `"W":1`: false, `"Port":"BGO"`: false, `"Lines":[]`: false,
+		`"Extra":{"a":[{"x":"<","y":9007199254740992}],"b":2}`: false,
+	} {
+		if (digestOf[later](t, same+more+"}") == was) != alike {
+			t.Errorf("with %s, want the same digest: %v", more, alike)
+		}
+	}
+}

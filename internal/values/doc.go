@@ -1,0 +1,32 @@
+// Package values writes a program's values by their fields, and reads them in any later or earlier release.
+//
+// Each value is stored with its writer's schema, and a reader compares that with its own. So nothing is guessed from the
+// bytes, and no method of the program is probed. One table, [resolver.rule], says what a reader may do with what a writer
+// wrote. It compiles the reader, and the same pass gives the verdict on a deploy, so the two cannot disagree.
+//
+//	declare.go    what a program says of the types that cannot be seen through
+//	describe.go   what a Go type is stored as, and what is refused at start-up
+//	schema.go     that description, and its stored form
+//	encode.go     the writer, which refuses what would not come back
+//	decode.go     the bytes of each kind
+//	resolve.go    the table
+//	leaf.go       words and sealed types, which their own methods write
+//	codec.go      a type with its earlier forms, and the choice among those
+//	digest.go     the fingerprint of a message
+//
+// # When a value equals its own decoding
+//
+// Whoever keeps a value in memory in place of reading it again must know where the two differ. They do only here:
+//
+//   - A field that is not stored (`store:"-"`, or `json:"-"` in a type without marshalers) comes back zero, and Loaded runs.
+//   - Pointers, slices and maps that share memory, with each other or with anything outside, come back as separate copies.
+//     A slice loses its spare capacity.
+//   - An empty slice, map or json.RawMessage under omitempty comes back nil.
+//   - A time loses its monotonic reading and its zone's name and rules. It comes back in UTC if its offset is 0, or else in
+//     the local zone if that has the offset, or else in a fixed zone.
+//   - A word or a sealed type comes back as its unmarshaler makes it. That is equal by its method Equal, if it has one.
+//
+// A type that has only numbers, bools and strings, in structs and arrays, and no field that is left out, has none of these.
+//
+// Errors name types and fields, and never quote values.
+package values

@@ -1,0 +1,97 @@
+package values
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"reflect"
+	"unicode/utf8"
+	"unsafe"
+)
+
+// A leaf is a word or a sealed type: what its own marshaler wrote. Before that is its length plus 1, times 4, plus these flags.
+// A 0 alone is a Go zero that its methods cannot write or read.
+const (
+	wasZero = 1 << iota
+	echoes  // its writer wrote the same again after reading it, so a reader must too
+)
+
+func (n *node) isBinary() bool { return n.kind == kindSealed && n.size == 1 }
+
+// marshal returns bytes that are the caller's own, since the type may use its buffer again.
+func (n *node) marshal(p unsafe.Pointer) ([]byte, error) {
+	v := reflect.NewAt(n.typ, p).Interface()
+	if n.isBinary() {
+		data, err := v.(encoding.BinaryMarshaler).MarshalBinary()
+		return bytes.Clone(data), err
+	}
+	return json.Marshal(v)
+}
+
+// unmarshal gives the type a copy, which it may keep or change.
+func (n *node) unmarshal(data []byte, p unsafe.Pointer) error {
+	v := reflect.NewAt(n.typ, p).Interface()
+	if n.isBinary() {
+		return v.(encoding.BinaryUnmarshaler).UnmarshalBinary(bytes.Clone(data))
+	}
+	return json.Unmarshal(bytes.Clone(data), v)
+}
+
+// roundTrip returns what a leaf's marshaler writes, and what its unmarshaler makes of that, provided that it is equal.
+func (n *node) roundTrip(p unsafe.Pointer) ([]byte, reflect.Value, error) {
+	back := reflect.New(n.typ)
+	data, err := n.marshal(p)
+	if err != nil {
+		return nil, back, err
+	} else if !n.isBinary() && !utf8.Valid(data) {
+		return nil, back, errors.New("its MarshalJSON gave invalid UTF-8")
+	} else if err := n.unmarshal(data, back.UnsafePointer()); err != nil {
+		return nil, back, errors.New("it cannot be read back from what its marshaler wrote: " + err.Error())
+	}
+	return data, back, (&comparison{binary: n.isBinary()}).check(n.at(p), back.Elem())
+}
+
+func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
+	var flags uint64
+	if n.at(p).IsZero() {
+		flags = wasZero
+	}
+	data, back, err := n.roundTrip(p)
+	if err != nil && flags == wasZero {
+		e.b = append(e.b, 0)
+		return
+	} else if err != nil {
+		e.fail("cannot be saved as a %v: %v", n.typ, err)
+	} else if !n.isBinary() {
+		e.checkDepth(data, depth)
+	}
+	if n.kind == kindWord {
+		if again, err := n.marshal(back.UnsafePointer()); err == nil && bytes.Equal(again, data) {
+			flags |= echoes
+		}
+	}
+	e.uvarint(uint64(len(data)+1)<<2 | flags)
+	e.b = append(e.b, data...)
+}
+
+// leaf returns nil for a zero that has no bytes.
+func (d *decoder) leaf() (data []byte, flags uint64) {
+	head := d.uvarint()
+	if head == 0 {
+		return nil, 0
+	}
+	return d.take(head>>2 - 1), head & 3
+}
+
+func (n *node) readLeaf(data []byte, flags uint64, p unsafe.Pointer, path string) {
+	if n.unmarshal(data, p) != nil { // its error may quote the value
+		Misfit{Path: path, Why: "holds a value that its unmarshaler refuses"}.raise()
+	}
+	// A zero that is read as zero has lost nothing, whatever it is now called.
+	if flags&echoes != 0 && !(flags&wasZero != 0 && n.at(p).IsZero()) {
+		if again, err := n.marshal(p); err != nil || !bytes.Equal(again, data) {
+			Misfit{Path: path, Why: "holds a value that its type reads as another, or writes in another way"}.raise()
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package values
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"math/big"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+type (
+	of[T any]       struct{ V T }
+	omitting[T any] struct {
+		V T `json:",omitempty"`
+	}
+	two[T, U any] struct {
+		V T
+		W U
+	}
+	More      struct{ W int }
+	embedding struct {
+		V int
+		More
+	}
+	pointing struct {
+		V int
+		*More
+	}
+)
+
+// stage is a lenient enum: it takes a name that it does not know for its first.
+type stage int
+
+var stages = []string{"booked", "loaded", "landed"}
+
+func (s stage) MarshalText() ([]byte, error) { return []byte(stages[s]), nil }
+func (s *stage) UnmarshalText(text []byte) error {
+	*s = stage(max(0, slices.Index(stages, string(text))))
+	return nil
+}
+
+// port is a string that reads itself.
+type port string
+
+func (p *port) UnmarshalText(text []byte) error {
+	*p = port(strings.ToUpper(string(text)))
+	return nil
+}
+
+func codecOf(t testing.TB, value any, earlier ...any) *Codec {
+	t.Helper()
+	var types []reflect.Type
+	for _, e := range earlier {
+		types = append(types, reflect.TypeOf(e))
+	}
+	c, err := For(reflect.TypeOf(value), types...)
+	if len(earlier) == 0 {
+		c, err = ForState(reflect.TypeOf(value))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func pointerTo(value any) any { return withAddress(reflect.ValueOf(value)).Addr().Interface() }
+
+func save(t testing.TB, value any, earlier ...any) []byte {
+	t.Helper()
+	data, err := codecOf(t, value, earlier...).Encode(nil, pointerTo(value))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// load reads a value as the type of another.
+func load(t testing.TB, data []byte, like any) (any, error) {
+	t.Helper()
+	read := reflect.New(reflect.TypeOf(like))
+	err := codecOf(t, like).Decode(data, 0, read.Interface())
+	return read.Elem().Interface(), err
+}
+
+// The verdicts on a deploy, and on a value.
+const (
+	admitted, warned, refused = "admitted", "warned", "refused"
+	reads, waits              = true, false
+)
+
+func deploy(t testing.TB, wrote, reader any) string {
+	t.Helper()
+	misfits, err := Compare(codecOf(t, wrote).Schema(), codecOf(t, reader).Schema())
+	switch {
+	case err != nil:
+		t.Fatal(err)
+	case slices.ContainsFunc(misfits, func(m Misfit) bool { return m.Refused }):
+		return refused
+	case len(misfits) > 0:
+		return warned
+	}
+	return admitted
+}
+
+// change is a value that one release wrote, and what another makes of it. If it waits, only the type of that counts.
+type change struct {
+	name        string
+	wrote, want any
+	deploy      string
+	reads       bool
+}
+
+func (c change) check(t *testing.T) {
+	t.Helper()
+	if got := deploy(t, c.wrote, c.want); got != c.deploy {
+		t.Errorf("%s: the deploy is %s, want %s", c.name, got, c.deploy)
+	}
+	got, err := load(t, save(t, c.wrote), c.want)
+	if c.reads && (err != nil || !reflect.DeepEqual(got, c.want)) || !c.reads && !errors.As(err, new(Misfit)) {
+		t.Errorf("%s: %+v is read as %+v, %v", c.name, c.wrote, got, err)
+	}
+}
+
+func TestTable(t *testing.T) {
+	type (
+		swapped struct{ W, V int }
+		renamed struct{ U int }
+		tagged  struct {
+			U int `json:"u" store:"V"`
+		}
+		status uint8
+	)
+	for _, c := range []change{
+		{"a new field", of[int]{1}, two[int, *int]{V: 1}, admitted, reads},
+		{"another order", two[int, int]{1, 2}, swapped{2, 1}, admitted, reads},
+		{"a dropped field", two[int, []string]{1, []string{"a"}}, two[int, Dropped]{V: 1}, admitted, reads},
+		{"a field that is no longer dropped", two[int, Dropped]{V: 1}, two[int, string]{V: 1}, admitted, reads},
+		{"a dropped field that is gone", two[Dropped, int]{W: 1}, More{1}, admitted, reads},
+		{"a rename under a tag", of[int]{1}, tagged{1}, admitted, reads},
+		{"a field that is embedded", two[int, int]{1, 2}, embedding{1, More{2}}, admitted, reads},
+		{"a field that is embedded by pointer", two[int, int]{1, 2}, pointing{1, &More{2}}, admitted, reads},
+		{"a field that was embedded by pointer", pointing{1, &More{}}, two[int, int]{V: 1}, refused, reads},
+		{"the same, and nil", pointing{V: 1}, two[int, int]{}, refused, waits},
+
+		{"a wider integer", of[int32]{-7}, of[int64]{-7}, admitted, reads},
+		{"wider bytes", of[[]status]{[]status{1, 255}}, of[[]int]{[]int{1, 255}}, admitted, reads},
+		{"a narrower integer", of[int64]{127}, of[int8]{127}, warned, reads},
+		{"the same, and too large", of[int64]{128}, of[int8]{}, warned, waits},
+		{"a narrower unsigned", of[uint64]{256}, of[uint8]{}, warned, waits},
+		{"a negative as unsigned", of[int8]{-1}, of[uint64]{}, warned, waits},
+		{"the largest unsigned as signed", of[uint64]{math.MaxUint64}, of[int64]{}, warned, waits},
+		{"an integer as a float", of[int32]{123456790}, of[float64]{123456790}, admitted, reads},
+		{"an integer that a float would round", of[int]{123456790}, of[float32]{}, warned, waits},
+		{"a whole float as an integer", of[float64]{9}, of[int]{9}, warned, reads},
+		{"a fraction as an integer", of[float64]{9.5}, of[int]{}, warned, waits},
+		{"a wider float keeps its digits", of[float32]{0.1}, of[float64]{0.1}, admitted, reads},
+		{"and so goes back", of[float64]{0.1}, of[float32]{0.1}, warned, reads},
+		{"a float that would be rounded", of[float64]{math.Pi}, of[float32]{}, warned, waits},
+		{"a map's narrower keys", of[map[int]bool]{map[int]bool{1: true, 257: true}}, of[map[int8]bool]{}, warned, waits},
+
+		{"a new pointer", of[int]{}, of[*int]{new(0)}, admitted, reads},
+		{"a new pointer for an omitted 0", omitting[int]{}, omitting[*int]{}, admitted, reads},
+		{"new pointers in an absent array", of[[2]int]{}, of[[2]*int]{[2]*int{new(0), new(0)}}, admitted, reads},
+		{"a lost pointer", of[*int]{new(0)}, of[int]{}, refused, reads},
+		{"a lost pointer that is nil", omitting[*int]{}, of[int]{}, refused, waits},
+		{"the same, deep in a zero", of[of[[2]*int]]{}, of[of[[2]int]]{}, refused, waits},
+		{"a lost pointer to a zero that is now omitted", of[*int]{new(0)}, omitting[int]{}, refused, waits},
+
+		{"a lost field", two[int, int]{1, 2}, of[int]{}, refused, waits},
+		{"a lost field that is zero", two[int, stage]{V: 1}, of[int]{1}, refused, reads},
+		{"a lost field that points to zero", two[int, *int]{1, new(0)}, of[int]{}, refused, waits},
+		{"a lost field in a map", of[map[string]two[int, int]]{map[string]two[int, int]{"a": {1, 2}}}, of[map[string]of[int]]{}, refused, waits},
+		{"a rename, even of a zero", of[int]{}, renamed{}, refused, waits},
+
+		{"text as bytes", of[string]{"HELD"}, of[[]byte]{}, refused, waits},
+		{"empty bytes as raw JSON", of[[]byte]{[]byte{}}, of[json.RawMessage]{}, refused, waits},
+		{"a word as bytes", of[stage]{1}, of[[]byte]{}, refused, waits},
+		{"a word as its number", of[stage]{1}, of[int]{}, refused, waits},
+		{"a list as an array", of[[]int]{[]int{7}}, of[[3]int]{}, refused, waits},
+		{"a longer array", of[[2]int]{}, of[[3]int]{}, refused, waits},
+		{"a word as another", of[netip.Addr]{netip.MustParseAddr("10.1.2.3")}, of[stage]{}, admitted, waits},
+		{"a string that gains methods", of[string]{"OSL"}, of[port]{"OSL"}, admitted, reads},
+		{"the same, and they would change it", of[string]{"osl"}, of[port]{}, admitted, waits},
+		{"a string that loses them", of[port]{"OSL"}, of[string]{"OSL"}, admitted, reads},
+	} {
+		c.check(t)
+	}
+}
+
+type everything struct {
+	Flag    bool
+	Small   int8
+	Large   uint64
+	Floats  []float64
+	Single  float32
+	Text    string
+	Bytes   []byte
+	Empty   []int
+	None    [0]int
+	Digits  json.Number
+	Raw     json.RawMessage
+	At      time.Time
+	Any     any
+	Stage   stage
+	Total   *big.Int
+	Rate    *big.Float
+	Set     map[stage]struct{}
+	Grid    [2][2]uint16
+	Twice   **int
+	Next    *everything
+	Nothing []struct{}
+	*More
+}
+
+func anything() everything {
+	return everything{
+		Flag: true, Small: -128, Large: math.MaxUint64, Floats: []float64{0, 12.5, -0.001, math.Pi, 1e300, 5e-324}, Single: 0.1, Text: "Århus", Bytes: []byte{0, 255},
+		Empty: []int{}, Digits: "1e3", Raw: []byte(`{"to": "a & b"}`), At: time.Unix(1.8e9, 7).In(time.FixedZone("", 5*3600+13*60)),
+		Any: map[string]any{"a": []any{1.0, nil, "b"}}, Stage: 2, Total: big.NewInt(-1e15), Rate: big.NewFloat(1.5).SetMode(big.ToZero),
+		Set: map[stage]struct{}{0: {}, 1: {}}, Grid: [2][2]uint16{{0, 1}}, Twice: new(*int), Next: &everything{}, Nothing: make([]struct{}, 3), More: &More{},
+	}
+}
+
+func TestEveryKindComesBack(t *testing.T) {
+	for _, value := range []everything{{}, anything()} {
+		data := save(t, value)
+		if got, err := load(t, data, value); err != nil || !reflect.DeepEqual(got, value) {
+			t.Errorf("%+v is read as %+v, %v", value, got, err)
+		}
+		// By way of the stored schema, and not as the reader's own.
+		if got, err := load(t, save(t, of[everything]{value}), two[everything, int]{}); err != nil || !reflect.DeepEqual(got, two[everything, int]{V: value}) {
+			t.Errorf("%+v is read as %+v, %v", value, got, err)
+		}
+		if again := save(t, value); !slices.Equal(again, data) {
+			t.Error("an unchanged value has other bytes")
+		}
+	}
+}
+
+func TestEmptyListUnderOmitemptyComesBackNil(t *testing.T) {
+	change{"a list", omitting[[]int]{[]int{}}, omitting[[]int]{}, admitted, reads}.check(t)
+	change{"a map", omitting[map[int]int]{map[int]int{}}, omitting[map[int]int]{}, admitted, reads}.check(t)
+	change{"raw JSON", omitting[json.RawMessage]{[]byte{}}, omitting[json.RawMessage]{}, admitted, reads}.check(t)
+}
+
+func TestEnumIsReadByItsName(t *testing.T) {
+	defer func(was []string) { stages = was }(stages)
+	first, last := save(t, omitting[stage]{0}), save(t, of[stage]{2})
+	stages = []string{"loaded", "booked"}
+	if got, err := load(t, first, omitting[stage]{}); err != nil || got != (omitting[stage]{1}) {
+		t.Errorf("a zero that has been renumbered is read as %v, %v", got, err)
+	}
+	if got, err := load(t, last, of[stage]{}); !errors.As(err, new(Misfit)) {
+		t.Errorf("a name that is gone is read as %v, %v", got, err)
+	}
+}
+
+func TestSchemaDoesNotDependOnGoTypes(t *testing.T) {
+	type same struct{ V int }
+	if a, b := codecOf(t, two[of[int], of[int]]{}).Schema(), codecOf(t, two[same, of[int]]{}).Schema(); !slices.Equal(a, b) {
+		t.Errorf("%q, %q", a, b)
+	}
+	type tree struct {
+		Kids  []tree `json:"kids,omitempty"`
+		Ports map[port]*int8
+	}
+	if got, want := Describe(codecOf(t, tree{}, of[bool]{}).Schema()), "{kids? [](as the whole), Ports map[string with marshalers]*int8}, converted from {V bool}"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
