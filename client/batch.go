@@ -160,15 +160,16 @@ func decodeAck(answer []byte, outcomes []outcome) error {
 // decodeResults reads an [api.BatchResults] into outcomes, in a single pass.
 func decodeResults(answer []byte, outcomes []outcome) error {
 	type flatResult struct {
-		Status    int            `json:"status"`
-		Position  ident.Position `json:"position"`
-		Token     ident.Token    `json:"token"`
-		Duplicate bool           `json:"duplicate"`
-		Reply     jsontext.Value `json:"reply"`
-		Code      api.Code       `json:"code"`
-		Detail    string         `json:"detail"`
-		Settled   bool           `json:"settled"`
-		ActorOnly bool           `json:"actor_only"`
+		Status    int              `json:"status"`
+		Position  ident.Position   `json:"position"`
+		Token     ident.Token      `json:"token"`
+		Duplicate bool             `json:"duplicate"`
+		Reply     jsontext.Value   `json:"reply"`
+		Code      api.Code         `json:"code"`
+		Detail    string           `json:"detail"`
+		Settled   bool             `json:"settled"`
+		ActorOnly bool             `json:"actor_only"`
+		First     *api.FirstAnswer `json:"first"`
 	}
 	document := struct {
 		Results []flatResult `json:"results"`
@@ -182,7 +183,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 	for i, r := range document.Results {
 		if r.Status == http.StatusOK && r.Position > 0 {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
-		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled, ActorOnly: r.ActorOnly}); problem.Genuine(r.Status) {
+		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled, ActorOnly: r.ActorOnly, First: r.First}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem
 		} else {
 			return fmt.Errorf("a send got status %d and code %q, which no Keelhaul node would give it", r.Status, r.Code)

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/values/members"
 )
 
 // Config describes a [Client]. Only URLs is required.
@@ -76,6 +77,8 @@ type Client struct {
 	name           string // and requests: see [api.Attempt]
 	requests       atomic.Uint64
 	lateReads      chan struct{} // a slot for each that is under way
+
+	outlines atomic.Pointer[members.Program] // as a node last gave them, if any was asked
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc

@@ -43,6 +43,10 @@ func (e *BlockedError) Error() string {
 // A refusal also has the Position of the turn that refused.
 type Error = api.Error
 
+// FirstAnswer is what an id was first answered: the Position and Token of its turn, and a Reply, or
+// if it was Refused a Reason. An [Error] with [CodeIDUnverified] has it as First.
+type FirstAnswer = api.FirstAnswer
+
 // Code is the stable name of a way to fail.
 type Code = api.Code
 
@@ -51,6 +55,7 @@ type Code = api.Code
 const (
 	CodeRefused         = api.CodeRefused       // the handler said no; the same id gets the same answer
 	CodeIDReused        = api.CodeIDReused      // this id has had its turn, with another message or body. Under a new id, the same event would count twice
+	CodeIDUnverified    = api.CodeIDUnverified  // this id has had its turn, and after a change of type nothing shows whether with this message. The Error's First is its answer
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running
 	CodeExpired         = api.CodeExpired       // a watch came too late; the Position is the oldest that it can have, or 0 after a forced recovery. Or a doubt has outlived its id
 	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore; make a new Client

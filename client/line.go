@@ -333,7 +333,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	}
 	again := problem != nil && problem.Code == api.CodeInvalid && k.rewrap()
 	switch {
-	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
+	case o.err == nil, problem != nil && problem.Code.Spent():
 		// The journal has spoken for this id, and so for every earlier attempt too.
 		if k.done != nil { // or else its caller may yet repeat it
 			k.endDoubt()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/members"
 )
 
 // Listed is an actor's Key, and the Position of its latest turn.
@@ -50,7 +50,7 @@ func items[K ~string, V any](ctx context.Context, c *Client, of ident.Actor, col
 		decoded := make([]Item[K, V], len(page.Items))
 		for i, item := range page.Items {
 			decoded[i].Key = K(item.Key)
-			if err := schema.DecodeResponse(item.Value, &decoded[i].Value); err != nil {
+			if err := decode(ctx, c, of, members.Item(of.Type, collection), item.Value, &decoded[i].Value); err != nil {
 				return nil, "", fmt.Errorf("decoding %q in the collection %s of %v: %w", item.Key, collection, of, err)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/values/members"
 	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
@@ -38,7 +39,7 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	if err != nil {
 		return reply, err
 	}
-	if err := schema.DecodeResponse(ack.Reply, &reply); err != nil {
+	if err := decode(ctx, c, ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return reply, nil
@@ -71,7 +72,8 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	return Message{Type: actorType, Key: string(to), Name: name, ID: id, Body: body}, nil
 }
 
-// Read returns an actor's state, as [Client.Read] does.
+// Read returns an actor's state, as [Client.Read] does. The nodes' type may have more fields than S,
+// or fewer. If it has renamed or moved one, Read fails rather than give a zero, as [Ask] and [Items] do.
 func Read[S any](ctx context.Context, c *Client, key actor.Key[S]) (S, error) {
 	var state S
 	actorType, err := typeName[S](c)
@@ -82,7 +84,7 @@ func Read[S any](ctx context.Context, c *Client, key actor.Key[S]) (S, error) {
 	if err != nil {
 		return state, err
 	}
-	if err := schema.DecodeResponse(read.State, &state); err != nil {
+	if err := decode(ctx, c, ident.Actor{Type: actorType, Key: string(key)}, members.State(actorType), read.State, &state); err != nil {
 		return state, fmt.Errorf("decoding the state of %s/%s: %w", actorType, key, err)
 	}
 	return state, nil

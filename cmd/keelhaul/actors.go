@@ -80,6 +80,8 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 					return fmt.Errorf("%w\nDo not send %q again; read the actor's state to see whether it was applied", err, id)
 				} else if errors.Is(err, client.ErrUnknown) {
 					return fmt.Errorf("%w\nTo settle it, send it again with --id %q", err, id)
+				} else if problem, ok := errors.AsType[*api.Error](err); ok && problem.First != nil {
+					return errors.Join(err, c.printFirst(id, problem))
 				} else if err != nil {
 					return err
 				}
@@ -100,6 +102,22 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 	}
 	cmd.Flags().StringVar(&id, "id", "", "the message's id (default: a random one)")
 	return cmd
+}
+
+// printFirst shows the answer that an id has had, where that may have been to another message.
+func (c *cli) printFirst(id string, problem *api.Error) error {
+	document := struct {
+		ID string `json:"id"`
+		*api.Error
+	}{id, problem}
+	return c.print(document, func(w io.Writer) {
+		first, outcome := problem.First, "applied"
+		if first.Refused {
+			outcome = "refused"
+		}
+		row(w, "ID", "POSITION", "TOKEN", "FIRST OUTCOME", "FIRST ANSWER")
+		row(w, id, first.Position, first.Token, outcome, escapeControls(first.Reason+string(first.Reply)))
+	})
 }
 
 // readInput reads a body from standard input. That read cannot be interrupted, so it is left behind when ctx ends.

@@ -76,6 +76,7 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 		"GET /healthz":                        ".........",
 		"GET /readyz":                         ".........",
 		"GET /v1/cluster":                     "11.......",
+		"GET /v1/outlines":                    "11.......",
 		"GET /v1/cluster/routes":              "11.......",
 		"GET /nowhere":                        "11.......",
 		"GET /metrics":                        "11.33333.",

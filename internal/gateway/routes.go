@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
+	"github.com/keelhaul/keelhaul/internal/values/members"
 )
 
 // route is one operation of the API. An error from serve becomes the response.
@@ -71,6 +72,7 @@ func (g *Gateway) newRoutes() routes {
 			"/readyz":             get("readyz", g.readyz).to(anyone),
 			"/metrics":            get("metrics", g.scrape).to(readers),
 			"/openapi.json":       get("openapi", describe(g.Types)).to(anyToken),
+			members.Path:          get("outlines", outlines(g.Types)).to(anyToken),
 			"/v1/keys":            get("keys", g.keys),
 		},
 	}
@@ -177,6 +179,12 @@ func describe(types app.Registry) func(*exchange) error {
 		}
 		return err
 	}
+}
+
+// outlines serves GET /v1/outlines.
+func outlines(types app.Registry) func(*exchange) error {
+	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
+	return func(x *exchange) error { return x.respond(program()) }
 }
 
 func noSuchRoute(x *exchange) error {

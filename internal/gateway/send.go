@@ -120,7 +120,11 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		}
 	}
 	var atHosts time.Duration
-	for _, r := range results {
+	for i, r := range results {
+		if r.Err != nil && r.Err.Code == api.CodeIDUnverified && !api.KnowsCode(x.r.Header, r.Err.Code) {
+			results[i].Err = new(*r.Err)
+			results[i].Err.Code = api.CodeIDReused
+		}
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)
 	}
@@ -188,10 +192,10 @@ func (f *flight) record(i int, r api.Result) {
 		f.again <- i
 		return
 	}
-	if f.replies+len(r.Ack.Reply) > limits.Answer || !f.memory.hasRoom(len(r.Ack.Reply)) {
+	if f.replies+r.ReplyBytes() > limits.Answer || !f.memory.hasRoom(r.ReplyBytes()) {
 		r = api.Result{Err: errReplyLeftOut}
 	}
-	f.results[i], f.replies = r, f.replies+len(r.Ack.Reply)
+	f.results[i], f.replies = r, f.replies+r.ReplyBytes()
 	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
 		f.shed = append(f.shed, i)
 	}

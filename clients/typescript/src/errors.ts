@@ -1,6 +1,17 @@
+import { parse } from "./json.js";
+
 /** The base of this package's errors. After any but {@link Unknown}, a send has not changed the state, and never will. */
 export class KeelhaulError extends Error {
   override name = "KeelhaulError";
+}
+
+/** What an id was first answered: a `reply`, or if the handler `refused`, a `reason`. */
+export interface FirstAnswer {
+  position: number;
+  token: number;
+  refused?: boolean;
+  reason?: string;
+  reply?: unknown;
 }
 
 /** A node's answer. Branch on `code`; `detail` is for people. */
@@ -8,6 +19,11 @@ export class Problem extends KeelhaulError {
   override name = "Problem";
   /** The cluster has barred all of the message's earlier attempts. */
   settled = false;
+  /**
+   * The code "id_unverified" says that the id has had its turn, and that after a change of the message's type nothing
+   * shows whether with this message. This is then the answer that it had.
+   */
+  first?: FirstAnswer;
 
   constructor(
     readonly status: number,
@@ -72,6 +88,7 @@ const statuses: Record<string, number> = {
   unknown_message: 404,
   method_not_allowed: 405,
   id_reused: 409,
+  id_unverified: 409,
   expired: 410,
   too_large: 413,
   wrong_cluster: 421,
@@ -92,10 +109,11 @@ export function verdictOf(status: number, text: string): Problem | undefined {
 /** Reads an error's body, if it has the form of a node's. */
 export function problemOf(text: string): Problem | undefined {
   try {
-    const { status, code, detail, position, settled } = JSON.parse(text);
+    const { status, code, detail, position, settled, first } = parse(text) as Problem;
     if (typeof status !== "number" || typeof code !== "string") return undefined;
     const problem = new (code === "refused" ? Refused : Problem)(status, code, detail, position);
     problem.settled = settled === true;
+    if (first) problem.first = first;
     return problem;
   } catch {
     return undefined;

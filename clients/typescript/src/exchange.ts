@@ -14,6 +14,8 @@ const longestDistanceMs = 15_000;
 /** Round trips of a request that needs a new connection. */
 const mostTrips = 3;
 export const standingPath = "/v1/cluster?brief=true";
+/** Without it, a node keeps the newer codes from a client that gives an echo. */
+const codesHeader = "Keelhaul-Codes";
 /** Drawn for each attempt, and repeated by the node. */
 const echoHeader = "Keelhaul-Echo";
 export const ackMembers = ["position", "token", "duplicate", "reply"];
@@ -153,6 +155,7 @@ export class Node {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const echo = (headers[echoHeader] = crypto.randomUUID());
+    headers[codesHeader] = "id_unverified";
     const path = request.path.split("?")[0]!;
     if (path.includes("%")) headers["Keelhaul-Path"] = path; // so that the node can tell if a proxy has changed it
     if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store

@@ -3,5 +3,5 @@
 export { Actor, type CallOptions, type SendOptions } from "./actor.js";
 export { Client, type ClientOptions } from "./client.js";
 export type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
-export { Blocked, KeelhaulError, Problem, Refused, Unavailable, Unknown } from "./errors.js";
+export { Blocked, type FirstAnswer, KeelhaulError, Problem, Refused, Unavailable, Unknown } from "./errors.js";
 export type { Fetch } from "./exchange.js";

@@ -13,7 +13,8 @@ import { Blocked, Problem, Unavailable } from "./errors.js";
 import { type Moment, moment } from "./exchange.js";
 import type { ActorRequest, Limit, Nodes } from "./nodes.js";
 
-const final = ["refused", "id_reused"]; // these speak for every attempt with the id, and not only for the last
+// These speak for every attempt with the id, and not only for the last.
+const final = ["refused", "id_reused", "id_unverified"];
 const longestTimerMs = 2 ** 31 - 1;
 const maxDoubtStarts = 2 ** 16;
 

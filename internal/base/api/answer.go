@@ -36,6 +36,8 @@ func AskFresh(r *http.Request) {
 	r.Header.Set(HeaderEcho, strconv.FormatUint(rand.Uint64(), 36))
 	if r.Method == http.MethodGet {
 		r.Header.Set("Cache-Control", "no-cache") // nodes of earlier releases do not say no-store
+	} else {
+		r.Header.Set(HeaderCodes, string(CodeIDUnverified))
 	}
 }
 

@@ -40,18 +40,19 @@ func (r Result) MarshalJSON() ([]byte, error) {
 func (r *Result) UnmarshalJSON(data []byte) error {
 	var both struct {
 		Ack
-		Status    int    `json:"status"`
-		Code      Code   `json:"code"`
-		Detail    string `json:"detail"`
-		Settled   bool   `json:"settled"`
-		ActorOnly bool   `json:"actor_only"`
+		Status    int          `json:"status"`
+		Code      Code         `json:"code"`
+		Detail    string       `json:"detail"`
+		Settled   bool         `json:"settled"`
+		ActorOnly bool         `json:"actor_only"`
+		First     *FirstAnswer `json:"first"`
 	}
 	if err := json.Unmarshal(data, &both); err != nil {
 		return err
 	}
 	*r = Result{Ack: both.Ack}
 	if both.Status != 200 {
-		*r = Result{Err: &Error{both.Status, both.Code, both.Detail, both.Position, both.Settled, both.ActorOnly}}
+		*r = Result{Err: &Error{both.Status, both.Code, both.Detail, both.Position, both.Settled, both.ActorOnly, both.First}}
 	}
 	return nil
 }

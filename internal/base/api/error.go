@@ -23,6 +23,7 @@ const (
 	CodeUnknownType        Code = "unknown_type"
 	CodeUnknownMessage     Code = "unknown_message"
 	CodeIDReused           Code = "id_reused"
+	CodeIDUnverified       Code = "id_unverified" // the id has had its turn, and nothing shows whether with this message
 	CodeAlreadyInitialized Code = "already_initialized"
 	CodeConflict           Code = "conflict" // an operator's request does not fit the cluster's state
 	CodeExpired            Code = "expired"  // the history no longer has that turn
@@ -48,6 +49,7 @@ var statuses = map[Code]int{
 	CodeUnknownType:         http.StatusNotFound,
 	CodeUnknownMessage:      http.StatusNotFound,
 	CodeIDReused:            http.StatusConflict,
+	CodeIDUnverified:        http.StatusConflict,
 	CodeAlreadyInitialized:  http.StatusConflict,
 	CodeConflict:            http.StatusConflict,
 	CodeExpired:             http.StatusGone,
@@ -89,6 +91,8 @@ type Error struct {
 	Settled bool `json:"settled,omitempty"`
 	// ActorOnly says of a 503 that the actor's host gave it, for a reason which does not hold up the shard's other actors.
 	ActorOnly bool `json:"actor_only,omitempty"`
+	// First is the answer that the id has had, if it cannot be told whether that was to this message.
+	First *FirstAnswer `json:"first,omitempty"`
 }
 
 // Errorf makes an error whose detail says what failed and what to do. That may

@@ -181,13 +181,15 @@ func (c *call) finish(a *pb.Answer) {
 // but those that rest on a saved turn: a later host may have more room, another state
 // or a newer program, and the earlier try may reach it.
 func speaksOfOneTry(code api.Code) bool {
-	switch code {
-	case "", api.CodeRefused, api.CodeIDReused, api.CodeNotFound:
-		return false
-	}
-	return !code.Uncertain()
+	return code != "" && code != api.CodeNotFound && !code.Spent() && !code.Uncertain()
 }
 
 func final(err *api.Error) *pb.Answer {
-	return &pb.Answer{Outcome: pb.Outcome_DONE, Code: string(err.Code), Detail: err.Detail, Position: uint64(err.Position), Settled: err.Settled, ActorOnly: err.ActorOnly}
+	a := &pb.Answer{Outcome: pb.Outcome_DONE, Code: string(err.Code), Detail: err.Detail, Position: uint64(err.Position), Settled: err.Settled, ActorOnly: err.ActorOnly}
+	if first := err.First; first != nil {
+		if a.Position, a.Token, a.Json = uint64(first.Position), uint64(first.Token), first.Reply; first.Refused {
+			a.FirstRefusal = &first.Reason
+		}
+	}
+	return a
 }

@@ -204,5 +204,9 @@ func errorOf(a *pb.Answer) *api.Error {
 		return nil
 	}
 	code := api.Code(a.Code)
-	return &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled, ActorOnly: a.ActorOnly}
+	err := &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled, ActorOnly: a.ActorOnly}
+	if code == api.CodeIDUnverified {
+		err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(a.Token), Refused: a.FirstRefusal != nil, Reason: a.GetFirstRefusal(), Reply: a.Json}
+	}
+	return err
 }

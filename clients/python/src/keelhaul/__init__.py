@@ -9,7 +9,7 @@ with keelhaul.Client(["http://127.0.0.1:7700"]) as client:
 from ._actor import Actor
 from ._client import Client
 from ._documents import Ack, Snapshot, Turn
-from ._errors import Blocked, Error, Problem, Refused, Unavailable, Unknown
+from ._errors import Blocked, Error, FirstAnswer, Problem, Refused, Unavailable, Unknown
 
 __all__ = [
     "Ack",
@@ -17,6 +17,7 @@ __all__ = [
     "Blocked",
     "Client",
     "Error",
+    "FirstAnswer",
     "Problem",
     "Refused",
     "Snapshot",

@@ -1,5 +1,6 @@
 """The ways to fail. After any but Unknown, a send has not changed the state and never will."""
 
+from dataclasses import dataclass
 from typing import Any
 
 
@@ -7,16 +8,31 @@ class Error(Exception):
     """The base of this package's errors."""
 
 
+@dataclass(frozen=True)
+class FirstAnswer:
+    """What an id was first answered: a `reply`, or if the handler `refused`, a `reason`."""
+
+    position: int
+    token: int
+    refused: bool
+    reason: str
+    reply: Any
+
+
 class Problem(Error):
     """A node's answer. Branch on `code`; `detail` is for people.
 
     `position` is that of the turn that refused or, with the code "expired", of the oldest turn still kept.
+
+    The code "id_unverified" says that the id has had its turn, and that after a change of the message's type
+    nothing shows whether with this message. `first` is then the answer that it had.
     """
 
     def __init__(self, status: int, code: str, detail: str, position: int | None = None) -> None:
         super().__init__(status, code, detail, position)
         self.status, self.code, self.detail, self.position = status, code, detail, position
         self.settled = False  # the cluster has barred all of the message's earlier attempts
+        self.first: FirstAnswer | None = None
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}"
@@ -70,6 +86,7 @@ _STATUSES = {
     "unknown_message": 404,
     "method_not_allowed": 405,
     "id_reused": 409,
+    "id_unverified": 409,
     "expired": 410,
     "too_large": 413,
     "wrong_cluster": 421,
@@ -94,4 +111,7 @@ def problem_of(document: dict[str, Any]) -> Problem:
     kind = Refused if document["code"] == "refused" else Problem
     problem = kind(document["status"], document["code"], document["detail"], document.get("position"))
     problem.settled = document.get("settled") is True
+    if isinstance(first := document.get("first"), dict):
+        refused, reason = first.get("refused") is True, first.get("reason", "")
+        problem.first = FirstAnswer(first["position"], first["token"], refused, reason, first.get("reply"))
     return problem

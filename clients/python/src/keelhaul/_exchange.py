@@ -32,6 +32,7 @@ MAX_SPARE_ASKS, SPARE_ASK_WAIT = 256, 1.0
 STANDING = "/v1/cluster?brief=true"
 BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # no answer, or not a node's
 
+CODES = "Keelhaul-Codes"  # without it, a node keeps the newer codes from a client that gives an echo
 ECHO = "Keelhaul-Echo"  # drawn for each attempt, and repeated by the node
 ACK = ("position", "token", "duplicate", "reply")
 MAX_INTERIM_ANSWERS = 32
@@ -206,6 +207,7 @@ class Node:
     def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, _FinalResponse]:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
+        headers[CODES] = b"id_unverified"
         if "%" in (path := request.path.partition("?")[0]):  # so that the node can tell if a proxy has changed it
             headers["Keelhaul-Path"] = path.encode()
         if request.body is None:

@@ -22,7 +22,8 @@ from ._errors import Blocked, Problem, Unavailable
 from ._exchange import Moment, Request, moment
 from ._nodes import Nodes
 
-FINAL = {"refused", "id_reused"}  # these speak for every attempt with the id, and not only for the last
+# These speak for every attempt with the id, and not only for the last.
+FINAL = {"refused", "id_reused", "id_unverified"}
 MAX_DOUBT_STARTS = 1 << 16
 
 

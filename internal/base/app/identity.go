@@ -1,0 +1,12 @@
+package app
+
+// Identity says what a client's message means to its handler, however it was spelt.
+type Identity struct {
+	// Schema is the short id of the schema that the body was read with.
+	Schema uint32
+	// Digest is that of the value. It is zero if the value has parts that no digest covers.
+	Digest [16]byte
+}
+
+// Known reports whether there is a digest.
+func (i Identity) Known() bool { return i.Digest != [16]byte{} }
