@@ -19,7 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/members"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 // Config describes a [Client]. Only URLs is required.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/members"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/members"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 // Listed is an actor's Key, and the Position of its latest turn.

@@ -10,8 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
-	"github.com/keelhaul/keelhaul/internal/values/members"
 )
 
 // route is one operation of the API. An error from serve becomes the response.

@@ -1,0 +1,200 @@
+// Package members lets a client tell a field that has moved from one that was added.
+//
+// An answer is JSON, which leaves out empty fields. So when it has a member that the client's type
+// lacks, and lacks a field that the type has, it may be of a release that has added one field, or of one
+// that has renamed or moved it. To show a zero is right in the first case and wrong in the second, and
+// the answer looks the same in both. Only the [Outline] of the node's own type can say.
+package members
+
+import (
+	"bytes"
+	"cmp"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/keelhaul/keelhaul/internal/values/schema"
+)
+
+// Outline has the names that a Go type's JSON may have, at any depth. Its first
+// part is the whole type. Parts refer to each other by index, since a type may contain itself.
+type Outline []Part
+
+// Part is a struct, a list or a map. One with neither Members nor Elem is anything else, and is not looked into.
+type Part struct {
+	// Members is by name in lower case, as encoding/json matches them.
+	Members map[string]int `json:"members,omitzero"`
+	Elem    *int           `json:"elem,omitempty"`
+	// Dropped marks a field that is read and discarded.
+	Dropped bool `json:"dropped,omitempty"`
+}
+
+var outlines sync.Map // by reflect.Type
+
+// Of is the outline of a type.
+func Of(t reflect.Type) Outline {
+	o, known := outlines.Load(t)
+	if !known {
+		d := describer{at: map[reflect.Type]int{}}
+		d.describe(t)
+		o, _ = outlines.LoadOrStore(t, d.parts)
+	}
+	return o.(Outline)
+}
+
+type describer struct {
+	parts Outline
+	at    map[reflect.Type]int
+}
+
+func (d *describer) describe(t reflect.Type) int {
+	for t.Kind() == reflect.Pointer && t.Name() == "" {
+		t = t.Elem()
+	}
+	if i, known := d.at[t]; known {
+		return i
+	}
+	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[schema.Dropped]()}
+	d.at[t], d.parts = i, append(d.parts, p)
+	switch kind := t.Kind(); {
+	case has[json.Marshaler](t), has[json.Unmarshaler](t), has[encoding.TextMarshaler](t):
+	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
+		p.Elem = new(d.describe(t.Elem()))
+	case kind == reflect.Struct:
+		p.Members = d.members(t)
+	}
+	d.parts[i] = p
+	return i
+}
+
+func has[Method any](t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[Method]())
+}
+
+// members goes through embedded structs level by level, since the shallowest field of a name is the one that counts.
+func (d *describer) members(t reflect.Type) map[string]int {
+	found, seen := map[string]int{}, map[reflect.Type]bool{t: true}
+	for queue := []reflect.Type{t}; len(queue) > 0; queue = queue[1:] {
+		for f := range queue[0].Fields() {
+			tag, inner := f.Tag.Get("json"), f.Type
+			if inner.Kind() == reflect.Pointer {
+				inner = inner.Elem()
+			}
+			given, _, _ := strings.Cut(tag, ",")
+			name, embeds := strings.ToLower(cmp.Or(given, f.Name)), f.Anonymous && inner.Kind() == reflect.Struct
+			switch _, taken := found[name]; {
+			case tag == "-", !f.IsExported() && !embeds:
+			case embeds && given == "":
+				if !seen[inner] {
+					seen[inner], queue = true, append(queue, inner)
+				}
+			case !taken:
+				found[name] = d.describe(f.Type)
+			}
+		}
+	}
+	return found
+}
+
+func (o Outline) part(i int) Part {
+	if i < 0 || i >= len(o) {
+		return Part{}
+	}
+	return o[i]
+}
+
+// Ambiguous reports whether some valid JSON both has a member that the type lacks, and lacks one of its fields.
+func (o Outline) Ambiguous(data []byte) bool {
+	w := walk(data, o, nil)
+	return w.surplus && w.absent
+}
+
+// ErrOtherWriter means that an outline is not that of the type that wrote the JSON.
+var ErrOtherWriter = errors.New("it has a field that neither this program's type nor the node's has, and so a field that it lacks may have been renamed")
+
+// Check fails if some valid JSON lacks one of the type's fields because its writer has no such field.
+func (o Outline) Check(data []byte, writer Outline) error {
+	switch w := walk(data, o, writer); {
+	case w.moved != "":
+		return fmt.Errorf("the node's type has no field %q, and has others that this program's lacks, so it may have moved: build this program with the nodes' types", w.moved)
+	case w.foreign:
+		return ErrOtherWriter
+	}
+	return nil
+}
+
+// walker goes through JSON beside the outlines of its reader and its writer.
+type walker struct {
+	dec            *jsontext.Decoder
+	reader, writer Outline
+
+	surplus, absent bool
+	foreign         bool   // some member is not the writer's either
+	moved           string // an absent field that the writer lacks
+}
+
+func walk(data []byte, reader, writer Outline) *walker {
+	w := &walker{dec: jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)), reader: reader, writer: writer}
+	_ = w.value(reader.part(0), writer.part(0)) // the JSON has been decoded, so its syntax is sound
+	return w
+}
+
+func (w *walker) value(mine, theirs Part) error {
+	open := w.dec.PeekKind()
+	if open != '{' && open != '[' || mine.Members == nil && mine.Elem == nil && theirs.Members == nil && theirs.Elem == nil {
+		return w.dec.SkipValue()
+	} else if _, err := w.dec.ReadToken(); err != nil {
+		return err
+	}
+	var given map[string]bool
+	if mine.Members != nil {
+		given = make(map[string]bool, len(mine.Members))
+	}
+	for next := w.dec.PeekKind(); next != '}' && next != ']'; next = w.dec.PeekKind() {
+		name := ""
+		if open == '{' {
+			token, err := w.dec.ReadToken()
+			if err != nil {
+				return err
+			}
+			name = strings.ToLower(token.String())
+		}
+		myPart, known := w.reader.within(mine, name)
+		theirPart, written := w.writer.within(theirs, name)
+		if given != nil && known {
+			given[name] = true
+		}
+		w.surplus = w.surplus || !known
+		w.foreign = w.foreign || !written && (!known || given == nil)
+		if err := w.value(myPart, theirPart); err != nil {
+			return err
+		}
+	}
+	for name, i := range mine.Members {
+		if given[name] || w.reader.part(i).Dropped {
+			continue
+		}
+		w.absent = true
+		if field, written := w.writer.within(theirs, name); (!written || field.Dropped) && (w.moved == "" || name < w.moved) {
+			w.moved = name
+		}
+	}
+	_, err := w.dec.ReadToken()
+	return err
+}
+
+// within is the part for a member or an element. It reports false only for a name that a struct lacks.
+func (o Outline) within(p Part, name string) (Part, bool) {
+	if p.Elem != nil {
+		return o.part(*p.Elem), true
+	} else if i, has := p.Members[name]; has {
+		return o.part(i), true
+	}
+	return Part{}, p.Members == nil
+}

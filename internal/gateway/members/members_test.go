@@ -1,0 +1,104 @@
+package members
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/values/schema"
+)
+
+type (
+	fee     struct{ Kind string }
+	invoice struct {
+		Cents int `json:",omitempty"`
+		Fees  []fee
+	}
+	Shared struct{ Cents int }
+	tree   struct {
+		Cents int
+		Next  map[string]*tree
+	}
+)
+
+func outline[T any]() Outline { return Of(reflect.TypeFor[T]()) }
+
+func TestAMovedFieldIsToldFromAnAddedOne(t *testing.T) {
+	type renamedTree struct {
+		Amount int
+		Next   map[string]*renamedTree
+	}
+	for _, c := range []struct {
+		name           string
+		reader, writer Outline
+		data, want     string
+	}{
+		{"added, beside an empty field", outline[invoice](), outline[struct {
+			invoice
+			Note string
+		}](), `{"Fees":null,"Note":"paid"}`, ""},
+		{"added in a list", outline[invoice](), outline[struct {
+			*Shared
+			Fees []struct{ Kind, Note string }
+		}](), `{"Fees":[{"Kind":"toll","Note":"paid"}]}`, ""},
+		{"renamed", outline[invoice](), outline[struct {
+			Amount int
+			Fees   []fee
+		}](), `{"Amount":900,"Fees":[]}`, `no field "cents"`},
+		{"renamed, with the old name dropped", outline[invoice](), outline[struct {
+			Cents  schema.Dropped
+			Amount int
+			Fees   []fee
+		}](), `{"Amount":900,"Fees":[]}`, `no field "cents"`},
+		{"moved down", outline[invoice](), outline[struct {
+			Fees []struct {
+				Kind  string
+				Cents int
+			}
+		}](), `{"Fees":[{"Kind":"toll","Cents":900}]}`, `no field "cents"`},
+		{"moved up", outline[invoice](), outline[struct {
+			Cents int
+			Kind  string
+			Fees  []struct{}
+		}](), `{"Cents":1,"Kind":"toll","Fees":[{}]}`, `no field "kind"`},
+		{"renamed in a recursive type", outline[tree](), outline[renamedTree](), `{"Next":{"a":{"Amount":900}}}`, `no field "cents"`},
+		{"written by a third release", outline[invoice](), outline[invoice](), `{"Amount":900,"Fees":[]}`, ErrOtherWriter.Error()},
+		{"moved into an addition since the outline was fetched", outline[invoice](), outline[struct {
+			invoice
+			Extra fee
+		}](), `{"Fees":[],"Extra":{"Cents":900}}`, ErrOtherWriter.Error()},
+	} {
+		if !c.reader.Ambiguous([]byte(c.data)) {
+			t.Errorf("%s: the answer passes without a look at its writer", c.name)
+		}
+		if err := c.reader.Check([]byte(c.data), c.writer); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: got %v, want %q", c.name, err, c.want)
+		}
+	}
+}
+
+func TestMostAnswersNeedNoOutline(t *testing.T) {
+	type state struct {
+		invoice
+		When time.Time      `json:"when"`
+		More map[string]any `json:"more"`
+		Fax  schema.Dropped `json:"fax,omitzero"`
+	}
+	for _, data := range []string{
+		`{"Fees":[{"Kind":"toll"}],"more":{"any":{"thing":1}}}`,
+		`{"cents":1,"Fees":[{"Kind":"toll","Added":1}],"when":"2027-01-08T00:00:00Z","more":null,"added":2}`,
+		`null`,
+	} {
+		if outline[state]().Ambiguous([]byte(data)) {
+			t.Errorf("%s counts as ambiguous", data)
+		}
+	}
+}
+
+func TestAnOutlineThatLeadsNowhereIsHarmless(t *testing.T) {
+	broken := Outline{{Members: map[string]int{"fees": 7, "cents": -1, "note": 1}}, {Elem: new(99)}}
+	if err := outline[invoice]().Check([]byte(`{"Fees":[{"Kind":"toll"}],"Note":[[1]]}`), broken); err != nil {
+		t.Error(err)
+	}
+}

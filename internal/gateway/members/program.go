@@ -1,0 +1,37 @@
+package members
+
+import "github.com/keelhaul/keelhaul/internal/base/app"
+
+// Path is the route at which a node gives its [Program].
+const Path = "/v1/outlines"
+
+// Program has the outlines of all that a program's answers hold.
+type Program struct {
+	Outlines map[string]Outline `json:"outlines"` // by [State], [Reply] and [Item]
+}
+
+// State names the outline of an actor type's state.
+func State(actorType string) string { return actorType + "/state" }
+
+// Reply names the outline of a question's reply.
+func Reply(actorType, message string) string { return actorType + "/reply/" + message }
+
+// Item names the outline of a collection's values.
+func Item(actorType, collection string) string { return actorType + "/item/" + collection }
+
+// OfProgram describes these actor types.
+func OfProgram(types app.Registry) Program {
+	p := Program{map[string]Outline{}}
+	for _, t := range types {
+		p.Outlines[State(t.Name)] = Of(t.State)
+		for name, value := range t.Collections {
+			p.Outlines[Item(t.Name, name)] = Of(value)
+		}
+		for name, h := range t.Handlers {
+			if h.Reply != nil {
+				p.Outlines[Reply(t.Name, name)] = Of(h.Reply)
+			}
+		}
+	}
+	return p
+}
