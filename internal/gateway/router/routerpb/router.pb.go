@@ -1234,6 +1234,7 @@ type Answer struct {
 	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Token         uint64                 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	FirstRefusal  *string                `protobuf:"bytes,55,opt,name=first_refusal,json=firstRefusal,proto3,oneof" json:"first_refusal,omitempty"` // with id_unverified, whose position, token and json are the first answer's
 	Duplicate     bool                   `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	Json          []byte                 `protobuf:"bytes,7,opt,name=json,proto3" json:"json,omitempty"` // a reply, a state or a history
 	Saved         uint32                 `protobuf:"varint,8,opt,name=saved,proto3" json:"saved,omitempty"`
@@ -1312,6 +1313,13 @@ func (x *Answer) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Answer) GetFirstRefusal() string {
+	if x != nil && x.FirstRefusal != nil {
+		return *x.FirstRefusal
+	}
+	return ""
 }
 
 func (x *Answer) GetDuplicate() bool {
@@ -1481,13 +1489,14 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xc8\x03\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x84\x04\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x04R\x05token\x12\x1c\n" +
+	"\x05token\x18\x05 \x01(\x04R\x05token\x12(\n" +
+	"\rfirst_refusal\x187 \x01(\tH\x00R\ffirstRefusal\x88\x01\x01\x12\x1c\n" +
 	"\tduplicate\x18\x06 \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04json\x18\a \x01(\fR\x04json\x12\x14\n" +
 	"\x05saved\x18\b \x01(\rR\x05saved\x12!\n" +
@@ -1500,7 +1509,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
 	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x12\n" +
-	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
+	"\x04next\x18\x14 \x01(\fR\x04nextB\x10\n" +
+	"\x0e_first_refusal*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
 	"\x04LOST\x10\x01\x12\b\n" +
@@ -1586,6 +1596,7 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Items)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
