@@ -50,6 +50,7 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 	flags.IntVar(&request.Shards, "shards", 0, "how many shards to start with (default: to suit the nodes)")
 	flags.IntVar(&request.Replicas, "replicas", 0, "copies of each shard (default 3)")
 	flags.DurationVar(&retention, "retention", 0, "how long history is kept, and the ids of messages that have ForgetID; at least 7s (default 168h)")
+	flags.BoolVar(&request.DisksNeverRestored, "disks-never-restored", false, neverRestoredUsage)
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
 	_ = cmd.MarkFlagRequired("nodes")
 	return cmd

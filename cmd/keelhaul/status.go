@@ -98,6 +98,8 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	fmt.Fprintf(w, "As %s sees it, the cluster is %s.\n", cluster.Node, health(cluster))
 	if cluster.Waiting != "" {
 		fmt.Fprintf(w, "It takes no sends: %s\n", cluster.Waiting)
+	} else if cluster.AwaitsVouch != "" {
+		fmt.Fprintf(w, "It takes sends, but %s\n", cluster.AwaitsVouch)
 	}
 	fmt.Fprintln(w)
 	if cluster.Initialized {
@@ -105,6 +107,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 		row(w, "Cluster:", cluster.ID)
 		row(w, "Version:", cluster.Version)
 		row(w, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", shards.Total, shards.Unavailable, shards.UnderReplicated))
+	}
+	if cluster.DisksNeverRestored {
+		row(w, "Disks:", "never restored")
 	}
 	if cluster.Shards.Stalled > 0 {
 		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,23 +14,25 @@ import (
 )
 
 func (c *cli) vouchCommand() *cobra.Command {
-	return &cobra.Command{
+	var all, yes bool
+	cmd := &cobra.Command{
 		Use:   "vouch",
-		Short: "Tell a waiting node that its disk is no old copy",
+		Short: "Tell waiting nodes that their disks are no old copies",
 		Long: `A restarted node asks its peers whether its disk is current, and waits until
 enough of them have answered. After a reboot that takes the other replicas of each
-of its shards. If they never will, because their disks are gone for good, vouch
-ends the wait of the node at --url.
+of its shards. If they cannot, as when a power cut has killed a machine, vouch
+ends the wait of the node at --url, or with --all of every node that waits.
 
-Vouch only for a data folder that was never restored from a copy or a snapshot.
-If it was, the cluster may lose acknowledged messages: do that only if most
-folders were restored on purpose, to give up what was written since. A node that
-returns with some of that is rebuilt. A node whose peers remember a newer disk refuses.`,
-		Example: "  keelhaul --url http://10.0.0.2:7700 vouch",
+Vouch only for data folders that were not put back from a copy or a snapshot.
+Otherwise the cluster may lose acknowledged messages. A node that has evidence
+of a newer disk refuses.`,
+		Example: "  keelhaul vouch --all\n  keelhaul --url http://10.0.0.2:7700 vouch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if len(c.urls) != 1 {
-				return usagef("vouch is for one node's disk; give just that node as --url")
+			if all {
+				return c.vouchAll(cmd.Context(), yes)
+			} else if len(c.urls) != 1 {
+				return usagef("vouch is for one node's disk; give just that node as --url, or pass --all")
 			}
 			var cluster api.Cluster
 			if err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/vouch", nil, &cluster); err != nil {
@@ -35,5 +40,51 @@ returns with some of that is rebuilt. A node whose peers remember a newer disk r
 			}
 			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "Node %s trusts its disk.\n", cluster.Node) })
 		},
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "vouch for every running node that waits")
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
+	return cmd
+}
+
+func (c *cli) vouchAll(ctx context.Context, confirmed bool) error {
+	var answer api.Vouchers
+	if err := c.call(ctx, http.MethodPost, "/v1/cluster/vouch-all", api.VouchAll{Confirm: confirmed}, &answer); err != nil {
+		return err
+	}
+	if err := c.print(answer, func(w io.Writer) { writeVouchers(w, answer) }); err != nil {
+		return err
+	}
+	refused := func(v api.Voucher) bool { return v.Refusal != "" }
+	waiting := len(slices.DeleteFunc(slices.Clone(answer.Nodes), refused))
+	switch {
+	case !confirmed && c.json:
+		return nil
+	case !confirmed && waiting > 0:
+		fmt.Fprintf(c.log, "\nIf no folder of %s was put back from a copy or a snapshot, type yes: ", count(waiting, "waiting node"))
+		if c.readLine(ctx) != "yes" {
+			return errors.New("not confirmed; nothing was changed")
+		}
+		return c.vouchAll(ctx, true)
+	case waiting < len(answer.Nodes):
+		return fmt.Errorf("could not vouch for %s", count(len(answer.Nodes)-waiting, "node"))
+	}
+	return nil
+}
+
+func writeVouchers(w io.Writer, answer api.Vouchers) {
+	if len(answer.Nodes) == 0 {
+		fmt.Fprintln(w, "No node waits for a vouch.")
+	}
+	for _, v := range answer.Nodes {
+		switch {
+		case v.Vouched:
+			fmt.Fprintf(w, "Node %s trusts its disk.\n", v.Name)
+		case v.Refusal != "" && v.Waiting != "":
+			fmt.Fprintf(w, "Node %s is left out, since %s. It says: %s.\n", v.Name, v.Refusal, v.Waiting)
+		case v.Refusal != "":
+			fmt.Fprintf(w, "Node %s is left out, since %s.\n", v.Name, v.Refusal)
+		default:
+			fmt.Fprintf(w, "Node %s waits: %s.\n", v.Name, v.Waiting)
+		}
 	}
 }

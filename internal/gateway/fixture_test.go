@@ -107,7 +107,7 @@ func config(t testing.TB, f *fake) gateway.Config {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f}
+	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f, Disks: f}
 }
 
 // call makes a request such as "GET /healthz". Headers come as name, value, ...
@@ -164,3 +164,6 @@ func statuses(t *testing.T, w *httptest.ResponseRecorder) (got []int) {
 	}
 	return got
 }
+
+func (f *fake) VouchAll(context.Context, api.VouchAll) api.Vouchers { return api.Vouchers{} }
+func (f *fake) SetDisksNeverRestored(context.Context, bool) error   { return nil }

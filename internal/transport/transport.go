@@ -56,6 +56,7 @@ const (
 	KindFetch
 	KindEcho
 	KindReplay
+	KindVouch
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

@@ -140,7 +140,7 @@ func rewindCold(r *rand.Rand) {
 func vouchIfConvicted(v *node) {
 	for _, n := range except(v) {
 		waits := func() bool {
-			return bytes.Contains(ask(n, "GET", "/readyz", "", 1000).raw, []byte("it waits for the former disk of "+v.name+";"))
+			return bytes.Contains(ask(n, "GET", "/readyz?caught_up=true", "", 1000).raw, []byte("it waits for the former disk of "+v.name+";"))
 		}
 		if !waits() {
 			continue

@@ -38,7 +38,7 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 	for len(lost) > 0 && len(rebooted) > 0 {
 		for _, i := range rebooted {
 			m := s.machines[i]
-			err := s.request(http.MethodGet, m.url()+"/readyz", time.Second, nil, nil)
+			err := s.request(http.MethodGet, m.url()+"/readyz?caught_up=true", time.Second, nil, nil)
 			names := func(gone int) bool { return strings.Contains(err.Error(), "the former disk of "+nodeName(gone)) }
 			switch {
 			case err == nil || !strings.Contains(err.Error(), "keelhaul vouch") || !slices.ContainsFunc(lost, names):

@@ -26,6 +26,8 @@ type Report struct {
 	Version string `json:"version"`
 	Keys    string `json:"keys,omitempty"`    // their fingerprint; empty if it is insecure
 	Waiting string `json:"waiting,omitempty"` // why it takes no sends
+	// AwaitsVouch is as in [Standing].
+	AwaitsVouch string `json:"awaits_vouch,omitempty"`
 	// ClockMs is the least by which its clock is ahead of the asking node's.
 	ClockMs int64    `json:"clock_ms"`
 	Hosting []Hosted `json:"hosting"`

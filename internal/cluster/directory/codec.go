@@ -33,6 +33,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), LeaptTo: s.LeaptTo, SweptAt: s.SweptAt,
+			DisksNeverRestored: s.DisksNeverRestored,
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -49,6 +50,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Replicas: int(s.Replicas), Retention: time.Duration(s.RetentionMs) * time.Millisecond,
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), LeaptTo: s.LeaptTo, SweptAt: s.SweptAt,
+			DisksNeverRestored: s.DisksNeverRestored,
 		}
 	}
 	if s := u.GetSchemas(); s != nil {

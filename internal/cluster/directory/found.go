@@ -73,6 +73,7 @@ func (d *Directory) release(ctx context.Context, c ident.Cluster) error {
 func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter := placement.Charter{Shards: request.Shards, Replicas: request.Replicas, Retention: time.Duration(request.RetentionMs) * time.Millisecond}
 	charter.Schemas = d.Schemas
+	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas = r.Schemas
 		if err := d.canRestore(r); err != nil {

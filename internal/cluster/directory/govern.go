@@ -321,6 +321,10 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_SwapSchemas:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return swapSchemas(t, r.SwapSchemas) })
+	case *pb.Request_DisksNeverRestored:
+		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
+			return setDisksNeverRestored(t, r.DisksNeverRestored)
+		})
 	case *pb.Request_FinishRestore:
 		return g.submit(ctx, finishRestore)
 	case *pb.Request_Leap: // the caller repeats it until it sees the result

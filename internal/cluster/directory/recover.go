@@ -441,11 +441,15 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 // amend accepts a recovery's rows unless one has changed since they were planned.
 func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 	rows := decodeRows(u)
-	overtaken := lineage(u.Base) != lineage(t.Version) || t.Settings.Stamp > u.Base ||
+	overtaken := lineage(u.Base) != lineage(t.Version) ||
 		slices.ContainsFunc(rows.Members, func(m placement.Member) bool { now := t.Member(m.ID); return now != nil && now.Stamp > u.Base }) ||
 		slices.ContainsFunc(rows.Shards, func(s placement.Shard) bool { now := t.Shard(s.ID); return now != nil && now.Stamp > u.Base })
 	if overtaken {
 		return placement.Rows{}, api.Errorf(api.CodeConflict, "the table changed meanwhile, and nothing was done; try again")
+	}
+	if planned := rows.Settings; planned != nil { // the other settings may have changed since
+		rows.Settings = new(t.Settings)
+		rows.Settings.History = planned.History
 	}
 	return conflictIf(rows, t.With(t.Version, rows).Check())
 }

@@ -58,7 +58,8 @@ type Charter struct {
 	Epoch    uint32
 	Ancestor ident.Cluster
 
-	History ident.History
+	History            ident.History
+	DisksNeverRestored bool
 }
 
 // Check reports what is wrong with the charter, if anything.
@@ -99,6 +100,8 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		Backup:         c.Backup,
 		Restoring:      c.Backup != "",
 		Ancestor:       c.Ancestor,
+
+		DisksNeverRestored: c.DisksNeverRestored,
 	}}
 	if c.Backup == "" {
 		rows.Settings.SweptAt = 1 + ident.Slices*uint64(c.Epoch) // see [Table.SweepMark]

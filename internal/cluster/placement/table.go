@@ -62,6 +62,11 @@ type Settings struct {
 	// A cluster that is founded with scopes has one from the start: see [ident.Cluster.ScopedLineage].
 	Ancestor ident.Cluster
 
+	// DisksNeverRestored is the operator's word that no data folder is ever put back from a copy. A rebooted node then
+	// trusts its disk unless a peer knows better, so a power cut that kills a machine needs no operator. It is off by default, since
+	// an old copy that is put back all the same can lose acknowledged turns. See journal/193-a-power-cut-that-kills-a-machine.md.
+	DisksNeverRestored bool
+
 	// Changing is the member that was last admitted or retired, until a quorum is known
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.
 	Changing ident.Node

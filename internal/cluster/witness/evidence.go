@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/witness/witnesspb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
+
+// Advice ends the reason for a wait on peers that are silent.
+const Advice = "start those nodes, or if they cannot start and no data folder was put back from a copy, run `keelhaul vouch --all`"
 
 // evidence is what a starting node has heard so far. Weighing it is pure.
 type evidence struct {
@@ -93,12 +97,21 @@ func (p *peer) sound() bool {
 
 // proven reports whether the evidence shows that the disk has all its writes. Marks alone never
 // do, since they are saved late and sent late. Without proof, each replica must ask its own peers.
-func (e *evidence) proven() bool {
-	contested := false
+func (e *evidence) proven(t *placement.Table) bool {
+	refused := false
 	for _, p := range e.peers {
-		contested = contested || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED || e.ofAnother(p)
+		refused = refused || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED
 	}
-	return e.origin.Verdict == disk.PageAgrees && !contested
+	return !e.disputed() && (e.origin.Verdict == disk.PageAgrees && !refused || e.stated(t))
+}
+
+// stated reports whether the operator's standing word takes the place of a page that a reboot has taken.
+// It does not for a machine that is known to have been reverted, whose page is still there.
+func (e *evidence) stated(t *placement.Table) bool { return t.DisksNeverRestored && e.origin.Rebooted }
+
+// disputed reports whether any peer has seen another disk of this identity.
+func (e *evidence) disputed() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(e.peers)), e.ofAnother)
 }
 
 // lacking says what must still be heard before the disk can be trusted. It is
@@ -148,7 +161,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 	}
 	others := have + len(without)
 	need := min(others, (others+2)/2)
-	if e.origin.Verdict == disk.PageAgrees && !isThree(t) {
+	if e.origin.Verdict == disk.PageAgrees && !isThree(t) || e.stated(t) {
 		// Beside its page it needs only a majority, itself included, as it does to work at all.
 		need = min(need, others-(len(t.Members)-1)/2)
 	}
@@ -157,8 +170,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 			return fmt.Sprintf("%s saw syncs that it never made, so it may be a copy that has run elsewhere; "+
 				"start the other nodes, or if this is the disk that the cluster should go on with, run `keelhaul vouch` against this node", List(names))
 		}
-		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+
-			"start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node",
+		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+Advice,
 			need, have, List(without), e.oneMayDo(t))
 	}
 

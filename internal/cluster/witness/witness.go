@@ -167,7 +167,7 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	}
 	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
-		w.trust(w.evidence.proven())
+		w.trust(w.evidence.proven(t))
 	}
 	w.waiting = checking + lacking
 	return nil
@@ -191,6 +191,14 @@ func (w *Witness) Waiting() string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.waiting
+}
+
+// Disputed reports whether the check has yet to end, and has found evidence that the disk is a copy.
+func (w *Witness) Disputed() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	e := &w.evidence
+	return !w.cfg.Disk.Trusted() && (e.disputed() || e.against() != nil || e.origin.Verdict == disk.PageAhead)
 }
 
 // Vouch trusts the disk on an operator's word. That stands in for missing

@@ -25,6 +25,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 	d.setAside()
 	switch c := v.Cluster; {
 	case c.Initialized:
+		d.reboots()
 		d.shards()
 		d.nodes()
 		d.work()
@@ -135,7 +136,7 @@ func (d *diagnosis) shards() {
 	}
 	if c.InMajority && c.ThinRoster {
 		d.add("thin_roster", api.Warning, nil, "So many members are dead that the cluster would stop without one more, whatever replicas it keeps.",
-			"Stop no other node now. Start those that are down, or if they are gone for good, `keelhaul node remove NAME`.")
+			"Stop no other node now. Start those that are down."+d.removalAdvice())
 	} else if !c.InMajority {
 		d.about("emptied", api.Critical, c.Emptied, "Back with an empty disk, which does not count toward a majority: %s.",
 			"Put the old disk back, or start the nodes that are down. If none of those disks is left, only `keelhaul recover` can restart the cluster.")
@@ -163,7 +164,7 @@ func (d *diagnosis) stalls() {
 func (d *diagnosis) nodes() {
 	in := func(state string) []string { return d.members(func(n api.Node) bool { return n.State == state }) }
 	d.about("dead", api.Warning, in(api.NodeDead),
-		"Down or cut off: %s.", "Start each with its usual command line, or mend the network. If one is gone for good, `keelhaul node remove NAME`.")
+		"Down or cut off: %s.", "Start each with its usual command line, or mend the network."+d.removalAdvice())
 	d.about("silent", api.Warning, d.silent(),
 		"Alive by gossip, but not answering: %s.", "If it has not just failed, look for a starved or paused process, or a firewall on the TCP port after --listen.")
 	if cut := d.reporting(func(r *api.Report) bool { return len(r.Undialled) > 0 }); len(cut) > 0 {

@@ -46,6 +46,8 @@ const (
 type Origin struct {
 	Claim   Claim
 	Verdict PageVerdict
+	// Rebooted says that the page has no record of this disk. After a revert it has one, though that proves nothing.
+	Rebooted bool
 }
 
 // lineage ties the disk to its page. The first numbered sync of each life saves it.
@@ -83,10 +85,10 @@ func (l *lineage) open(d *Disk, path string) error {
 	if p.node.Load() == 0 {
 		l.take()
 	}
-	if !l.owns() {
+	seen := p.syncs.Load()
+	if l.origin.Rebooted = !l.owns() || seen == 0; !l.owns() {
 		return nil
 	}
-	seen := p.syncs.Load()
 	switch ranHere := seen > 0 && lastPage == p.id.Load(); {
 	case seen > d.Syncs():
 		l.origin.Verdict = PageAhead

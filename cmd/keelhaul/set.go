@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+const neverRestoredUsage = "no data folder is ever put back from a copy or a snapshot, so a rebooted node need not wait for absent peers"
+
+func (c *cli) setCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "set", Short: "Change a setting of the cluster"}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "disks-never-restored true|false",
+		Short: "State that " + neverRestoredUsage,
+		Long: `After a reboot a node cannot tell its disk from an old copy, and by default its
+replicas wait until they have heard from the others, or until "keelhaul vouch".
+With this setting it trusts its disk unless a running peer knows better. Then a
+power cut that kills one machine needs no operator.
+
+If a folder is put back all the same, while the peers that know better are down,
+acknowledged messages may be lost. Set it to false before you put one back.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			never, err := strconv.ParseBool(args[0])
+			if err != nil {
+				return usagef("disks-never-restored is true or false, not %q", args[0])
+			}
+			var cluster api.Cluster
+			if err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", api.Settings{DisksNeverRestored: &never}, &cluster); err != nil {
+				return err
+			}
+			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "disks-never-restored is %v.\n", cluster.DisksNeverRestored) })
+		},
+	})
+	return cmd
+}
