@@ -76,6 +76,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.restoreCommand(),
 		c.recoverCommand(),
 		c.vouchCommand(),
+		c.setCommand(),
 		c.diskCommand(),
 		c.keysCommand(),
 		c.tokenCommand(),

@@ -94,6 +94,8 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 		"POST /v1/cluster/nodes":              "11333333.",
 		"POST /v1/cluster/recover":            "11333333.",
 		"POST /v1/cluster/vouch":              "11333333.",
+		"POST /v1/cluster/vouch-all":          "11333333.",
+		"POST /v1/cluster/settings":           "11333333.",
 		"POST /v1/parked/skip":                "11333333.",
 		"GET /v1/keys":                        "11333333.",
 	} {

@@ -65,10 +65,11 @@ func (g *Gateway) shardRoutes(x *exchange) error {
 
 // health is the body of a passed check.
 type health struct {
-	Status string `json:"status"`
+	Status      string `json:"status"`
+	AwaitsVouch string `json:"awaits_vouch,omitempty"`
 }
 
-func healthz(x *exchange) error { return x.respond(health{"ok"}) }
+func healthz(x *exchange) error { return x.respond(health{Status: "ok"}) }
 
 func (g *Gateway) readyz(x *exchange) error {
 	if err := g.Cluster.Ready(); err != nil {
@@ -79,5 +80,5 @@ func (g *Gateway) readyz(x *exchange) error {
 			return err
 		}
 	}
-	return x.respond(health{"ready"})
+	return x.respond(health{"ready", g.Cluster.Standing().AwaitsVouch})
 }

@@ -58,6 +58,7 @@ type Config struct {
 	Receipts Receipts // if nil, there has been no other release
 	Cluster  Cluster
 	Operator Operator
+	Disks    Disks
 	Parking  Parking
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32

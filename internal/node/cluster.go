@@ -48,7 +48,7 @@ func (c cluster) Ready() *api.Error {
 		return l.unavailable("its disk has stalled")
 	case l.cutOff.Load():
 		return l.unavailable(cutOffReason)
-	case unsure != nil:
+	case unsure != nil && (!l.warm.Load() || !c.AnyShardAvailable()): // otherwise it has somewhere to pass requests on to
 		return l.unavailable(*unsure)
 	case !l.warm.Load():
 		return l.unavailable("the shards are finding their hosts")
@@ -58,10 +58,12 @@ func (c cluster) Ready() *api.Error {
 
 // CaughtUp stays nil once it has been, so that a lag under load takes no node from its load balancer.
 func (c cluster) CaughtUp() *api.Error {
-	if !c.life.whole.Load() {
-		return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt, or it reaches a peer through one node alone; stop no other node")
+	if c.life.whole.Load() {
+		return nil
+	} else if unsure := c.life.unsure.Load(); unsure != nil {
+		return c.life.unavailable("it takes sends, but " + *unsure)
 	}
-	return nil
+	return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt, or it reaches a peer through one node alone; stop no other node")
 }
 
 func (c cluster) Status() api.Cluster {
@@ -76,14 +78,6 @@ func (c cluster) withReadiness(standing api.Standing) api.Standing {
 	if err := c.Ready(); err != nil {
 		standing.Waiting = err.Detail
 	}
+	standing.AwaitsVouch = c.awaitsVouch()
 	return standing
-}
-
-func (c cluster) Vouch() error {
-	if err := c.life.witness.Vouch(); err != nil {
-		return api.Errorf(api.CodeConflict, "nobody can vouch for node %s: %v", c.life.cfg.Name, err)
-	}
-	c.life.store.Vouch()
-	c.Directory.Vouch()
-	return nil
 }

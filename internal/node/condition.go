@@ -98,7 +98,7 @@ func (l *life) supervise(ctx context.Context, checked <-chan struct{}) {
 	for {
 		tableChanged, viewChanged := l.directory.Changed(), l.members.Changed()
 		s.review()
-		if s.fit && !l.warm.Load() && (l.unsure.Load() == nil || time.Since(s.fitSince) < warmUpLimit) {
+		if s.fit && !l.warm.Load() {
 			timer.Reset(reviewBriskly)
 		} else {
 			timer.Reset(l.cfg.Env.Pulse.Until(reviewEvery))
@@ -162,7 +162,7 @@ func (s *supervisor) review() {
 		s.whole.Store(true)
 	}
 
-	if fit && !unsure && !s.warm.Load() && !table.Restoring && (s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
+	if fit && !s.warm.Load() && !table.Restoring && (!unsure && s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
 		s.warm.Store(true)
 		s.cfg.Env.Log.Info("ready", "cluster", table.Cluster, "nodes", len(table.Members))
 	}

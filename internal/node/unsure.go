@@ -70,13 +70,13 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		why = s.dispute(t, accusers, names)
 	} else if len(names) > 0 {
 		why += ", and it waits for " + witness.List(names) +
-			"; start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node"
+			"; " + witness.Advice
 	}
 	s.unsure.Store(&why)
 	w.shards = set
 	if lasting && time.Since(w.logged) >= unsureLogEvery {
 		w.logged = time.Now()
-		s.cfg.Env.Log.Warn("this node is not ready: " + why)
+		s.cfg.Env.Log.Warn("some of this node's replicas wait: " + why)
 	}
 	return true
 }

@@ -9,6 +9,8 @@ type Init struct {
 	Replicas int `json:"replicas,omitempty"`
 	// RetentionMs is how long history is kept, and the ids of messages that have ForgetID: from 7 s to 100 years, or 7 days if zero.
 	RetentionMs int64 `json:"retention_ms,omitempty"`
+	// DisksNeverRestored states that no data folder is ever put back from a copy. A rebooted node then trusts its disk unless a peer knows better.
+	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
 	// Restore founds a cluster that waits to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`
 }
@@ -21,6 +23,8 @@ type Cluster struct {
 	Version uint32      `json:"version,omitempty"`
 	Nodes   []Node      `json:"nodes"`
 	Shards  ShardCounts `json:"shards"`
+	// DisksNeverRestored is as in [Init].
+	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
@@ -59,6 +63,8 @@ type Standing struct {
 	InMajority bool   `json:"in_majority"`
 	// Waiting says why this node takes no sends, if it takes none.
 	Waiting string `json:"waiting,omitempty"`
+	// AwaitsVouch says for whom this node, or some of its replicas, waits to learn whether its disk is an old copy.
+	AwaitsVouch string `json:"awaits_vouch,omitempty"`
 }
 
 // The states of a [Node].

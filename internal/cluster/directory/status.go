@@ -34,7 +34,7 @@ func (d *Directory) Status() api.Cluster {
 		}
 		return status
 	}
-	status.Initialized, status.Version = true, t.ClusterVersion
+	status.Initialized, status.Version, status.DisksNeverRestored = true, t.ClusterVersion, t.DisksNeverRestored
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.Nodes, status.Namesakes = nodeStatuses(t, view), namesakes(t, view)
@@ -67,6 +67,16 @@ func (d *Directory) Status() api.Cluster {
 		}
 	}
 	return status
+}
+
+// AnyShardAvailable reports whether some shard has a majority of replicas that vote.
+func (d *Directory) AnyShardAvailable() bool {
+	t, view := d.Table(), d.members.View()
+	return slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return available(t, view, &s) })
+}
+
+func available(t *placement.Table, view *membership.View, s *placement.Shard) bool {
+	return s.Quorate(func(n ident.Node) bool { return t.Seated(n) && view.Votes(n, s.ID) })
 }
 
 // Standing is the part of [Directory.Status] that is about this node.
@@ -161,7 +171,7 @@ func countShards(t *placement.Table, view *membership.View, inMajority bool, wea
 	copies := t.Copies(t.Shards[0].ID)
 	for i := range t.Shards {
 		s := &t.Shards[i]
-		if !inMajority || !s.Quorate(func(n ident.Node) bool { return t.Seated(n) && view.Votes(n, s.ID) }) {
+		if !inMajority || !available(t, view, s) {
 			counts.Unavailable++
 		}
 		if short(s, copies) {

@@ -117,23 +117,24 @@ func (x *Update) GetShards() []*Shard {
 }
 
 type Settings struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Stamp          uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Cluster        uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	History        uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
-	ClusterVersion uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Replicas       uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	RetentionMs    int64                  `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	Pieces         uint32                 `protobuf:"varint,6,opt,name=pieces,proto3" json:"pieces,omitempty"`
-	PiecesPerNode  uint32                 `protobuf:"varint,7,opt,name=pieces_per_node,json=piecesPerNode,proto3" json:"pieces_per_node,omitempty"`
-	Backup         string                 `protobuf:"bytes,8,opt,name=backup,proto3" json:"backup,omitempty"`
-	Restoring      bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	SweptAt        uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
-	Ancestor       uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
-	Changing       uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
-	LeaptTo        uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Stamp              uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Cluster            uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History            uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
+	DisksNeverRestored bool                   `protobuf:"varint,81,opt,name=disks_never_restored,json=disksNeverRestored,proto3" json:"disks_never_restored,omitempty"`
+	ClusterVersion     uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Replicas           uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	RetentionMs        int64                  `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	Pieces             uint32                 `protobuf:"varint,6,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	PiecesPerNode      uint32                 `protobuf:"varint,7,opt,name=pieces_per_node,json=piecesPerNode,proto3" json:"pieces_per_node,omitempty"`
+	Backup             string                 `protobuf:"bytes,8,opt,name=backup,proto3" json:"backup,omitempty"`
+	Restoring          bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
+	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
+	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
+	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -185,6 +186,13 @@ func (x *Settings) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *Settings) GetDisksNeverRestored() bool {
+	if x != nil {
+		return x.DisksNeverRestored
+	}
+	return false
 }
 
 func (x *Settings) GetClusterVersion() uint32 {
@@ -825,6 +833,7 @@ type Request struct {
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
+	//	*Request_DisksNeverRestored
 	//	*Request_Amend
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
@@ -984,6 +993,15 @@ func (x *Request) GetSetState() *StateChange {
 	return nil
 }
 
+func (x *Request) GetDisksNeverRestored() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_DisksNeverRestored); ok {
+			return x.DisksNeverRestored
+		}
+	}
+	return false
+}
+
 func (x *Request) GetAmend() *Update {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Amend); ok {
@@ -1102,6 +1120,10 @@ type Request_SetState struct {
 	SetState *StateChange `protobuf:"bytes,8,opt,name=set_state,json=setState,proto3,oneof"`
 }
 
+type Request_DisksNeverRestored struct {
+	DisksNeverRestored bool `protobuf:"varint,81,opt,name=disks_never_restored,json=disksNeverRestored,proto3,oneof"`
+}
+
 type Request_Amend struct {
 	Amend *Update `protobuf:"bytes,9,opt,name=amend,proto3,oneof"`
 }
@@ -1141,6 +1163,8 @@ func (*Request_Admit) isRequest_Kind() {}
 func (*Request_Report) isRequest_Kind() {}
 
 func (*Request_SetState) isRequest_Kind() {}
+
+func (*Request_DisksNeverRestored) isRequest_Kind() {}
 
 func (*Request_Amend) isRequest_Kind() {}
 
@@ -2084,11 +2108,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xa0\x03\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xd2\x03\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
-	"\ahistory\x18P \x01(\x06R\ahistory\x12'\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x120\n" +
+	"\x14disks_never_restored\x18Q \x01(\bR\x12disksNeverRestored\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12!\n" +
 	"\fretention_ms\x18\x05 \x01(\x03R\vretentionMs\x12\x16\n" +
@@ -2157,7 +2182,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xab\x06\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xdf\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2171,6 +2196,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
+	"\x14disks_never_restored\x18Q \x01(\bH\x00R\x12disksNeverRestored\x122\n" +
 	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12D\n" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
@@ -2349,6 +2375,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
+		(*Request_DisksNeverRestored)(nil),
 		(*Request_Amend)(nil),
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
