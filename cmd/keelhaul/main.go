@@ -68,6 +68,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.getCommand(),
 		c.historyCommand(),
 		c.watchCommand(),
+		c.feedCommand(),
 		c.listCommand(),
 		c.placementCommand(),
 		c.parkedCommand(),

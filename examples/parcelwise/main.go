@@ -21,6 +21,7 @@ import (
 func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`, which settle posts charges to")
+	feed := flags.Bool("feed", false, "give shipments, accounts and bookings a feed, which other programs can follow")
 	keelhaul.App{
 		Types: []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings},
 		Flags: flags,
@@ -29,6 +30,9 @@ func main() {
 				return errors.New("--payments-url must be like https://pay.example.com") // it is not quoted, since it may hold a key
 			}
 			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
+			if *feed {
+				n.Types = []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings.WithFeed()}
+			}
 			return nil
 		},
 	}.Main()

@@ -32,6 +32,7 @@ const confidedTurns = 300 // and as many timers and refusals: more than one step
 
 // confide gives box a secret in every kind of row, over two eras, and acme some of its own.
 func (w world) confide(s *journal.Session) {
+	w.oldest(s, everything) // a reader has the host keep the feed's last turns in memory too
 	a := w.activate(s, box)
 	state := app.State{Version: 1, Data: secret("state")}
 	var last <-chan error
@@ -39,7 +40,7 @@ func (w world) confide(s *journal.Session) {
 		if i == confidedTurns-10 {
 			time.Sleep(s.Retention / 7)
 		}
-		turn := &journal.Turn{Feed: true, KeepID: i == 0, Record: &pb.Record{Id: fmt.Sprint(i), Body: secret("body")}, Output: app.Output{
+		turn := &journal.Turn{KeepID: i == 0, Record: &pb.Record{Id: fmt.Sprint(i), Body: secret("body")}, Output: app.Output{
 			State: state, Reply: secret("reply"), Rows: []*app.Row{{Name: app.ItemRow("notes", fmt.Sprint(i)), Value: secret("item")}},
 			Timers: []app.Timer{{Name: fmt.Sprint(i), DueMs: 1, Message: "late", Body: secret("timer")}},
 		}}
@@ -47,7 +48,7 @@ func (w world) confide(s *journal.Session) {
 			turn.Output.Reply, turn.Output.Sends = secret("kept reply"), []app.Send{{To: acme, Message: "charge", Body: []byte("sent")}}
 		}
 		w.begin(a, turn)
-		last = w.begin(a, &journal.Turn{Feed: true, Record: &pb.Record{
+		last = w.begin(a, &journal.Turn{Record: &pb.Record{
 			Exchange: "x", Result: &pb.Result{Data: secret("result")}, Outcome: pb.Outcome_REFUSED, Reason: fmt.Sprintf("%x", secret("reason")),
 		}})
 	}
@@ -103,13 +104,14 @@ func (w world) wantErased(s *journal.Session) {
 	t.Helper()
 	past, err := s.History(ctx, box, 1, 2*confidedTurns)
 	w.Must(err)
-	fed, _, err := s.Feed(ctx, journal.FeedCursor{Range: everything}, 1000)
-	w.Must(err)
+	fed, _ := w.follow(s, w.oldest(s, everything))
 	if len(past) != 2*confidedTurns || len(fed) == 0 {
 		t.Fatalf("history has %d turns, and the feed %d", len(past), len(fed))
 	}
 	for _, f := range fed {
-		past = append(past, f.Past)
+		if f.Position <= 2*confidedTurns { // as for the history
+			past = append(past, f.Past)
+		}
 	}
 	for _, p := range past {
 		if p.Body != nil || p.Reason != "" || p.Result.GetData() != nil || !p.Erased {
@@ -144,7 +146,7 @@ func (w world) wantErased(s *journal.Session) {
 func TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		n := w.Nodes[0]
-		s, _ := w.host(n, sevenEras)
+		s, _ := w.feedingHost(n, sevenEras)
 		w.confide(s)
 		a := w.activate(s, box)
 		_, err := a.Receipt("1")
@@ -188,7 +190,7 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 	for steps, finished := 0, false; !finished && !t.Failed(); steps++ {
 		synctest.Test(t, func(t *testing.T) {
 			w := world{rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}}), t}
-			first, holder := w.host(w.Nodes[0], sevenEras)
+			first, holder := w.feedingHost(w.Nodes[0], sevenEras)
 			w.confide(first)
 			log, config := &fuse{holder.Lead, steps, make(chan struct{})}, first.Config
 			config.Log = log
@@ -209,7 +211,7 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 				n.Restart()
 			}
 
-			s, _ = w.host(w.Nodes[1], sevenEras)
+			s, _ = w.feedingHost(w.Nodes[1], sevenEras)
 			if !<-acknowledged {
 				if _, state, err := s.Read(t.Context(), box); err != nil || state.Data == nil {
 					t.Fatalf("after %d steps the state is gone before the rest: %v", steps, err)
@@ -231,7 +233,7 @@ func TestErasureTakesLargeRepliesAFewAtATime(t *testing.T) {
 	const ids = 24
 	inWorld(t, 1, func(t *testing.T, w world) {
 		n := w.Nodes[0]
-		s, log := w.host(n, week)
+		s, log := w.feedingHost(n, week)
 		a := w.activate(s, box)
 		for i := range ids {
 			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
@@ -266,14 +268,14 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := world{rig.New(t, rig.Config{Nodes: 4, Replicas: 4, Machine: journal.Machine{}, Tune: func(c *replication.Config) { c.LogBytes = 1 << 10 }}), t}
 		host, unlucky, absent, former := w.Nodes[0], w.Nodes[1], w.Nodes[2], w.Nodes[3]
-		s, _ := w.host(host, sevenEras)
+		s, _ := w.feedingHost(host, sevenEras)
 		w.confide(s)
 		time.Sleep(time.Second)
 		for _, n := range w.Nodes {
 			n.Crash() // so that the rows are in tables
 			n.Restart()
 		}
-		_, log := w.host(host, week)
+		_, log := w.feedingHost(host, week)
 		for _, n := range w.Nodes {
 			if found := w.secretsInFiles(n, "/data"); len(found) < len(secrets) {
 				t.Fatalf("before the erasure, the search finds only %v", found)
@@ -283,7 +285,7 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 		w.Must(former.Store.Drop(rig.Shard, everything, log.Descriptor().Generation))
 		absent.Crash()
 
-		s, _ = w.host(host, week)
+		s, _ = w.feedingHost(host, week)
 		go s.Maintain()
 		w.Must(w.activate(s, box).Erase(t.Context()))
 		time.Sleep(10 * time.Second)
@@ -297,7 +299,7 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 				t.Errorf("%s still has %v", n.IP, slices.Compact(found))
 			}
 		}
-		s, _ = w.host(absent, week)
+		s, _ = w.feedingHost(absent, week)
 		w.wantErased(s)
 	})
 }
@@ -308,7 +310,7 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			inWorld(t, 3, func(t *testing.T, w world) {
 				actor := actorIn(upperHalf, 0)
-				s, log := w.host(w.Nodes[0], week)
+				s, log := w.feedingHost(w.Nodes[0], week)
 				w.Must(<-w.begin(w.activate(s, actor), &journal.Turn{Record: &pb.Record{Id: "1", Body: secret("body")}}))
 				if story == "after a split" {
 					w.Must(log.Split(t.Context(), upperHalf.Start, upperShard))

@@ -7,15 +7,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// A shard's feed is its turns in the order of their commit. It has those that asked for it
-// ([Turn.Feed]), and costs the others nothing.
+// A shard's feed is the turns of some types in the order of their commit. It costs other types nothing.
+//
+// A host's fence adds the types that its program feeds to those that the shard has recorded, and every
+// host feeds all of those. So a build that lacks the declaration leaves no hole.
 //
 // Replicas number such turns as they apply them, and write one small row for each, which leads
 // from the number to the turn's history. That row lies in the turn's own slice and partition. So
@@ -23,25 +26,19 @@ import (
 // Both halves of a split count on from the same number, so a number is a place in either.
 //
 // The price is that a reader must visit every slice for the numbers that it wants, and sort them.
+// One that keeps up is spared that by the [feedTail].
 
-// The reasons for which a feed cannot go on from a cursor. Both mean that turns may have been missed.
+// The reasons for which a feed cannot go on from a place. With each, turns may have been missed.
 var (
 	ErrFeedExpired = errors.New("the turns after that cursor have outlived the retention")
 	ErrFeedReset   = errors.New("the shard has been recovered by force, or restored, since that cursor")
+	ErrFeedAhead   = errors.New("the shard has not come as far as that cursor")
 )
-
-// FeedCursor is a place in the feed of some slices. It holds on any node.
-type FeedCursor struct {
-	Range ident.Range
-	// Next is the number of the first turn not yet read, or zero for the oldest that is kept.
-	Next uint64
-	// Recoveries is how many forced recoveries the shard had had. Each may use numbers again.
-	Recoveries uint32
-}
 
 // Fed is a turn in a feed.
 type Fed struct {
-	Actor ident.Actor
+	Number uint64
+	Actor  ident.Actor
 	Past
 }
 
@@ -54,6 +51,24 @@ func isFeedKey(key []byte) bool {
 	return historyRing.has(kind(key[0])) && len(key) > sliceKeyLen && key[sliceKeyLen] == 0
 }
 
+// recordFeeds applies a fence's part. No type ever leaves the feed, since its readers could not tell.
+func recordFeeds(meta *pb.Meta, f *pb.Fence) {
+	for _, typ := range f.Feeds {
+		if at, known := slices.BinarySearch(meta.Feeds, typ); !known {
+			meta.Feeds = slices.Insert(meta.Feeds, at, strings.Clone(typ))
+		}
+	}
+}
+
+// feeds reports whether an actor's turns go into the feed.
+func (s *Session) feeds(o owner) bool { return hasType(s.meta.Load().Feeds, o.address) }
+
+func hasType(types []string, address string) bool {
+	return slices.ContainsFunc(types, func(typ string) bool {
+		return len(address) > len(typ) && address[len(typ)] == '/' && address[:len(typ)] == typ
+	})
+}
+
 // feed gives a turn the shard's next number.
 func (a *appender) feed(o owner, position uint64) {
 	m := a.meta
@@ -64,116 +79,141 @@ func (a *appender) feed(o owner, position uint64) {
 	a.set(owner{slice: o.slice}, historyRing.at(m.Era), nil, be64(m.Fed), a.value)
 }
 
-// Feed returns the committed turns that follow a cursor, in order, and the cursor after them.
-// It looks at up to limit numbers, so a page may be short, or empty, with more to come.
-//
-// It reads only those of the cursor's slices that this shard has, and next.Range says which
-// they are. For the others, as after a split, the same cursor must be taken to their shards.
-func (s *Session) Feed(ctx context.Context, from FeedCursor, limit int) (turns []Fed, next FeedCursor, err error) {
-	if !from.Range.Overlaps(s.desc.Range) {
-		return nil, from, ErrMoved
-	}
-	if from.Next != 0 && from.Recoveries != s.desc.Epoch {
-		return nil, from, ErrFeedReset
-	}
-	r := feedRead{limit: uint64(max(limit, 1)), FeedCursor: FeedCursor{
-		Range: ident.Range{Start: max(from.Range.Start, s.desc.Range.Start), End: min(from.Range.End, s.desc.Range.End)},
-		Next:  from.Next, Recoveries: s.desc.Epoch,
-	}}
-	expired := false
-	err = s.read(ctx, func() (err error) {
-		// The order matters. The iterator has every turn that meta counts. An erasure that is
-		// no longer listed is finished in it. And it has lost no era that is still kept after.
-		meta := s.meta.Load()
-		if r.erasures, err = s.erasures(r.Range); err != nil {
-			return err
+// FeedBounds passes the log's barrier, and so counts every turn that was acknowledged before the call.
+func (s *Session) FeedBounds(ctx context.Context) (api.FeedBounds, error) {
+	s.tail.want()
+	err := s.barrier(ctx)
+	return s.feedBounds(), err
+}
+
+// AwaitFeed returns the feed's bounds once they differ from the known ones, or ctx has ended. It asks no other replica.
+func (s *Session) AwaitFeed(ctx context.Context, known api.FeedBounds) (api.FeedBounds, error) {
+	grown := s.tail.want() // first, so that a turn is either counted below or closes it
+	if s.feedBounds().SameEnd(known) {
+		select {
+		case <-grown:
+		case <-ctx.Done():
+		case <-s.ctx.Done():
 		}
-		return walk(s.DB, historySpan(r.Range), func(it *disk.Iterator) error {
-			if expired = !r.locate(meta, s.proposedEras().oldest); expired || r.Next >= r.end {
-				return nil
-			}
-			return r.read(it)
-		})
-	})
-	switch {
-	case err != nil:
-		return nil, from, err
-	case expired:
-		return nil, from, ErrFeedExpired
 	}
-	return r.turns, r.FeedCursor, nil
+	return s.feedBounds(), s.checked(nil)
+}
+
+func (s *Session) feedBounds() api.FeedBounds {
+	meta := s.meta.Load()
+	return api.FeedBounds{
+		End: s.desc.Range.End, Recoveries: s.desc.Epoch, Types: meta.Feeds,
+		Oldest: keptEras(meta, s.proposedEras().oldest)[0].First, Next: meta.Fed + 1,
+	}
+}
+
+// keptEras lists those of the feed that have not expired, and then one that begins after its last turn.
+func keptEras(meta *pb.Meta, oldest uint32) []*pb.FeedEra {
+	kept := slices.DeleteFunc(slices.Clone(meta.FeedEras), func(f *pb.FeedEra) bool { return f.Era < oldest })
+	return append(kept, &pb.FeedEra{First: meta.Fed + 1})
+}
+
+// ReadFeed returns committed turns that follow a place, in order, and the number to go on from. A page may be short,
+// or empty, with more to come. It is for a reader who has just passed [Session.FeedBounds], and so sees every erasure.
+//
+// It reads only those of the place's slices that this shard has. For the others, as after a split, the same
+// place must be taken to their shards.
+func (s *Session) ReadFeed(q api.FeedRead) (turns []Fed, next uint64, err error) {
+	r := feedRead{FeedRead: q, next: q.From.Next}
+	r.From.Range.End = min(q.From.Range.End, s.desc.Range.End)
+	switch bounds := s.feedBounds(); {
+	case !s.desc.Range.Contains(q.From.Range.Start):
+		return nil, 0, ErrMoved
+	case q.From.Recoveries != bounds.Recoveries:
+		return nil, 0, ErrFeedReset
+	case r.next < bounds.Oldest:
+		return nil, 0, ErrFeedExpired
+	case r.next > bounds.Next:
+		return nil, 0, ErrFeedAhead
+	case r.next == bounds.Next:
+		return nil, r.next, nil
+	}
+	if runs := s.tail.from(r.next); len(runs) > 0 {
+		err = r.readTail(runs)
+	} else {
+		err = s.bounded(func() error { return r.readDisk(s) })
+	}
+	if err := s.checked(err); err != nil {
+		return nil, 0, err
+	} else if r.expired {
+		return nil, 0, ErrFeedExpired
+	}
+	return r.turns, r.next, nil
 }
 
 // feedRead is the reading of one page.
 type feedRead struct {
-	FeedCursor // moves on with the turns
-	limit      uint64
-	erasures   map[string]ident.Position
-
-	partition kind
-	end       uint64 // of the numbers to read
-	turns     []Fed
+	api.FeedRead
+	turns   []Fed
+	size    int // of those, as JSON
+	next    uint64
+	expired bool
 }
 
-// locate chooses the numbers to read, which are all of one era. It fails if they have expired.
-func (r *feedRead) locate(meta *pb.Meta, oldestEra uint32) bool {
-	kept := meta.Fed + 1
-	r.end = kept
-	for _, f := range slices.Backward(meta.FeedEras) {
-		if f.Era < oldestEra {
-			break
-		}
-		if r.Next < kept {
-			r.partition, r.end = historyRing.at(f.Era), kept
-		}
-		kept = f.First
-	}
-	r.Next = cmp.Or(r.Next, kept)
-	r.end = min(r.end, r.Next+r.limit)
-	return r.Next >= kept
+func (r *feedRead) full() bool { return len(r.turns) >= max(r.Limit, 1) || r.size >= max(r.Bytes, 1) }
+
+func (r *feedRead) add(turn Fed) {
+	r.turns, r.size = append(r.turns, turn), r.size+turn.SizeVT()+len(turn.Actor.Key)
 }
 
-// feedRow leads from a number to a turn.
-type feedRow struct {
-	number   uint64
-	actor    ident.Actor
-	position ident.Position
-}
+// How many numbers one page looks for on the disk. It costs a seek in each slice to look for any at all.
+const minFeedWindow, maxFeedWindow = 1 << 10, 1 << 16
 
-func (r *feedRead) read(it *disk.Iterator) error {
-	rows, err := r.rows(it)
+func (r *feedRead) readDisk(s *Session) error {
+	// The order matters. The iterator has every turn that meta counts. An erasure that is
+	// no longer listed is finished in it. And it has lost no era that is still kept after.
+	meta, span := s.meta.Load(), r.From.Range
+	erasures, err := s.erasures(span)
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(rows, func(a, b feedRow) int { return cmp.Compare(a.number, b.number) })
-	size := 0
-	for _, row := range rows {
-		if size >= limits.TurnsFull {
-			r.Next = row.number
+	return walk(s.DB, historySpan(span), func(it *disk.Iterator) error {
+		eras := keptEras(meta, s.proposedEras().oldest)
+		after := slices.IndexFunc(eras, func(f *pb.FeedEra) bool { return f.First > r.next })
+		if r.expired = after == 0; r.expired {
 			return nil
 		}
-		o, turn := ownerOf(row.actor), Fed{row.actor, Past{row.position, new(pb.Record)}}
-		key := o.key(r.partition, nil, be64(uint64(row.position)))
-		if !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
-			return cmp.Or(it.Error(), malformed(key))
-		}
-		if err := current(it, turn.Record); err != nil {
+		share := int(s.desc.Range.End-s.desc.Range.Start) / int(span.End-span.Start)
+		window := min(max(r.Limit, minFeedWindow)*share, maxFeedWindow)
+		partition, end := historyRing.at(eras[after-1].Era), min(eras[after].First, r.next+uint64(window))
+		rows, err := r.rows(it, partition, end)
+		if err != nil {
 			return err
 		}
-		if row.position <= r.erasures[o.address] {
-			redactRecord(turn.Record)
+		slices.SortFunc(rows, func(a, b Fed) int { return cmp.Compare(a.Number, b.Number) })
+		for _, turn := range rows {
+			if r.next = turn.Number; r.full() {
+				return nil
+			}
+			o := ownerOf(turn.Actor)
+			key := o.key(partition, nil, be64(uint64(turn.Position)))
+			if !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
+				return cmp.Or(it.Error(), malformed(key))
+			}
+			turn.Record = new(pb.Record)
+			if err := current(it, turn.Record); err != nil {
+				return err
+			}
+			if turn.Position <= erasures[o.address] {
+				redactRecord(turn.Record)
+			}
+			r.add(turn)
 		}
-		r.turns, size = append(r.turns, turn), size+turn.shownSize()
-	}
-	r.Next = r.end
-	return nil
+		r.next = end
+		return nil
+	})
 }
 
-// rows gathers the wanted numbers from each slice. Slices with no rows in the partition cost no seek.
-func (r *feedRead) rows(it *disk.Iterator) (rows []feedRow, err error) {
-	for slice := r.Range.Start; slice < r.Range.End; {
-		end := feedKey(r.partition, slice, r.end)
-		ok := it.SeekGE(feedKey(r.partition, slice, r.Next))
+// rows gathers the wanted turns below a number from each slice, without their records. Slices with no rows in the partition cost no seek.
+func (r *feedRead) rows(it *disk.Iterator, partition kind, below uint64) (rows []Fed, err error) {
+	for slice := r.From.Range.Start; slice < r.From.Range.End; {
+		end := feedKey(partition, slice, below)
+		ok := it.SeekGE(feedKey(partition, slice, r.next))
 		for ; ok && bytes.Compare(it.Key(), end) < 0; ok = it.Next() {
 			value, err := it.Value()
 			if err != nil {
@@ -183,12 +223,17 @@ func (r *feedRead) rows(it *disk.Iterator) (rows []feedRow, err error) {
 			if !whole || len(position) != 8 || len(it.Key()) != len(end) {
 				return nil, malformed(it.Key())
 			}
-			rows = append(rows, feedRow{lastNumber(it.Key()), actor, ident.Position(lastNumber(position))})
+			if slices.Contains(r.Types, actor.Type) {
+				rows = append(rows, Fed{lastNumber(it.Key()), actor, Past{Position: ident.Position(lastNumber(position))}})
+			}
 		}
-		if !ok || kind(it.Key()[0]) != r.partition {
+		if !ok || kind(it.Key()[0]) != partition {
 			return rows, it.Error()
 		}
 		slice = max(slice+1, sliceOf(it.Key()))
 	}
 	return rows, nil
 }
+
+// CursorOf is the place of an actor in the list of [Session.Actors].
+func CursorOf(a ident.Actor) Cursor { return ownerOf(a).key(kindHead, nil, nil)[1:] }

@@ -21,8 +21,6 @@ type Turn struct {
 	Cause app.Cause
 	// Scope is handed on likewise. Where there is one, the keys may be made from it instead.
 	Scope *pb.Scope
-	// Feed has the turn shown by [Session.Feed].
-	Feed bool
 
 	// For a client's message.
 	Fingerprint Digest
@@ -52,7 +50,7 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}
 	d := &Draft{actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Record: codec.Encode(t.Record), Feed: t.Feed,
+		Record: codec.Encode(t.Record), Feed: s.feeds(a.owner),
 	}}
 	d.setState(t.Output.State)
 	t.Output.State = d.state

@@ -2,6 +2,7 @@ import { Actor } from "./actor.js";
 import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
+import { type FeedOptions, type FeedPage, pages } from "./feed.js";
 import { Identity } from "./identity.js";
 import { Lines } from "./lines.js";
 import { Nodes } from "./nodes.js";
@@ -48,5 +49,19 @@ export class Client {
   /** Addresses an actor. There is no need to create one. */
   actor<T extends ActorType = ActorType>(type: string, key: string): Actor<T> {
     return new Actor(this.#nodes, this.#lines, this.#timeoutMs, type, key);
+  }
+
+  /**
+   * Yields the committed turns of some types, a page at a time: each turn once, and each actor's in order. A page may be
+   * empty. Save its cursor together with whatever is made of it. The time-out is for each page, beyond its wait for turns.
+   *
+   * It ends with the `Problem` "expired" if turns may have been missed: the cursor is older than the retention, or from
+   * before a restore or a forced recovery. Begin again then, with `start: "copy"`.
+   */
+  feed<T extends ActorType = ActorType>(
+    types: string | readonly string[],
+    { timeoutMs = this.#timeoutMs, ...options }: FeedOptions = {},
+  ): AsyncGenerator<FeedPage<T["state"]>, void> {
+    return pages(this.#nodes, typeof types === "string" ? [types] : types, { ...options, timeoutMs });
   }
 }

@@ -101,6 +101,15 @@ export class Nodes {
     });
   }
 
+  /** Returns the JSON that answers a request which may take so much longer. Its wait takes no place in a window. */
+  poll<T>(request: ActorRequest, extraMs: number, { deadline, signal }: Limit): Promise<T> {
+    return this.#persist(request, { deadline, signal }, async (_, choose) => {
+      const ms = Math.min(this.attemptTimeoutMs + extraMs, deadline - performance.now());
+      const answerWithinMs = ms - Math.min(ms, this.attemptTimeoutMs) * (1 - answerWithin);
+      return (await choose().document<T>(request, { ms, answerWithinMs, deadline, signal })).body;
+    });
+  }
+
   /** Opens a stream of turns from a position. */
   stream(request: ActorRequest, from: number, limit: Limit): Promise<Stream> {
     const patience = this.#heartbeat(limit.signal);

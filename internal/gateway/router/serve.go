@@ -35,7 +35,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 		return nil, err
 	}
 	if request.Slice != nil {
-		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListActors() == nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
 			return nil, errors.New("bad slice")
 		}
 	} else if !ident.ValidKey(request.Key) {
@@ -147,6 +147,8 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		r.serveAwait(request, deadline, done)
 	case *pb.Request_ListActors:
 		r.serveActors(request, deadline, done)
+	case *pb.Request_Feed:
+		r.serveFeed(request, deadline, done)
 	case *pb.Request_Pending:
 		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
 	case *pb.Request_Items:
@@ -158,7 +160,7 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 
 // read runs a read, which waits for its barrier, on a goroutine of its own.
 func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Answer), f func(context.Context) *pb.Answer) {
-	claim, err := r.Host.AdmitRead(callerOf(request), request.GetAwait() != nil)
+	claim, err := r.Host.AdmitRead(callerOf(request), isLongPoll(request))
 	if err != nil {
 		done(answerOf(nil, err))
 	} else if !r.spawn(func() {

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/files"
 )
 
 // The files of a folder. The last two are optional: a certificate for the API
@@ -112,25 +113,9 @@ func (f Folder) writeJSON(file string, document any) error {
 	return f.write(file, append(text, '\n'), 0o600)
 }
 
-// write replaces a file atomically, since a node may be reading it.
+// write replaces a file atomically, since a node may be reading it, and for good, or a power cut could undo a revocation.
 func (f Folder) write(file string, data []byte, mode fs.FileMode) error {
-	temp, err := os.CreateTemp(string(f), "."+file)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temp.Name())
-	_, err = temp.Write(data)
-	if err := errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temp.Name(), f.Path(file)); err != nil {
-		return err
-	}
-	folder, err := os.Open(string(f))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close()) // or a power cut could undo a revocation
+	return files.Replace(f.Path(file), data, mode)
 }
 
 // lock waits until nobody else is changing the folder. Whoever reads a file in order to replace it must hold it.

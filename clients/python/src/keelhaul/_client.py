@@ -1,9 +1,11 @@
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import Literal
 
 from ._actor import Actor
 from ._distance import Distance
 from ._exchange import Node
+from ._feed import FeedPage, pages
 from ._identity import Identity
 from ._nodes import Nodes
 from ._process import PerProcess
@@ -50,6 +52,35 @@ class Client:
     def actor(self, type: str, key: str) -> Actor:
         """Address an actor. There is no need to create one."""
         return Actor(self._process, self._timeout, type, key)
+
+    def feed(
+        self,
+        *types: str,
+        cursor: str | None = None,
+        start: Literal["oldest", "now", "copy"] = "oldest",
+        part: str = "1/1",
+        states: bool = False,
+        limit: int = 1000,
+        until_caught_up: bool = False,
+        timeout: float | None = None,
+    ) -> Iterator[FeedPage]:
+        """Yield the committed turns of some types, a page at a time: each turn once, and each actor's in order.
+
+        A page may be empty. Save its cursor together with whatever is made of it.
+
+        cursor: that of the last page that was dealt with.
+        start: where to begin without one: at the oldest turn that is kept, the next to come, or every actor's state.
+        part: divides the actors among readers; "2/8" is the second of eight.
+        states: adds its actor's latest state to each turn.
+        limit: the most records in a page.
+        until_caught_up: ends with the first page that is `caught_up`, in place of waiting for more.
+        timeout: for each page, beyond the time that it waits for turns.
+
+        It ends with the Problem "expired" if turns may have been missed: the cursor is older than the
+        retention, or from before a restore or a forced recovery. Begin again then, with start="copy".
+        """
+        query = dict(types=types, cursor=cursor or "", start=start, part=part, states=states, limit=limit)
+        return pages(self._process, query, until_caught_up, self._timeout if timeout is None else timeout)
 
     def close(self) -> None:
         """Close the connections that are kept open between calls."""

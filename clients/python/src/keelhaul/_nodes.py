@@ -110,6 +110,16 @@ class Nodes:
 
         return self._persist(request, attempt, deadline)
 
+    def poll(self, request: Request, extra: float, deadline: float) -> Any:
+        """Return the JSON that answers a request which may take so many seconds more. Its wait takes no place in a window."""
+
+        def attempt(call: _Call) -> Any:
+            patience = min(self._attempt_timeout + extra, max(deadline - time.monotonic(), 0.001))
+            spare = min(patience, self._attempt_timeout) * (1 - ANSWER_WITHIN)
+            return call.choose(call.host()).fetch(request, patience, patience - spare).document
+
+        return self._persist(request, attempt, deadline)
+
     def stream(self, request: Request, start: int, deadline: float) -> Stream:
         """Open a stream of turns from a position."""
         return self._persist(

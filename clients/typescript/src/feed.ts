@@ -1,0 +1,74 @@
+// Follows the turns of whole types.
+
+import type { CallOptions } from "./actor.js";
+import type { Turn } from "./documents.js";
+import type { Nodes } from "./nodes.js";
+
+const longestWaitMs = 4000; // for which a node may hold a request back. One that has died is noticed only after that.
+const workMs = 2000; // that a page gets beyond an attempt's usual time
+
+export interface FeedOptions extends CallOptions {
+  /** That of the last page that was dealt with. */
+  cursor?: string;
+  /** Where to begin without a cursor: at the oldest turn that is kept, the next to come, or every actor's state. */
+  start?: "oldest" | "now" | "copy";
+  /** Divides the actors among readers: "2/8" is the second of eight. */
+  part?: string;
+  /** Adds its actor's latest state to each turn. */
+  states?: boolean;
+  /** The most records in a page: 1,000 by default. */
+  limit?: number;
+  /** Ends with the first page that is `caught_up`, in place of waiting for more. */
+  untilCaughtUp?: boolean;
+}
+
+/** A record in a feed: an actor's `turn`, or in a copy only its `state`. */
+export interface Change<State = unknown> {
+  type: string;
+  key: string;
+  turn?: Turn;
+  /** In a copy, and if states were asked for. It is as of the turn at `state_position`, which may be later than `turn`. */
+  state?: State;
+  state_position?: number;
+  /** The actor stores no state. */
+  ended?: boolean;
+}
+
+/** Some changes, and the cursor that comes after them. */
+export interface FeedPage<State = unknown> {
+  changes: Change<State>[];
+  cursor: string;
+  /** Every turn that was acknowledged before this page was asked for has now been yielded. */
+  caught_up: boolean;
+}
+
+interface Answer<State> {
+  actors?: Change<State>[];
+  turns: (Change<State> & Turn)[];
+  cursor: string;
+  caught_up: boolean;
+}
+
+export async function* pages<State>(
+  nodes: Nodes,
+  types: readonly string[],
+  { cursor, start, part, states, limit, untilCaughtUp, signal, timeoutMs }: FeedOptions & { timeoutMs: number },
+): AsyncGenerator<FeedPage<State>, void> {
+  // Any node will do. To keep to one spares the others from watching every shard.
+  const slice = Math.floor(Math.random() * 2 ** 14);
+  const headers = { "Content-Type": "application/json" };
+  // The first page does not wait, so that a new reader soon has a cursor to save.
+  for (let waitMs = 0; ; waitMs = untilCaughtUp ? 0 : longestWaitMs) {
+    const body = JSON.stringify({ types, cursor, start, part, states, limit, wait_ms: waitMs });
+    const request = { path: "/v1/feed", body, headers, members: ["turns", "cursor"], slice };
+    const deadline = performance.now() + waitMs + timeoutMs;
+    const answer = await nodes.poll<Answer<State>>(request, waitMs + workMs, { deadline, signal });
+    const changes = answer.actors ?? [];
+    for (const { type, key, state, state_position, ended, ...turn } of answer.turns) {
+      changes.push(state_position ? { type, key, turn, state, state_position, ended } : { type, key, turn });
+    }
+    cursor = answer.cursor;
+    yield { changes, cursor, caught_up: answer.caught_up };
+    if (answer.caught_up && untilCaughtUp) return;
+  }
+}

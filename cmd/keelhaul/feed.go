@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/files"
+)
+
+func (c *cli) feedCommand() *cobra.Command {
+	var o client.FeedOptions
+	var cursorFile string
+	var follow bool
+	cmd := &cobra.Command{
+		Use:   "feed TYPE...",
+		Short: "Print every turn of some types, as JSON Lines",
+		Long: `Feed prints a line for each turn, each actor's in order, until it has caught up, or with
+--follow until it is interrupted. A line of a copy has a state and no "position".
+
+With --cursor-file it goes on where it last stopped. It saves its place after each page
+that it has printed, so if it is killed it may print that page again, and never skips one.`,
+		Example: "  keelhaul feed shipment --start copy --states --follow --cursor-file shipments.cursor >> shipments.jsonl",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, types []string) error {
+			if o.Limit < 1 {
+				return usagef("--limit must be at least 1")
+			} else if cursorFile == "" && cmd.Flags().Changed("cursor-file") { // as from "$FILE", with that variable unset
+				return usagef("--cursor-file is empty")
+			}
+			if cursorFile != "" {
+				saved, err := os.ReadFile(cursorFile)
+				if errors.Is(err, fs.ErrNotExist) {
+					err = files.Replace(cursorFile, nil, 0o644) // so that a bad path fails before anything is printed
+				}
+				if o.Cursor = strings.TrimSpace(string(saved)); err != nil {
+					return fmt.Errorf("--cursor-file: %w", err)
+				}
+			}
+			o.UntilCaughtUp = !follow
+			return c.printFeed(cmd.Context(), types, o, cursorFile)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cursorFile, "cursor-file", "", "the `file` to resume from, if it exists, and to keep the place in")
+	flags.StringVar((*string)(&o.Start), "start", string(client.FromOldest), "`where` to begin without a cursor: oldest, now, or copy for every actor's state first")
+	flags.StringVar(&o.Part, "part", "", "only one `part` of the actors: 2/8 is the second of eight")
+	flags.BoolVar(&o.States, "states", false, "add its actor's latest state to each turn")
+	flags.BoolVar(&follow, "follow", false, "wait for more turns, and outlast any outage")
+	flags.IntVar(&o.Limit, "limit", api.DefaultFeedLimit, "the most records in a page")
+	return cmd
+}
+
+func (c *cli) printFeed(interrupted context.Context, types []string, o client.FeedOptions, cursorFile string) error {
+	if err := c.read(interrupted, "/healthz", nil, 0); err != nil { // see withActor
+		return err
+	}
+	cluster, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	// --timeout is for each page, but a follower that has begun waits for as long as it takes.
+	ctx, cancel := context.WithCancelCause(interrupted)
+	defer cancel(nil)
+	late := time.AfterFunc(c.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer late.Stop()
+
+	for page, err := range cluster.Feed(ctx, types, o) {
+		if late.Stop(); err != nil && interrupted.Err() != nil && !o.UntilCaughtUp {
+			return nil
+		} else if err != nil {
+			return err
+		} else if err := c.printPage(page); err != nil {
+			return err
+		}
+		if cursorFile != "" && page.Cursor != o.Cursor {
+			if err := files.Replace(cursorFile, []byte(page.Cursor+"\n"), 0o644); err != nil {
+				return fmt.Errorf("--cursor-file: %w", err)
+			}
+		}
+		if o.Cursor = page.Cursor; o.UntilCaughtUp {
+			late.Reset(c.timeout)
+		}
+	}
+	return nil
+}
+
+// printPage syncs the output if that is a file, or a power cut could keep the cursor and lose the lines before it.
+func (c *cli) printPage(page client.FeedPage) error {
+	if len(page.Actors)+len(page.Turns) == 0 {
+		return nil
+	}
+	out := bufio.NewWriterSize(c.out, 1<<20)
+	lines := json.NewEncoder(out)
+	lines.SetEscapeHTML(false)
+	for i := range page.Actors {
+		if err := lines.Encode(&page.Actors[i]); err != nil {
+			return err
+		}
+	}
+	for i := range page.Turns {
+		if err := lines.Encode(&page.Turns[i]); err != nil {
+			return err
+		}
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	if file, ok := c.out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file.Sync()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host/quarantine"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+const (
+	// feedTailPart is how many times larger a shard's budget is than the tail of its feed may grow.
+	feedTailPart = 4
+	// readsPerFeedPage is how many reads of the disk a host allows for each page of the feed that it makes at a time.
+	readsPerFeedPage = 8
+	// minFeedWork is what any page is charged at, in bytes, since it may search much and find nothing.
+	minFeedWork = 16 << 10
+)
+
+// Feeds is a host's side of the feed. It keeps no place and no queue for a reader, so there is nothing
+// for a slow one to fill, and nothing for a failover to lose.
+type Feeds struct {
+	host *Host
+	// making has a place for each page that may be under way. So however many read, they
+	// leave processors and reads of the disk to the turns, and few states are in memory uncounted.
+	making chan struct{}
+}
+
+// NewFeeds is called once for a host.
+func NewFeeds(h *Host) *Feeds {
+	return &Feeds{h, make(chan struct{}, max(cap(h.reads)/readsPerFeedPage, 1))}
+}
+
+// fedTypes lists the types for which a program declares a feed.
+func fedTypes(types app.Registry) (names []string) {
+	for name, typ := range types {
+		if typ.Feed {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Bounds says what the feed of a slice's shard has, with every turn that has been acknowledged.
+func (f *Feeds) Bounds(ctx context.Context, slice ident.Slice) (api.FeedBounds, error) {
+	sh := f.host.shardOf(slice)
+	if sh == nil {
+		return api.FeedBounds{}, ErrNotHost
+	}
+	bounds, err := sh.session.FeedBounds(ctx)
+	return bounds, feedError(err)
+}
+
+// Await returns the bounds once they differ from the known ones, or else when patience runs out.
+func (f *Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBounds, patience time.Duration) (api.FeedBounds, error) {
+	sh := f.host.shardOf(slice)
+	if sh == nil {
+		return api.FeedBounds{}, ErrNotHost
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	bounds, err := sh.session.AwaitFeed(ctx, known)
+	return bounds, feedError(err)
+}
+
+// Turns returns the turns that follow a place.
+func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, err error) {
+	page.FeedRecords, page.Bounds, err = f.makePage(ctx, q.From.Range.Start, func(p *feedPage) error {
+		turns, next, err := p.session.ReadFeed(q)
+		if page.Next = next; err != nil {
+			return feedError(err)
+		}
+		states := map[ident.Actor]api.FeedActor{}
+		for _, turn := range turns {
+			if p.full(q.Bytes) {
+				page.Next = turn.Number
+				break
+			}
+			actor, known := states[turn.Actor]
+			if !q.States {
+				actor = api.FeedActor{Type: turn.Actor.Type, Key: turn.Actor.Key}
+			} else if !known {
+				if actor, err = p.withState(turn.Actor); err != nil {
+					return err
+				}
+				states[turn.Actor] = actor
+			}
+			if err := p.add(&api.FeedTurn{FeedActor: actor, Turn: showTurn(turn.Position, turn.Record)}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+// Actors returns the states of a type's actors, from a place in their list up to the end of its shard at most.
+func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedActors, err error) {
+	page.FeedRecords, _, err = f.makePage(ctx, journal.Cursor(q.From).Slice(), func(p *feedPage) error {
+		listed, next, err := p.session.Actors(ctx, q.Type, q.From, q.Limit)
+		if page.Next = next; err != nil {
+			return feedError(err)
+		}
+		for _, l := range listed {
+			a := ident.Actor{Type: q.Type, Key: l.Key}
+			if p.full(q.Bytes) || a.Slice() >= q.End {
+				page.Next = journal.CursorOf(a)
+				break
+			}
+			actor, err := p.withState(a)
+			if err == nil && !actor.Ended { // since it was listed
+				err = p.add(&actor)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+// makePage has fill make a page after the barrier of a slice's shard, and has that counted until ctx ends.
+func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, fill func(*feedPage) error) (_ api.FeedRecords, bounds api.FeedBounds, err error) {
+	h := f.host
+	p := &feedPage{shard: h.shardOf(slice)}
+	if p.shard == nil {
+		return api.FeedRecords{}, bounds, ErrNotHost
+	}
+	if bounds, err = p.session.FeedBounds(ctx); err != nil {
+		return api.FeedRecords{}, bounds, feedError(err)
+	}
+	select {
+	case f.making <- struct{}{}:
+		defer func() { <-f.making }()
+	case <-ctx.Done():
+		return api.FeedRecords{}, bounds, admission.ErrProcessors
+	}
+	p.encoder = json.NewEncoder(&p.text)
+	p.encoder.SetEscapeHTML(false) // as in [api.Encode]
+	if deadline, ok := ctx.Deadline(); ok {
+		p.due = time.Now().Add(time.Until(deadline) / 2)
+	}
+	if err := fill(p); err != nil {
+		return api.FeedRecords{}, bounds, err
+	}
+	var work admission.Claim
+	if !h.workspace.wait(ctx, admission.Client, &work, nil, shortage{size: p.text.Len() / 2}) { // it is only here and in the answer
+		return api.FeedRecords{}, bounds, h.shed()
+	}
+	keep(ctx, work)
+	h.charge(ctx, admission.Client, max(p.text.Len(), minFeedWork))
+	return api.FeedRecords{JSON: bytes.TrimSuffix(p.text.Bytes(), []byte(",")), Count: p.count}, bounds, nil
+}
+
+// feedPage is records on their way to a reader.
+type feedPage struct {
+	*shard
+	text    bytes.Buffer
+	encoder *json.Encoder
+	count   int
+	due     time.Time // when it is cut short, if its states are slow to show
+}
+
+// full is false for an empty page, so a reader always gets on.
+func (p *feedPage) full(bytes int) bool {
+	return p.count > 0 && (p.text.Len() >= bytes || !p.due.IsZero() && time.Now().After(p.due))
+}
+
+func (p *feedPage) add(record any) error {
+	if err := p.encoder.Encode(record); err != nil {
+		return api.Errorf(api.CodeHandlerFailed, "a record of the feed cannot be shown as JSON: %v", err)
+	}
+	p.text.Bytes()[p.text.Len()-1] = ',' // in place of the line's end
+	p.count++
+	return nil
+}
+
+// withState reads an actor's latest state, and has the application show it.
+func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
+	if p.Types[a.Type] == nil {
+		return api.FeedActor{}, api.Errorf(api.CodeUnavailable, "the host of %s runs a program without its type, and cannot show its state: %v", a, app.ErrNewer)
+	}
+	position, state, err := p.session.ReadApplied(a)
+	if err != nil {
+		return api.FeedActor{}, feedError(err)
+	}
+	shown, err := p.view(&quarantine.Call{
+		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
+		Number: uint64(position),
+	}, "state")
+	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
+}
+
+func feedError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, journal.ErrFeedExpired), errors.Is(err, journal.ErrFeedReset):
+		return api.Errorf(api.CodeExpired, `%v; begin again without a cursor, and with "start": "copy" to make up for what was missed`, err)
+	case errors.Is(err, journal.ErrFeedAhead):
+		return api.Errorf(api.CodeInvalid, "%v, which this cluster cannot have given out", err)
+	}
+	return readError(err)
+}

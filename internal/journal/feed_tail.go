@@ -1,0 +1,139 @@
+package journal
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+const (
+	// tailLife is how long a tail is kept up after the last sign of a reader.
+	tailLife = 15 * time.Second
+	// tailTurnOverhead is what a turn takes in a tail, beside its address and its record.
+	tailTurnOverhead = 64
+)
+
+// feedTail is the last turns of a shard's feed, in memory, so that readers who keep up cost the store nothing. It is only a cache:
+// it has no place for any reader, and one that falls behind it reads the disk. It is empty unless somebody reads.
+//
+// Its runs have consecutive numbers, all committed, and never change. None is from before an erasure.
+type feedTail struct {
+	mu     sync.Mutex
+	runs   []*feedRun
+	bytes  int64
+	wanted time.Time
+	grown  chan struct{} // if not nil, closed when the feed next grows
+}
+
+// feedRun is the turns that one entry has fed.
+type feedRun struct {
+	first uint64
+	turns []tailTurn
+	bytes int64
+}
+
+func (r *feedRun) end() uint64 { return r.first + uint64(len(r.turns)) }
+
+type tailTurn struct {
+	address  string
+	position uint64
+	record   []byte
+}
+
+// want notes a reader, and returns a channel that is closed when the feed next grows.
+func (t *feedTail) want() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.wanted = time.Now(); t.grown == nil {
+		t.grown = make(chan struct{})
+	}
+	return t.grown
+}
+
+// settle takes an entry that the shard has accepted, before any of its turns is acknowledged.
+func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
+	if len(v.Meta.Feeds) == 0 {
+		return
+	}
+	fed, erases := 0, false
+	for _, turn := range e.Turns {
+		if turn.Aside {
+			erases = erases || slices.ContainsFunc(turn.Writes, func(w *pb.Write) bool { return kind(w.Kind) == kindErasure })
+		} else if turn.Feed {
+			fed++
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if fed > 0 && t.grown != nil {
+		close(t.grown)
+		t.grown = nil
+	}
+	if erases || len(v.Turns) > 0 || budget == nil || time.Since(t.wanted) > tailLife {
+		t.runs, t.bytes = nil, 0
+	} else if fed > 0 {
+		t.add(newFeedRun(e, v.Meta.Fed+1-uint64(fed), fed), budget())
+	}
+}
+
+func newFeedRun(e *pb.Entry, first uint64, fed int) *feedRun {
+	run := &feedRun{first: first, turns: make([]tailTurn, 0, fed), bytes: tailTurnOverhead}
+	for _, turn := range e.Turns {
+		if turn.Feed {
+			run.turns = append(run.turns, tailTurn{turn.Actor, turn.Position, turn.Record})
+			run.bytes += int64(tailTurnOverhead + len(turn.Actor) + cap(turn.Record))
+		}
+	}
+	return run
+}
+
+func (t *feedTail) add(run *feedRun, budget int64) {
+	if n := len(t.runs); n > 0 && t.runs[n-1].end() != run.first { // after an entry whose end is not known
+		t.runs, t.bytes = nil, 0
+	}
+	t.runs, t.bytes = append(t.runs, run), t.bytes+run.bytes
+	for t.bytes > budget {
+		t.bytes -= t.runs[0].bytes
+		t.runs[0], t.runs = nil, t.runs[1:]
+	}
+}
+
+// from returns the runs from a number on, or none if the tail does not have that number.
+func (t *feedTail) from(number uint64) []*feedRun {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.runs) == 0 || number < t.runs[0].first {
+		return nil
+	}
+	return slices.Clone(t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].end() > number }):])
+}
+
+// FeedBytes is the memory that the shard's feed takes.
+func (s *Session) FeedBytes() int64 {
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	return s.tail.bytes
+}
+
+func (r *feedRead) readTail(runs []*feedRun) error {
+	for _, run := range runs {
+		for ; r.next < run.end(); r.next++ {
+			if r.full() {
+				return nil
+			}
+			turn := run.turns[r.next-run.first]
+			if actor, _ := ident.ParseActor(turn.address); slices.Contains(r.Types, actor.Type) && r.From.Range.Contains(actor.Slice()) {
+				record := new(pb.Record)
+				if err := record.UnmarshalVTUnsafe(turn.record); err != nil {
+					return err
+				}
+				r.add(Fed{r.next, actor, Past{ident.Position(turn.position), record}})
+			}
+		}
+	}
+	return nil
+}
