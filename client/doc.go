@@ -61,6 +61,10 @@
 // That doubt cannot be settled, so stop repeating the id: this Client gives the same answer again, and another might apply it twice.
 // To use the id for a new message, call [Client.Forget] first.
 //
+// # Following a whole type
+//
+// [Feed] yields every turn of a type that has an [actor.Feed], in pages that each have a cursor to resume from.
+//
 // # How it works
 //
 // A message joins its actor's line (line.go), which keeps the order and backs off
