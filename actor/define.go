@@ -39,6 +39,7 @@ type kind[S any] struct {
 	collections map[string]*collection
 	state       stateCodec[S]
 	program     *program
+	feed        bool
 }
 
 // Define describes an actor type. Its name, and those of its messages, appear in
@@ -61,7 +62,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 			}
 		}
 		t := &app.Type{
-			Name: name, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem,
+			Name: name, Feed: k.feed, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
 		}
 		_, t.Binary = any(new(S)).(schema.Binary)

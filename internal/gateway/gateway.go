@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/gateway/feed"
 )
 
 // Actors reaches any actor in the cluster. Its errors are [*api.Error].
@@ -60,6 +61,7 @@ type Config struct {
 	Operator Operator
 	Disks    Disks
 	Parking  Parking
+	Feeds    feed.Shards
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
 	Browser    Browser

@@ -76,6 +76,7 @@ func (g *Gateway) newRoutes() routes {
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
 			members.Path:            get("outlines", outlines(g.Types)).to(anyToken),
 			"/v1/keys":              get("keys", g.keys),
+			"/v1/feed":              post("feed", newFeedRoute(g).serve).to(anyToken), // its types are in its body
 		},
 	}
 	for _, f := range console.Files() {

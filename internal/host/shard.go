@@ -137,7 +137,7 @@ func (sh *shard) rest(a *activation) {
 	a.idleAt = sh.idle.PushBack(a)
 	sh.idleBytes += a.size
 	share := sh.shardBudget()
-	sh.evictDownTo(share - sh.session.TrimFilter(share/filterPart))
+	sh.evictDownTo(share - sh.session.TrimFilter(share/filterPart) - sh.session.FeedBytes())
 }
 
 // filterPart is how many times larger a shard's budget is than its filter of ids may grow.

@@ -60,6 +60,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
 		v.Meta.Headless = 0
+		recordFeeds(v.Meta, e.Fence)
 		v.Meta.KeepsIds = v.Meta.KeepsIds || e.Fence.KeepsIds
 	case e.Load != nil:
 		v.Rejected = load(tx, v.Meta, e.Load)

@@ -44,6 +44,10 @@ type Config struct {
 	Reads chan struct{}
 	// FilterBudget is the bytes that the filter of busy actors' ids may take just now; 1 MiB if nil.
 	FilterBudget func() int64
+	// Feeds are the types whose turns the shard is to feed from now on, beside those that it has recorded.
+	Feeds []string
+	// FeedBudget is the bytes that the [feedTail] may take just now; none if nil.
+	FeedBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
 	ClusterVersion func() uint32
 	// Now reads the wall clock, for [leastToken]. It may be nil.
@@ -72,6 +76,7 @@ type Session struct {
 	erased      chan struct{}           // wakes Maintain
 	ids         *idFilter
 	sweeps      sync.Map // of *sweepProgress, by sweepID
+	tail        feedTail
 
 	mu          sync.Mutex
 	backupEpoch uint64
@@ -98,7 +103,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true, Feeds: c.Feeds}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err
@@ -275,6 +280,7 @@ func (s *Session) settle(b *batch, result any, err error) {
 		v.Meta = nil
 	} else {
 		s.meta.Store(v.Meta)
+		s.tail.settle(&b.entry, v, s.FeedBudget)
 	}
 	for _, rejection := range v.Turns {
 		s.end(rejection)

@@ -5,3 +5,4 @@ export { Client, type ClientOptions } from "./client.js";
 export type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 export { Blocked, type FirstAnswer, KeelhaulError, Problem, Refused, Unavailable, Unknown } from "./errors.js";
 export type { Fetch } from "./exchange.js";
+export type { Change, FeedOptions, FeedPage } from "./feed.js";

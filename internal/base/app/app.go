@@ -20,6 +20,8 @@ type Registry map[string]*Type
 type Type struct {
 	Name     string
 	Handlers map[string]*Handler // by message name
+	// Feed says that the program declares a feed of its turns.
+	Feed bool
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
 	// Binary says that the state is not stored as JSON, and so may be far larger when it is shown.

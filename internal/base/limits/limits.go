@@ -68,6 +68,7 @@ const (
 	MailFull    = 1 * mib   // bodies in a delivery of mail
 	ItemsFull   = 1 * mib   // values in a page of a collection
 	TurnsFull   = 1 * mib   // turns in a host's page of history, as JSON
+	FeedFull    = 4 * mib   // records in a page of the feed, as JSON
 	HistoryFull = 16 * mib  // those pages, joined into one response
 )
 
@@ -109,8 +110,10 @@ const (
 	_ uint = Answer - (TurnsFull + Shown)
 	_ uint = Answer - (ItemsFull + Output + PageItems*Escaped*envelope)
 	_ uint = Frame - (Answer + Reason + envelope)
+	_ uint = Frame - (FeedFull + Shown + Answer) // a host's part of a page of the feed, whose last turn has a state
 
 	_ uint = Response - (Answer + BatchSends*Escaped*(Reason+envelope)) // to a batch
 	_ uint = Response - (HistoryFull + Answer)                          // a history
+	_ uint = Response - (2*Answer + FeedFull + Shown)                   // a page of the feed
 	_ uint = Response - 2*PageItems*shownInList                         // a list, whose last shard may overshoot
 )

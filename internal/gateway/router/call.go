@@ -67,7 +67,7 @@ func (r *Router) route(c *call) {
 func (r *Router) try(c *call, rt *route, to ident.Node) {
 	// A relay has a window of its own, and a watcher's wait is no load.
 	leave := func(time.Duration, bool) {}
-	if to != r.Self && c.request.GetDelivery() == nil && c.request.GetAwait() == nil {
+	if to != r.Self && c.request.GetDelivery() == nil && !isLongPoll(c.request) {
 		var ok bool
 		if leave, ok = r.windows.enter(to, callerOf(c.request)); !ok {
 			r.Queue.Refused(admission.ErrWindow)
@@ -124,7 +124,7 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 		return
 	}
 	probe, began := request.GetProbe() != nil, time.Now()
-	held := probe || request.GetAwait() != nil // and so late on purpose
+	held := probe || isLongPoll(request) // and so late on purpose
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		cut := errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy)
 		switch {

@@ -55,6 +55,7 @@ type Router struct {
 	scouts  sync.Map // ident.Node to *scout
 	windows windows
 	finder  *finder
+	feeds   *host.Feeds
 
 	extraPings atomic.Int32 // see [maxExtraPings]
 
@@ -66,7 +67,7 @@ type Router struct {
 
 // New makes a router, and registers it with the transport.
 func New(c Config) *Router {
-	r := &Router{Config: c}
+	r := &Router{Config: c, feeds: host.NewFeeds(c.Host)}
 	r.finder = newFinder(r)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)

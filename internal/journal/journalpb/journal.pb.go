@@ -471,6 +471,7 @@ func (x *Redaction) GetLast() bool {
 
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeds         []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                      // join those of Meta
 	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`    // for the token
 	KeepsIds      bool                   `protobuf:"varint,2,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"` // sets that of Meta
 	Sweeps        bool                   `protobuf:"varint,65,opt,name=sweeps,proto3" json:"sweeps,omitempty"`                    // sets Meta.born_swept, if the shard has never had a host or a row
@@ -506,6 +507,13 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
 	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fence) GetFeeds() []string {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
 }
 
 func (x *Fence) GetAtLeast() uint64 {
@@ -863,6 +871,7 @@ type Meta struct {
 	BackupEpoch uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	OldestEra   uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
 	Era         uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Feeds       []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                     // the types whose turns every host must feed, sorted
 	Fed         uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                          // the last number in the feed
 	FeedEras    []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
 	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
@@ -943,6 +952,13 @@ func (x *Meta) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Meta) GetFeeds() []string {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
 }
 
 func (x *Meta) GetFed() uint64 {
@@ -2496,8 +2512,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"W\n" +
-	"\x05Fence\x12\x19\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"m\n" +
+	"\x05Fence\x12\x14\n" +
+	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
 	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x16\n" +
 	"\x06sweeps\x18A \x01(\bR\x06sweeps\"\xb5\x03\n" +
@@ -2536,14 +2553,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xd8\x03\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xee\x03\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
 	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x04 \x01(\rR\toldestEra\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\rR\x03era\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\x12\x14\n" +
+	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x10\n" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
 	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +

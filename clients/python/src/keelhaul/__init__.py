@@ -10,13 +10,16 @@ from ._actor import Actor
 from ._client import Client
 from ._documents import Ack, Snapshot, Turn
 from ._errors import Blocked, Error, FirstAnswer, Problem, Refused, Unavailable, Unknown
+from ._feed import Change, FeedPage
 
 __all__ = [
     "Ack",
     "Actor",
     "Blocked",
+    "Change",
     "Client",
     "Error",
+    "FeedPage",
     "FirstAnswer",
     "Problem",
     "Refused",

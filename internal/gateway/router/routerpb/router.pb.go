@@ -142,6 +142,7 @@ type Request struct {
 	//	*Request_ListActors
 	//	*Request_Pending
 	//	*Request_Items
+	//	*Request_Feed
 	//	*Request_FirstAnswer
 	Work  isRequest_Work `protobuf_oneof:"work"`
 	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
@@ -309,6 +310,15 @@ func (x *Request) GetItems() *Items {
 	return nil
 }
 
+func (x *Request) GetFeed() *Feed {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFirstAnswer() *Send {
 	if x != nil {
 		if x, ok := x.Work.(*Request_FirstAnswer); ok {
@@ -387,6 +397,10 @@ type Request_Items struct {
 	Items *Items `protobuf:"bytes,33,opt,name=items,proto3,oneof"`
 }
 
+type Request_Feed struct {
+	Feed *Feed `protobuf:"bytes,115,opt,name=feed,proto3,oneof"`
+}
+
 type Request_FirstAnswer struct {
 	FirstAnswer *Send `protobuf:"bytes,34,opt,name=first_answer,json=firstAnswer,proto3,oneof"` // only looks for its id, and applies nothing
 }
@@ -412,6 +426,8 @@ func (*Request_ListActors) isRequest_Work() {}
 func (*Request_Pending) isRequest_Work() {}
 
 func (*Request_Items) isRequest_Work() {}
+
+func (*Request_Feed) isRequest_Work() {}
 
 func (*Request_FirstAnswer) isRequest_Work() {}
 
@@ -1166,6 +1182,262 @@ func (x *Items) GetLimit() uint32 {
 	return 0
 }
 
+// Feed asks for the bounds of a shard's feed and, if it names types, for a page.
+type Feed struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Known   *FeedBounds            `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"` // makes it a long poll, which is held back while these are the bounds
+	// An api.FeedRead, or with copy_from an api.FeedCopyRead.
+	Types         []string `protobuf:"bytes,3,rep,name=types,proto3" json:"types,omitempty"`
+	End           uint32   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Recoveries    uint32   `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Next          uint64   `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
+	States        bool     `protobuf:"varint,7,opt,name=states,proto3" json:"states,omitempty"`
+	Limit         uint32   `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
+	Bytes         uint32   `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	CopyFrom      []byte   `protobuf:"bytes,10,opt,name=copy_from,json=copyFrom,proto3" json:"copy_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Feed) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Feed) GetKnown() *FeedBounds {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *Feed) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *Feed) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Feed) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
+}
+
+func (x *Feed) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Feed) GetStates() bool {
+	if x != nil {
+		return x.States
+	}
+	return false
+}
+
+func (x *Feed) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Feed) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Feed) GetCopyFrom() []byte {
+	if x != nil {
+		return x.CopyFrom
+	}
+	return nil
+}
+
+// FeedBounds is an api.FeedBounds.
+type FeedBounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	Recoveries    uint32                 `protobuf:"varint,2,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	Types         []string               `protobuf:"bytes,5,rep,name=types,proto3" json:"types,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBounds) Reset() {
+	*x = FeedBounds{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBounds) ProtoMessage() {}
+
+func (x *FeedBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBounds.ProtoReflect.Descriptor instead.
+func (*FeedBounds) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FeedBounds) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *FeedBounds) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
+}
+
+func (x *FeedBounds) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *FeedBounds) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *FeedBounds) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+// FeedPage goes with the records in an answer's json.
+type FeedPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        *FeedBounds            `protobuf:"bytes,1,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Next          uint64                 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPage) Reset() {
+	*x = FeedPage{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPage) ProtoMessage() {}
+
+func (x *FeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
+func (*FeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FeedPage) GetBounds() *FeedBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *FeedPage) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FeedPage) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // Detour asks a node to pass a request on to one that the sender cannot reach.
 type Detour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1178,7 +1450,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1462,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1475,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1241,6 +1513,7 @@ type Answer struct {
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
+	FeedPage      *FeedPage              `protobuf:"bytes,115,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
 	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`                             // the name of the node that answered, which the node that asked fills in
 	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`                      // see api.Error
 	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`                            // to an Inquiry: the mail is parked
@@ -1252,7 +1525,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1537,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1550,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1364,6 +1637,13 @@ func (x *Answer) GetHosted() *Hosted {
 	return nil
 }
 
+func (x *Answer) GetFeedPage() *FeedPage {
+	if x != nil {
+		return x.FeedPage
+	}
+	return nil
+}
+
 func (x *Answer) GetHost() string {
 	if x != nil {
 		return x.Host
@@ -1403,7 +1683,7 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xa4\x06\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xd1\x06\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1421,7 +1701,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\vlist_actors\x18\x1f \x01(\v2\x1b.keelhaul.router.ListActorsH\x00R\n" +
 	"listActors\x124\n" +
 	"\apending\x18  \x01(\v2\x18.keelhaul.router.PendingH\x00R\apending\x12.\n" +
-	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12:\n" +
+	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12+\n" +
+	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x12:\n" +
 	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12\x19\n" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
@@ -1484,12 +1765,39 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"Q\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x90\x02\n" +
+	"\x04Feed\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x121\n" +
+	"\x05known\x18\x02 \x01(\v2\x1b.keelhaul.router.FeedBoundsR\x05known\x12\x14\n" +
+	"\x05types\x18\x03 \x03(\tR\x05types\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\rR\x03end\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x05 \x01(\rR\n" +
+	"recoveries\x12\x12\n" +
+	"\x04next\x18\x06 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06states\x18\a \x01(\bR\x06states\x12\x14\n" +
+	"\x05limit\x18\b \x01(\rR\x05limit\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\rR\x05bytes\x12\x1b\n" +
+	"\tcopy_from\x18\n" +
+	" \x01(\fR\bcopyFrom\"\x80\x01\n" +
+	"\n" +
+	"FeedBounds\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\rR\x03end\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x02 \x01(\rR\n" +
+	"recoveries\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05types\x18\x05 \x03(\tR\x05types\"i\n" +
+	"\bFeedPage\x123\n" +
+	"\x06bounds\x18\x01 \x01(\v2\x1b.keelhaul.router.FeedBoundsR\x06bounds\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"Q\n" +
 	"\x06Detour\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x84\x04\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xbc\x04\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1503,7 +1811,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
-	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
+	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x126\n" +
+	"\tfeed_page\x18s \x01(\v2\x19.keelhaul.router.FeedPageR\bfeedPage\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x12\x12\n" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
@@ -1530,7 +1839,7 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),           // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
@@ -1548,9 +1857,12 @@ var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(*ListActors)(nil),     // 13: keelhaul.router.ListActors
 	(*Pending)(nil),        // 14: keelhaul.router.Pending
 	(*Items)(nil),          // 15: keelhaul.router.Items
-	(*Detour)(nil),         // 16: keelhaul.router.Detour
-	(*Answer)(nil),         // 17: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 18: keelhaul.journal.Mail
+	(*Feed)(nil),           // 16: keelhaul.router.Feed
+	(*FeedBounds)(nil),     // 17: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),       // 18: keelhaul.router.FeedPage
+	(*Detour)(nil),         // 19: keelhaul.router.Detour
+	(*Answer)(nil),         // 20: keelhaul.router.Answer
+	(*journalpb.Mail)(nil), // 21: keelhaul.journal.Mail
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
@@ -1564,17 +1876,21 @@ var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	13, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
 	14, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
 	15, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	3,  // 11: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	18, // 12: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 13: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 14: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	0,  // 15: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 16: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 11: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	3,  // 12: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	21, // 13: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 14: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 15: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	17, // 16: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	17, // 17: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 18: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 19: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	18, // 20: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -1594,16 +1910,17 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_ListActors)(nil),
 		(*Request_Pending)(nil),
 		(*Request_Items)(nil),
+		(*Request_Feed)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
