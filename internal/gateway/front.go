@@ -29,6 +29,7 @@ type Front struct {
 
 	mu      sync.RWMutex
 	gateway *Gateway
+	hold    Hold
 	set     chan struct{} // closed by the next Set
 }
 
@@ -50,6 +51,27 @@ func (f *Front) Set(g *Gateway) {
 	f.gateway, f.set = g, make(chan struct{})
 }
 
+// A Hold is a node's reason for not opening its disk. It may last long, so no request waits for its end.
+type Hold interface {
+	// Why is the answer to every request but one.
+	Why() *api.Error
+	// Recover is the answer to an operator who asks for a forced recovery, which may end the hold.
+	Recover() *api.Error
+}
+
+// Hold sets that reason; nil while there is none.
+func (f *Front) Hold(h Hold) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.hold = h
+}
+
+func (f *Front) held() Hold {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.hold
+}
+
 func (f *Front) current() (*Gateway, <-chan struct{}) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -65,11 +87,15 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	x := &exchange{w: w, r: r, start: start}
-	switch err := f.judge(x); {
+	switch hold, err := f.held(), f.judge(x); {
 	case err != nil:
 		x.fail(err)
 	case r.URL.Path == "/healthz":
 		_ = healthz(x) // cannot fail
+	case hold != nil && r.Method == http.MethodPost && r.URL.Path == "/v1/cluster/recover":
+		x.fail(hold.Recover())
+	case hold != nil:
+		x.fail(hold.Why())
 	case r.URL.Path == "/readyz":
 		x.fail(errOpening)
 	default:

@@ -51,11 +51,16 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer front.close()
 
-	for {
+	followers, err := upgradeFolder(ctx, cfg, handler)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	for ; ; followers = nil {
 		l, err := begin(cfg)
 		if err != nil {
 			return err
 		}
+		l.awaitFollowers(ctx, followers)
 		handler.Set(l.api)
 		failure := l.live(ctx)
 		again := true

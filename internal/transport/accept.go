@@ -55,6 +55,8 @@ func (t *Transport) serve(c *conn) {
 	switch {
 	case err == io.EOF: // a port check, or a dialler that gave up
 		return
+	case err == waiting, err == nil && h.purpose == forRollCall:
+		return
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, net.ErrClosed):
 		t.reject(c, errors.New("it was too slow to finish the handshake"))
 		return

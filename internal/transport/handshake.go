@@ -60,6 +60,7 @@ const (
 	forTrial
 	forReversal
 	forTunnel
+	forRollCall
 )
 
 // verdict is the answer to a hello. All but welcome are errors.
@@ -72,6 +73,7 @@ const (
 	otherNode
 	unhandled
 	otherPlace
+	waiting
 )
 
 func (v verdict) Error() string {
@@ -84,6 +86,8 @@ func (v verdict) Error() string {
 		return "the node that was asked for is no longer at that address; another has taken its place"
 	case otherPlace:
 		return "one of the two nodes knows the other's disk at another address; this passes if it has just moved, and otherwise one runs on a copy"
+	case waiting:
+		return "one of the two nodes has yet to upgrade its data folder"
 	case unhandled:
 		return "the peer does not handle this kind of message"
 	}
@@ -169,6 +173,9 @@ func (t *Transport) admit(c io.ReadWriter) (hello, error) {
 	}
 	reply := hello{version: version, verdict: t.judge(h), cluster: t.cfg.Cluster(), from: t.cfg.Self, to: h.from, place: t.place()}
 	_, err = c.Write(reply.encode())
+	if t.cfg.Waiting != nil {
+		t.cfg.Waiting(h.from, t.stageOf(h, h.purpose == forRollCall))
+	}
 	if reply.verdict != welcome {
 		return h, reply.verdict
 	}
@@ -181,6 +188,10 @@ func (t *Transport) judge(h hello) verdict {
 		return otherVersion
 	case t.foreign(h.cluster):
 		return otherCluster
+	case t.cfg.Waiting != nil:
+		return waiting
+	case h.purpose == forRollCall:
+		return welcome
 	case h.to != t.cfg.Self:
 		return otherNode
 	case t.misplaced(h):

@@ -37,13 +37,13 @@ func IsHostName(hostPort string) bool { _, ok := literal(hostPort); return !ok }
 
 // Moved reports whether the name that this node advertises no longer stands for the address that it gives its peers.
 func (m *Membership) Moved(ctx context.Context) bool {
-	addrs, err := resolve(ctx, m.cfg.Env, m.cfg.Self.Addr)
+	addrs, err := Resolve(ctx, m.cfg.Env, m.cfg.Self.Addr)
 	return err == nil && !slices.Contains(addrs, m.addr)
 }
 
-// resolve returns the addresses that hostPort stands for. Only a host name
+// Resolve returns the addresses that hostPort stands for. Only a host name
 // reaches the system's resolver, so a simulation that uses none stays sealed.
-func resolve(ctx context.Context, e env.Env, hostPort string) ([]netip.AddrPort, error) {
+func Resolve(ctx context.Context, e env.Env, hostPort string) ([]netip.AddrPort, error) {
 	host, port, err := splitAddr(hostPort)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func resolve(ctx context.Context, e env.Env, hostPort string) ([]netip.AddrPort,
 // advertised returns the one IP address that memberlist needs for this node.
 // It prefers IPv4, as net.Listen does when it is given a name.
 func advertised(e env.Env, hostPort string) (netip.AddrPort, error) {
-	addrs, err := resolve(context.Background(), e, hostPort)
+	addrs, err := Resolve(context.Background(), e, hostPort)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}

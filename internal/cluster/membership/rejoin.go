@@ -163,7 +163,7 @@ func (m *Membership) missing() []string {
 // join swaps lists with a node at hostPort. A name may stand for many nodes,
 // so those that this one has not met are tried in random order until one answers.
 func (m *Membership) join(ctx context.Context, hostPort string) error {
-	addrs, err := resolve(ctx, m.cfg.Env, hostPort)
+	addrs, err := Resolve(ctx, m.cfg.Env, hostPort)
 	met := map[netip.AddrPort]bool{m.addr: true}
 	if IsHostName(hostPort) {
 		m.mu.Lock()

@@ -15,6 +15,7 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -225,10 +226,14 @@ var errNoIdentity = fmt.Errorf("%w: it held a cluster, and now has no identity",
 // checkName fails if the store is another node's.
 func (d *Disk) checkName() error {
 	id, err := loadIdentity(d.db)
-	if err == nil && id.Node != 0 && id.Name != d.name {
-		return refusal{fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)}
+	return cmp.Or(err, id.belongsTo(d.name))
+}
+
+func (id Identity) belongsTo(name string) error {
+	if id.Node != 0 && id.Name != name {
+		return refusal{fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, name, id.Name)}
 	}
-	return err
+	return nil
 }
 
 // refusal is an error that says nothing against the store or its device.

@@ -22,6 +22,13 @@ const testDir = "/var/data"
 func tryOpen(files vfs.FS, name string, options ...Option) (*Disk, error) {
 	e := env.System(slog.New(slog.DiscardHandler))
 	e.FS, e.Metrics = files, prometheus.NewRegistry()
+	if earlier, err := OpenEarlier(e, testDir); err != nil {
+		return nil, err
+	} else if earlier != nil {
+		if err := errors.Join(earlier.Convert(), earlier.Close()); err != nil {
+			return nil, err
+		}
+	}
 	return Open(e, testDir, name, append(options, WithMemory(4<<20))...)
 }
 

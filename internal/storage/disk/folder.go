@@ -35,8 +35,9 @@ const (
 const (
 	// format rises when one program could misread another's store, or take it for a corrupt one.
 	format = 4
-	// oldestFormat is the earliest that this program reads. The store keeps its name from then.
-	oldestFormat = 2
+	// This program also reads those from oldestFormat, whose name the store keeps, to lastReleasedFormat.
+	// Any between that and its own are of builds that were never released.
+	oldestFormat, lastReleasedFormat = 2, 3
 	// keptAside is how many of the last condemned stores stay even when they are superseded.
 	keptAside = 2
 
@@ -58,7 +59,7 @@ type folder struct {
 }
 
 func storePath(files vfs.FS, dir string) string {
-	return files.PathJoin(dir, storePrefix+strconv.Itoa(oldestFormat))
+	return files.PathJoin(dir, formatName(oldestFormat))
 }
 
 // openFolder locks the folder, and clears away what the last run left behind.
@@ -67,7 +68,12 @@ func openFolder(e env.Env, dir string) (*folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = f.upgrade(); err == nil {
+	if f.newest == 0 {
+		err = f.nameFormat()
+	} else if f.newest < format { // if a kill came before the name's sync, makeDir has made up for that
+		err = errors.New("an earlier release of Keelhaul wrote it, and it has not been upgraded")
+	}
+	if err == nil {
 		err = f.prepare()
 	}
 	if err != nil {
@@ -111,8 +117,8 @@ func (f *folder) readNames() error {
 	for _, name := range names {
 		version, ok := strings.CutPrefix(name, storePrefix)
 		if v, err := strconv.Atoi(version); ok && err == nil {
-			if v < oldestFormat || v > format {
-				return fmt.Errorf("it is in format %d and this program reads only formats %d to %d; run the version that wrote it", v, oldestFormat, format)
+			if err := checkFormat(v); err != nil {
+				return err
 			}
 			f.newest = max(f.newest, v)
 		}
@@ -125,17 +131,10 @@ func (f *folder) readNames() error {
 	return nil
 }
 
-// upgrade names the present format in the folder, before anything is written in that format. Every
-// program refuses a folder that names one which it does not know. The name lies beside the store, so
-// that it covers those set aside too. Nothing is converted: earlier formats are read as they are.
-func (f *folder) upgrade() error {
-	switch {
-	case f.newest == format:
-		return nil // if a kill came before the name's sync, makeDir makes up for that
-	case f.newest != 0:
-		f.env.Log.Info("upgrading the data folder; earlier releases of Keelhaul will refuse it", "format", format)
-	}
-	return f.createFile(f.dir, storePrefix+strconv.Itoa(format), "The store is in the format that this file's name gives. Earlier programs would misread it.\n")
+// nameFormat comes before anything is written in the present format. Every program refuses a folder that
+// names one which it does not know. The name lies beside the store, so that it covers those set aside too.
+func (f *folder) nameFormat() error {
+	return f.createFile(f.dir, formatName(format), "The store is in the format that this file's name gives. Earlier programs would misread it.\n")
 }
 
 func (f *folder) prepare() error {
