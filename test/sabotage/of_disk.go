@@ -122,8 +122,8 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "a store of an older format is refused",
-		file: "internal/storage/disk/folder.go",
-		find: `v < oldestFormat ||`, put: `v < oldestFormat && !BROKEN ||`,
+		file: "internal/storage/disk/earlier.go",
+		find: `oldestFormat <= v &&`, put: `(oldestFormat <= v || BROKEN) &&`,
 		test:   "TestOpenRefusesTheWrongFolder",
 		unseen: "all of its stores are of one format",
 	},
