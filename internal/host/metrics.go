@@ -16,7 +16,7 @@ const stuckAfter = 8
 type metrics struct {
 	fences, activations, turns, duplicates, failures, delivered prometheus.Counter
 	attempts                                                    *prometheus.CounterVec
-	lateAnswers, abandoned, rejected                            prometheus.Counter
+	lateAnswers, abandoned, rejected, rewritten                 prometheus.Counter
 	timerDelay                                                  prometheus.Histogram
 }
 
@@ -51,7 +51,11 @@ func newMetrics(h *Host) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_working_bytes", Help: "Memory that turns and reads work with: states, replies, pages and unsaved rows."},
 		func() float64 { return float64(h.workspace.small.Used() + h.workspace.large.Used()) })
 	sum("parked", "Messages that are parked, and wait for a mended program or an operator.", func(sh *shard) int { return int(sh.parking.count.Load()) })
+	sum("sweep_slices_left", "Slices whose old values the sweep has yet to finish with.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Slices })
+	sum("old_values_unreadable", "Values of earlier releases that the program cannot read.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Unreadable })
+	sum("old_values_waiting", "Values of earlier releases that the sweep waits for.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Waiting })
 	m := metrics{
+		rewritten: counter("old_values_rewritten_total", "Values of earlier releases that the sweep has given the present form."),
 		timerDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "keelhaul_host_timer_delay_seconds", Help: "Time from a timer's due time to its turn. One that was set in the past counts from then.",
 			Buckets: []float64{.005, .025, .1, .5, 1, 5, 15, 60},

@@ -14,11 +14,13 @@ import (
 // sweeper is the host's part in a shard's [journal.Sweep]s: it paces them, and takes their visits to the actors.
 type sweeper struct {
 	*shard
-	sweeps []*journal.Sweep
+	sweeps    []*journal.Sweep
+	oldValues *journal.Sweep
 }
 
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
+	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
 	for _, job := range []*journal.SweepJob{} {
 		s.sweeps = append(s.sweeps, sh.session.NewSweep(job, s.step))
 	}

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"cmp"
+
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -21,6 +23,7 @@ type Actor struct {
 	follows    uint64
 	position   ident.Position
 	state      app.State
+	parted     bool // if that has a schema, its row has it parted
 	names      names
 	erased     *pb.Erasure // nil until it is needed
 	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
@@ -32,14 +35,16 @@ type Actor struct {
 func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 	o := ownerOf(a)
 	head, err := s.head(o)
+	parted := app.RefOf(head.State) != nil
+	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
 		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
-		names: namesOf(head),
+		parted: parted, names: namesOf(head),
 	}, s.checked(err)
 }
 
-// head is empty for an actor that has never been written.
+// head is empty for an actor that has never been written. Its state is still parted.
 func (s *Session) head(o owner) (*pb.Head, error) {
 	head := new(pb.Head)
 	_, err := s.get(o.key(kindHead, nil, nil), head)
@@ -75,7 +80,7 @@ func (a *Actor) search(k kind, name string, m codec.Message) (found bool, err er
 	case !w.Delete:
 		found, err = true, decode(key, w.Value, m)
 	}
-	return found, s.checked(err)
+	return found, s.checked(cmp.Or(err, s.join(a.slice, m)))
 }
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.

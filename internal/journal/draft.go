@@ -30,6 +30,10 @@ type Draft struct {
 	size   int
 	waiver uint64 // for its entry, or 0
 
+	schemas  []*schema // of its values
+	keepsOld bool      // it writes a value that [OldValuesJob] must see
+	sweeps   bool      // it is that job's own
+
 	// What later turns must see, before this one is saved.
 	state app.State
 	rows  []unsavedRow
@@ -77,8 +81,10 @@ func (d *Draft) finish(readErr error) (*Draft, error) {
 		return nil, ErrEnded
 	}
 	d.turn.Names = d.actor.names.hashes
-	if d.size += sizeInEntry(d.turn.SizeVT()); d.size > limits.Change {
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, d.size, limits.Change)
+	d.partWrites()
+	d.size += sizeInEntry(d.turn.SizeVT())
+	if size := d.size + d.schemasSize(); size > limits.Change {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, limits.Change)
 	}
 	return d, nil
 }
@@ -102,6 +108,9 @@ func (d *Draft) Weight() int {
 func (d *Draft) Append(done func(error)) {
 	a, s := d.actor, d.actor.s
 	a.position, a.state = ident.Position(d.turn.Position), d.state
+	if !d.turn.KeepsState {
+		a.parted = true
+	}
 	if !d.turn.Headless {
 		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false
 	}
@@ -115,6 +124,6 @@ func (d *Draft) Append(done func(error)) {
 			b.entry.Waivers = append(b.entry.Waivers, d.waiver)
 		}
 		b.appends = append(b.appends, appended{d.rows, done})
-		return d.Weight()
+		return d.Weight() + d.carrySchemas(b)
 	})
 }

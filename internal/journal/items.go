@@ -116,10 +116,11 @@ func (r savedItems) Get(name string) ([]byte, error) {
 	value, closer, err := r.s.DB.Get(r.key(kindItem, nil, []byte(name)))
 	if err == nil {
 		defer closer.Close()
+		value, err = r.s.joinedCopy(r.slice, value)
 	} else if errors.Is(err, disk.ErrNotFound) {
 		err = nil
 	}
-	return bytes.Clone(value), r.s.checked(err)
+	return value, r.s.checked(err)
 }
 
 func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
@@ -141,7 +142,10 @@ func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
 			name := string(it.Key()[nameAt:])
 			reach(name)
 			value, err := it.Value()
-			if err != nil || !visit(app.Row{Name: name, Value: bytes.Clone(value)}) {
+			if err == nil {
+				value, err = r.s.joinedCopy(r.slice, value)
+			}
+			if err != nil || !visit(app.Row{Name: name, Value: value}) {
 				return err
 			}
 		}
@@ -234,8 +238,10 @@ func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after st
 			}
 			if value, err = it.Value(); err != nil {
 				return err
+			} else if value, err = s.joinedCopy(o.slice, value); err != nil {
+				return err
 			}
-			page.Items = append(page.Items, api.Item{Key: string(it.Key()[len(prefix):]), Value: bytes.Clone(value)})
+			page.Items = append(page.Items, api.Item{Key: string(it.Key()[len(prefix):]), Value: value})
 			size += len(value)
 		}
 		return nil

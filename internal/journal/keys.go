@@ -33,7 +33,7 @@ const (
 	kindParked                                   // name: id → Stuck
 	kindRefused                                  // order: era; name: position → Stuck
 	kindItem                                     // name: an app.Row's → its value
-	kindSchema                                   // allotted to the schemas of a slice's values
+	kindSchema                                   // of no actor; name: a [SchemaRef] → the schema
 	kindForgotten                                // allotted to mail that a recovered shard has forgotten
 	kindSweep                                    // of no actor; name: a job's id → Swept
 	kindPlainEnd

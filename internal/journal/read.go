@@ -44,7 +44,11 @@ func (s *Session) Read(ctx context.Context, a ident.Actor) (ident.Position, app.
 
 // ReadApplied is [Session.Read] for a reader who has just passed the log's barrier.
 func (s *Session) ReadApplied(a ident.Actor) (ident.Position, app.State, error) {
-	head, err := s.head(ownerOf(a))
+	o := ownerOf(a)
+	head, err := s.head(o)
+	if err == nil {
+		err = s.join(o.slice, head)
+	}
 	return ident.Position(head.Position), app.State{Version: head.StateVersion, Data: head.State}, s.checked(err)
 }
 

@@ -32,6 +32,18 @@ func get(r disk.Reader, key []byte, m codec.Message) (found bool, err error) {
 	return true, decode(key, value, m)
 }
 
+// copyOf reads a row's bytes. They are nil if there is no such row.
+func copyOf(r disk.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, disk.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
 // walk runs f with an iterator over a span, and reports the errors of both.
 func walk(r disk.Reader, s replication.Span, f func(*disk.Iterator) error) error {
 	it, err := r.NewIter(s)

@@ -75,6 +75,7 @@ type Session struct {
 	meta        atomic.Pointer[pb.Meta] // after the last entry that was settled
 	erased      chan struct{}           // wakes Maintain
 	ids         *idFilter
+	schemas     schemas
 	sweeps      sync.Map // of *sweepProgress, by sweepID
 	tail        feedTail
 
@@ -288,6 +289,9 @@ func (s *Session) settle(b *batch, result any, err error) {
 
 	s.mu.Lock()
 	s.inFlight, s.opened = s.inFlight-b.weight(), s.opened[1:]
+	if v.Rejected == nil {
+		s.noteSchemasSaved(&b.entry)
+	}
 	for _, a := range b.appends {
 		for _, r := range a.rows {
 			if s.unsaved[r.key] == r.write {

@@ -10,6 +10,9 @@ import (
 // Some rows belong to a slice, and to none of its actors. Whatever copies or moves rows takes
 // whole slices, so such a row stays with the actors' rows that it tells of.
 
+// sliceBytes is what one more slice adds to a [pb.SliceRow].
+const sliceBytes = 2
+
 // sliceRowKey is that of an actor with an empty address.
 func sliceRowKey(k kind, s ident.Slice, name []byte) []byte { return owner{slice: s}.key(k, nil, name) }
 

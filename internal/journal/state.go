@@ -26,15 +26,24 @@ func (d *Draft) setState(state app.State) {
 		return
 	}
 	d.turn.StateVersion, d.state = state.Version, state
-	if len(state.Data) >= minDeltaState {
-		d.turn.StateDelta = delta.Make(old.Data, state.Data, len(state.Data)/2)
+	stored, _ := d.parted(state.Data)
+	if len(stored) >= minDeltaState {
+		d.turn.StateDelta = delta.Make(d.actor.storedState(), stored, len(stored)/2)
 	}
 	if d.turn.StateDelta == nil {
-		d.turn.State = state.Data
+		d.turn.State = stored
 		return
 	}
 	// Replicas still hold and write all of it, so it takes as much of an entry's room.
-	d.size = len(state.Data) - len(d.turn.StateDelta)
+	d.size = len(stored) - len(d.turn.StateDelta)
+}
+
+// storedState is the actor's state as replicas have it, to the byte.
+func (a *Actor) storedState() []byte {
+	if whole := app.SchemaOf(a.state.Data); whole != nil && a.parted {
+		return app.Part(a.state.Data, a.s.internSchema(whole).ref)
+	}
+	return a.state.Data
 }
 
 // needsOldState reports whether a replica must have the state before a turn, to apply it.

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -84,7 +83,11 @@ func (v *Visit) Plan(a *Actor) (Aside, error) {
 	v.left = nil
 	var rows []sweptRow
 	for _, key := range v.keys {
-		value, err := a.s.copyOf(key)
+		var value []byte
+		err := a.s.bounded(func() (err error) {
+			value, err = copyOf(a.s.DB, key)
+			return err
+		})
 		if err := a.s.checked(err); err != nil {
 			return nil, err
 		}
@@ -101,21 +104,6 @@ func (v *Visit) Plan(a *Actor) (Aside, error) {
 // Leave notes a row that the visit has not changed. If that waits for something, the sweep does not end before it.
 func (v *Visit) Leave(what, cause string, waits bool) {
 	v.left = append(v.left, &pb.Leftover{Actor: v.Actor.String(), What: what, Cause: cause, Waits: waits})
-}
-
-// copyOf is a bounded read of a row's bytes. They are nil if there is no such row.
-func (s *Session) copyOf(key []byte) (value []byte, err error) {
-	err = s.bounded(func() error {
-		found, closer, err := s.DB.Get(key)
-		if errors.Is(err, disk.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		value = append([]byte{}, found...)
-		return closer.Close()
-	})
-	return value, err
 }
 
 // Sweep is a job under way in one session.

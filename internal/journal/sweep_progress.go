@@ -169,7 +169,6 @@ func (p *sweepProgress) reopen(b *batch, slice ident.Slice) (size int) {
 
 // put lets slices that come one after another share a value.
 func (p *sweepProgress) put(b *batch, slice ident.Slice, value []byte) (size int) {
-	const sliceBytes = 2
 	rows := b.entry.SliceRows
 	if n := len(rows) - 1; n >= 0 && kind(rows[n].Kind) == kindSweep && bytes.Equal(rows[n].Name, p.name()) && bytes.Equal(rows[n].Value, value) {
 		rows[n].Slices = append(rows[n].Slices, uint32(slice))

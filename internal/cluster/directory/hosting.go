@@ -20,8 +20,10 @@ const fewestSyncs = 20
 func (g *governor) balanceHosting(ctx context.Context) {
 	var balancer placement.HostBalancer
 	var before readings
+	var sweep sweepWatch
 	for wake.After(ctx, g.Env.Pulse.Until(placement.SampleEvery)) {
 		now := g.readAll(ctx)
+		g.noteSweep(ctx, &sweep, now)
 		changes := balancer.Next(g.Table(), now.since(before))
 		before = now
 		if len(changes) == 0 {
@@ -95,7 +97,7 @@ func (d *Directory) counters() *pb.Counters {
 		c.IdledNs = int64(d.Env.Idled())
 	}
 	if d.Load != nil {
-		c.Overloaded = d.Load.Overloaded()
+		c.Overloaded, c.Sweeps = d.Load.Overloaded(), d.sweeps()
 		d.Load.Turns(func(shard ident.Shard, token ident.Token, turns uint64) {
 			c.Tallies = append(c.Tallies, &pb.Tally{Shard: uint32(shard), Token: uint64(token), Turns: turns})
 		})

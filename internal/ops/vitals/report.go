@@ -90,6 +90,9 @@ func (r reading) report(last reading) answer {
 		Actors:      level("keelhaul_host_actors"),
 		Parked:      level("keelhaul_host_parked"),
 		StuckRoutes: level("keelhaul_host_routes_stuck"),
+		Sweep: api.SweepReport{
+			SlicesLeft: level("keelhaul_host_sweep_slices_left"), Unreadable: level("keelhaul_host_old_values_unreadable"), Waiting: level("keelhaul_host_old_values_waiting"),
+		},
 		Divergences: level("keelhaul_replication_divergences_total"),
 		MemoryBytes: level("keelhaul_process_resident_memory_bytes"),
 		DiskUsed:    level("keelhaul_disk_used_bytes"),

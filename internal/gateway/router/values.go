@@ -1,0 +1,79 @@
+package router
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// censusAtOnce is how many shards are asked at a time. Each answer may have a megabyte of samples.
+const censusAtOnce = 16
+
+// Census counts the cluster's values, or those of some schemas. It fails rather than leave a shard out.
+func (r *Router) Census(ctx context.Context, refs [][]byte) (api.Values, error) {
+	if err := r.Ready(); err != nil {
+		return api.Values{}, err
+	}
+	var mu sync.Mutex
+	all := api.Values{Schemas: []api.StoredSchema{}, Counts: []api.ValueCount{}, Exact: true}
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(censusAtOnce)
+	for _, shard := range r.Table().Shards {
+		asking.Go(func() error {
+			for at := shard.Range.Start; at < shard.Range.End; { // it may have split since
+				request, part := atSlice(at), api.Values{}
+				request.Work = &pb.Request_Values{Values: &pb.Values{End: uint32(shard.Range.End), Refs: refs}}
+				answer, err := r.fetch(ctx, request, &part)
+				if err != nil {
+					return err
+				}
+				at = journal.Cursor(answer.Next).Slice()
+				mu.Lock()
+				all.Add(part)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	err := asking.Wait()
+	return all, err
+}
+
+// Leftovers returns a page of the old values that the sweep has left.
+func (r *Router) Leftovers(ctx context.Context, after string) (api.Leftovers, error) {
+	at, err := parseCursor(after)
+	list := api.Leftovers{Values: []api.Leftover{}}
+	for shards := 0; err == nil && at.Slice() < ident.Slices && len(list.Values) < api.MaxListed && shards < shardsInPage; shards++ {
+		request, page := atSlice(at.Slice()), []api.Leftover(nil)
+		request.Work = &pb.Request_Values{Values: &pb.Values{Leftovers: true}}
+		var answer *pb.Answer
+		answer, err = r.fetch(ctx, request, &page)
+		list.Values, at = append(list.Values, page...), answer.GetNext()
+	}
+	list.Next = formatCursor(at)
+	return list, err
+}
+
+func (r *Router) serveValues(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	from, work := sliceOf(request), request.GetValues()
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
+		var found any
+		var next ident.Slice
+		var err error
+		if work.Leftovers {
+			found, next, err = r.Host.Leftovers(ctx, from)
+		} else {
+			found, next, err = r.Host.Census(ctx, ident.Range{Start: from, End: max(ident.Slice(min(work.End, ident.Slices)), from+1)}, work.Refs)
+		}
+		answer := document(found, err)
+		answer.Next = journal.CursorAt(next)
+		return answer
+	})
+}

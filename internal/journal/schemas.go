@@ -1,0 +1,200 @@
+package journal
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// A small value is mostly its schema. So a row has a value parted from that, with 128 bits of a SHA-256 in its
+// place, and the row's slice has the schema once, under that hash. Values are joined again as they are read:
+// the program, and mail on its way, only ever have whole ones.
+//
+// Whoever has a parted value's row has its schema's row too:
+//
+//   - The schema's row is written no later. A draft's entry carries it, unless this session has seen an entry
+//     with it committed. That an earlier entry is on its way is not enough, nor that a dropped draft had the schema.
+//     A replica writes it whatever becomes of the entry's turns, and an entry is applied whole or not at all.
+//   - It is never deleted, and never changes.
+//   - It lies in the value's own slice. A split, a snapshot, a backup, a salvage and a recovery each take
+//     all kinds of row of a slice, as of one entry, or none. A restore has no host until it has every row.
+//   - A parted value is only ever copied within its actor's rows.
+//
+// So no read asks another shard. If the row is missing all the same, the value stays parted, and no decoder takes it.
+
+// schema is one that a session has met.
+type schema struct {
+	ref, bytes []byte
+	// saved has a bit for each of the shard's slices in which the session has committed the row. It is guarded by the session's lock.
+	saved []uint64
+}
+
+// schemas only grows: the values of unsaved turns have no other place to find theirs. A program has few.
+type schemas struct {
+	mu             sync.RWMutex
+	byBytes, byRef map[string]*schema
+}
+
+func (s *Session) internSchema(whole []byte) *schema {
+	all := &s.schemas
+	all.mu.RLock()
+	known := all.byBytes[string(whole)]
+	all.mu.RUnlock()
+	if known != nil {
+		return known
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byBytes == nil {
+		all.byBytes, all.byRef = map[string]*schema{}, map[string]*schema{}
+	}
+	if known = all.byBytes[string(whole)]; known == nil {
+		width := int(s.desc.Range.End - s.desc.Range.Start)
+		known = &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]uint64, width/64+1)}
+		all.byBytes[string(whole)], all.byRef[string(known.ref)] = known, known
+	}
+	return known
+}
+
+func (all *schemas) find(ref []byte) *schema {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	return all.byRef[string(ref)]
+}
+
+// SchemaRef is what stands for a schema in a row. It is part of the disk format.
+func SchemaRef(schema []byte) []byte {
+	d := digest(nil, schema)
+	return slices.Concat(be64(d[0]), be64(d[1]))
+}
+
+// schemaAt returns nil if the slice has no such row. It takes no place among the bounded reads, since its caller may have one.
+func (s *Session) schemaAt(slice ident.Slice, ref []byte) (*schema, error) {
+	if known := s.schemas.find(ref); known != nil {
+		return known, nil
+	}
+	key := sliceRowKey(kindSchema, slice, ref)
+	whole, err := copyOf(s.DB, key)
+	if whole == nil || err != nil {
+		return nil, err
+	} else if !bytes.Equal(SchemaRef(whole), ref) {
+		return nil, malformed(key)
+	}
+	return s.internSchema(whole), nil
+}
+
+// joined returns a copy of a parted value with its schema, or else data itself.
+func (s *Session) joined(slice ident.Slice, data []byte) ([]byte, error) {
+	ref := app.RefOf(data)
+	if ref == nil {
+		return data, nil
+	}
+	known, err := s.schemaAt(slice, ref)
+	if known == nil {
+		return data, err
+	}
+	return app.Join(data, known.bytes), nil
+}
+
+// joinedCopy is joined for bytes that the store owns.
+func (s *Session) joinedCopy(slice ident.Slice, data []byte) ([]byte, error) {
+	whole, err := s.joined(slice, data)
+	if len(data) > 0 && &whole[0] != &data[0] {
+		return whole, err
+	}
+	return bytes.Clone(data), err
+}
+
+// join makes whole the values of a row that has been read from a slice.
+func (s *Session) join(slice ident.Slice, m codec.Message) (err error) {
+	eachSlot(m, func(v slot) {
+		if err == nil {
+			*v.data, err = s.joined(slice, *v.data)
+		}
+	})
+	return err
+}
+
+// parted returns a value as a row has it, and notes that the draft needs its schema.
+func (d *Draft) parted(data []byte) (_ []byte, changed bool) {
+	whole := app.SchemaOf(data)
+	if whole == nil {
+		return data, false
+	}
+	known := d.actor.s.internSchema(whole)
+	if !slices.Contains(d.schemas, known) {
+		d.schemas = append(d.schemas, known)
+	}
+	return app.Part(data, known.ref), true
+}
+
+// partWrites parts the values of all of a draft's rows, whoever wrote them, and notes if any is old.
+func (d *Draft) partWrites() {
+	for _, w := range d.turn.Writes {
+		if w.Delete {
+			continue
+		}
+		m, changed := openRow(kind(w.Kind), w.Name, w.Value), false
+		if m == nil {
+			continue
+		}
+		eachSlot(m, func(v slot) {
+			d.keepsOld = d.keepsOld || app.IsOld(*v.data) && v.role != roleItem // a program writes no old item
+			if data, parted := d.parted(*v.data); parted {
+				*v.data, changed = data, true
+			}
+		})
+		if changed {
+			w.Value = codec.Encode(m)
+		}
+	}
+}
+
+// schemasSize is the most that a draft's schemas add to its entry.
+func (d *Draft) schemasSize() (size int) {
+	const envelope = 48
+	for _, known := range d.schemas {
+		size += len(known.bytes) + envelope
+	}
+	return size
+}
+
+// carrySchemas puts into an entry the rows that a draft's values need, and that are not known to be committed.
+// It runs under the session's lock.
+func (d *Draft) carrySchemas(b *batch) (size int) {
+	slice := d.actor.slice
+	at := int(slice - d.actor.s.desc.Range.Start)
+	for _, known := range d.schemas {
+		if !d.actor.s.desc.Range.Contains(slice) || known.saved[at/64]&(1<<(at%64)) != 0 {
+			continue
+		}
+		i := slices.IndexFunc(b.entry.SliceRows, func(r *pb.SliceRow) bool { return kind(r.Kind) == kindSchema && bytes.Equal(r.Name, known.ref) })
+		if i < 0 {
+			row := &pb.SliceRow{Kind: uint32(kindSchema), Name: known.ref, Value: known.bytes}
+			i, b.entry.SliceRows, size = len(b.entry.SliceRows), append(b.entry.SliceRows, row), size+sizeInEntry(row.SizeVT())
+		}
+		if row := b.entry.SliceRows[i]; !slices.Contains(row.Slices, uint32(slice)) {
+			row.Slices, size = append(row.Slices, uint32(slice)), size+sliceBytes
+		}
+	}
+	return size
+}
+
+// noteSchemasSaved is for an entry that has been applied. It runs under the session's lock.
+func (s *Session) noteSchemasSaved(e *pb.Entry) {
+	for _, row := range e.SliceRows {
+		if kind(row.Kind) != kindSchema {
+			continue
+		}
+		known := s.schemas.find(row.Name)
+		for _, slice := range row.Slices {
+			at := int(slice) - int(s.desc.Range.Start)
+			known.saved[at/64] |= 1 << (at % 64)
+		}
+	}
+}
