@@ -82,10 +82,11 @@ func (d *Draft) finish(readErr error) (*Draft, error) {
 	}
 	d.turn.Names = d.actor.names.hashes
 	d.partWrites()
-	d.size += sizeInEntry(d.turn.SizeVT())
-	if size := d.size + d.schemasSize(); size > limits.Change {
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, limits.Change)
+	schemas := d.schemasSize()
+	if d.size += sizeInEntry(d.turn.SizeVT()) + schemas; d.size > limits.Change {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, d.size, limits.Change)
 	}
+	d.size -= schemas // few entries carry them
 	return d, nil
 }
 
