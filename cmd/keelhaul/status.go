@@ -154,6 +154,9 @@ func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Clust
 	var v api.Vitals
 	_ = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
 	gap := "\n"
+	if sweep := v.Sweep(); sweep != (api.SweepReport{}) {
+		fmt.Fprintf(w, "\n%s See `keelhaul sweep`.\n", describeSweep(cluster.Sweeping, sweep))
+	}
 	for _, n := range cluster.Nodes {
 		if r := v.Reports[n.Name]; r != nil && r.Overload != nil {
 			fmt.Fprintf(w, "%s%s is overloaded: %v.\n", gap, n.Name, r.Overload)

@@ -62,6 +62,7 @@ type Config struct {
 	Disks    Disks
 	Parking  Parking
 	Feeds    feed.Shards
+	Stored   Stored
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
 	Browser    Browser

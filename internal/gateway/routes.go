@@ -70,6 +70,8 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/parked/retry":      post("parked_retry", g.unpark(false)),
 			"/v1/parked/skip":       post("parked_skip", g.unpark(true)),
 			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
+			"/v1/values":            get("values", g.census).to(readers),
+			"/v1/values/old":        get("values_old", g.leftovers).to(readers),
 			"/healthz":              get("healthz", healthz).to(anyone),
 			"/readyz":               get("readyz", g.readyz).to(anyone),
 			"/metrics":              get("metrics", g.scrape).to(readers),

@@ -44,11 +44,15 @@ func (d *Draft) putTimerRow(name string, timer *pb.Timer) {
 func (d *Draft) moveBulk(name string, timer *pb.Timer) {
 	apart := AgendaOf(timer) != Timers && len(timer.Body)+len(timer.Request) >= minBulk
 	if apart && !timer.BulkApart {
-		d.show(d.write(kindSent, nil, []byte(bulkMark+name), codec.Encode(&pb.Timer{Body: timer.Body, Request: timer.Request}), false))
+		d.putBulk(name, timer)
 	} else if timer.BulkApart && !apart {
 		d.deleteBulk(name)
 	}
 	timer.BulkApart = apart
+}
+
+func (d *Draft) putBulk(name string, timer *pb.Timer) {
+	d.show(d.write(kindSent, nil, []byte(bulkMark+name), codec.Encode(&pb.Timer{Body: timer.Body, Request: timer.Request}), false))
 }
 
 func (d *Draft) deleteBulk(name string) { d.put(kindSent, bulkMark+name, nil) }

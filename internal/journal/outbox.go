@@ -143,6 +143,8 @@ func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Ma
 			}
 			if m.Number != number {
 				return malformed(it.Key())
+			} else if err := s.join(r.From.Slice(), m); err != nil {
+				return err
 			}
 			run, bytes = append(run, m), bytes-len(m.Body)
 		}

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ func (a *Actor) Timer(name string) (*pb.Timer, error) {
 func (s *Session) Timer(a ident.Actor, name string) (*pb.Timer, error) {
 	read := func(k kind, name string, m codec.Message) (bool, error) {
 		found, err := get(s.DB, ownerOf(a).key(k, nil, []byte(name)), m)
-		return found, s.checked(err)
+		return found, s.checked(errors.Join(err, s.join(a.Slice(), m)))
 	}
 	return readTimer(name, read, read)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -50,7 +49,7 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}
 	d := &Draft{actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Record: codec.Encode(t.Record), Feed: s.feeds(a.owner),
+		Record: forHistory(t.Record), Feed: s.feeds(a.owner),
 	}}
 	d.setState(t.Output.State)
 	t.Output.State = d.state

@@ -86,6 +86,9 @@ func (l *life) listed() []ident.Shard {
 // Turns and Overloaded make the life a [directory.Load].
 func (l *life) Turns(tell func(ident.Shard, ident.Token, uint64)) { l.host.Turns(tell) }
 
+// Sweeps does too.
+func (l *life) Sweeps(tell func(ident.Range, uint32, bool)) { l.host.Sweeps(tell) }
+
 // Overloaded reports whether the admission queue is.
 func (l *life) Overloaded() bool { return l.queue.Overload() != nil }
 

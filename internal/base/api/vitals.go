@@ -50,6 +50,8 @@ type Report struct {
 	SetAsideKept       int `json:"set_aside_kept,omitempty"`
 	SetAsideSuperseded int `json:"set_aside_superseded,omitempty"`
 
+	Sweep SweepReport `json:"sweep,omitzero"`
+
 	Overload *Overload `json:"overload,omitempty"`
 	Crashes  []Crash   `json:"crashes,omitempty"` // of the last hour
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.

@@ -80,6 +80,8 @@ type Config struct {
 type Load interface {
 	// Turns tells how many turns each shard that it hosts has committed.
 	Turns(tell func(ident.Shard, ident.Token, uint64))
+	// Sweeps tells of each whether its sweep of old values has ended, if that is known yet.
+	Sweeps(tell func(slices ident.Range, epoch uint32, ended bool))
 	// Overloaded reports whether it has lately refused work, or kept some waiting for long.
 	Overloaded() bool
 }

@@ -31,6 +31,7 @@ const (
 	View                      // shows a state to a reader
 	ViewItems                 // shows a page of a collection
 	Provider                  // makes an attempt at a service's call
+	Rewriter                  // gives an old value, in State, the present form; the Part is its place
 )
 
 // Code names a piece of an application.
@@ -46,6 +47,8 @@ func (c Code) String() string {
 		return fmt.Sprintf("the handler of %s's %q", c.Name, c.Part)
 	case View:
 		return "the reading of " + c.Name + "'s state"
+	case Rewriter:
+		return fmt.Sprintf("the rewriting of %s's %s", c.Name, c.Part)
 	case ViewItems:
 		return fmt.Sprintf("the reading of %s's %q", c.Name, c.Part)
 	}
@@ -92,6 +95,8 @@ func (p Program) has(c Code) bool {
 		return typ != nil
 	case Provider:
 		return p.Services[c.Name] != nil
+	case Rewriter:
+		return p.CanRewrite(c)
 	}
 	return true
 }
@@ -113,6 +118,8 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 		}
 	case View:
 		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
+	case Rewriter:
+		r.Output.State, err = p.rewriter(c.Code)(c.Input.State)
 	case ViewItems:
 		r.Items, err = viewItems(p.Types[c.Name], c.Part, c.Items)
 	case Provider:

@@ -29,6 +29,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.shards()
 		d.nodes()
 		d.work()
+		d.sweep()
 		d.setup()
 	case c.Awaited != "":
 		d.add("not_admitted", api.Critical, nil, fmt.Sprintf("Node %s is waiting for cluster %s to admit it.", c.Node, c.Awaited),

@@ -143,6 +143,7 @@ type Request struct {
 	//	*Request_Pending
 	//	*Request_Items
 	//	*Request_Feed
+	//	*Request_Values
 	//	*Request_FirstAnswer
 	Work  isRequest_Work `protobuf_oneof:"work"`
 	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
@@ -319,6 +320,15 @@ func (x *Request) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Request) GetValues() *Values {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Values); ok {
+			return x.Values
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFirstAnswer() *Send {
 	if x != nil {
 		if x, ok := x.Work.(*Request_FirstAnswer); ok {
@@ -401,6 +411,10 @@ type Request_Feed struct {
 	Feed *Feed `protobuf:"bytes,115,opt,name=feed,proto3,oneof"`
 }
 
+type Request_Values struct {
+	Values *Values `protobuf:"bytes,65,opt,name=values,proto3,oneof"`
+}
+
 type Request_FirstAnswer struct {
 	FirstAnswer *Send `protobuf:"bytes,34,opt,name=first_answer,json=firstAnswer,proto3,oneof"` // only looks for its id, and applies nothing
 }
@@ -428,6 +442,8 @@ func (*Request_Pending) isRequest_Work() {}
 func (*Request_Items) isRequest_Work() {}
 
 func (*Request_Feed) isRequest_Work() {}
+
+func (*Request_Values) isRequest_Work() {}
 
 func (*Request_FirstAnswer) isRequest_Work() {}
 
@@ -1084,6 +1100,67 @@ func (x *ListActors) GetLimit() uint32 {
 	return 0
 }
 
+// Values asks for a census of the shard's values, from the request's slice on.
+type Values struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`             // the slice before which it stops, if the shard has not
+	Refs          [][]byte               `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`            // of the schemas to count, or none for all
+	Leftovers     bool                   `protobuf:"varint,3,opt,name=leftovers,proto3" json:"leftovers,omitempty"` // in place of that, a page of what the sweep has left
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Values) Reset() {
+	*x = Values{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Values) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Values) ProtoMessage() {}
+
+func (x *Values) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Values.ProtoReflect.Descriptor instead.
+func (*Values) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Values) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Values) GetRefs() [][]byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *Values) GetLeftovers() bool {
+	if x != nil {
+		return x.Leftovers
+	}
+	return false
+}
+
 // Pending asks for the actor's timers and outbox.
 type Pending struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,7 +1170,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1182,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1195,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -1133,7 +1210,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1222,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1235,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Items) GetCollection() string {
@@ -1202,7 +1279,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1291,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1304,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Feed) GetHistory() uint64 {
@@ -1314,7 +1391,7 @@ type FeedBounds struct {
 
 func (x *FeedBounds) Reset() {
 	*x = FeedBounds{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1403,7 @@ func (x *FeedBounds) String() string {
 func (*FeedBounds) ProtoMessage() {}
 
 func (x *FeedBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1416,7 @@ func (x *FeedBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBounds.ProtoReflect.Descriptor instead.
 func (*FeedBounds) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedBounds) GetEnd() uint32 {
@@ -1389,7 +1466,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1478,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1491,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedPage) GetBounds() *FeedBounds {
@@ -1450,7 +1527,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1539,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1552,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1525,7 +1602,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1614,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1627,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1683,7 +1760,7 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xd1\x06\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\x84\a\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1702,7 +1779,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"listActors\x124\n" +
 	"\apending\x18  \x01(\v2\x18.keelhaul.router.PendingH\x00R\apending\x12.\n" +
 	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12+\n" +
-	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x12:\n" +
+	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x121\n" +
+	"\x06values\x18A \x01(\v2\x17.keelhaul.router.ValuesH\x00R\x06values\x12:\n" +
 	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12\x19\n" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
@@ -1758,7 +1836,11 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
 	"ListActors\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\t\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"L\n" +
+	"\x06Values\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\rR\x03end\x12\x12\n" +
+	"\x04refs\x18\x02 \x03(\fR\x04refs\x12\x1c\n" +
+	"\tleftovers\x18\x03 \x01(\bR\tleftovers\"\t\n" +
 	"\aPending\"S\n" +
 	"\x05Items\x12\x1e\n" +
 	"\n" +
@@ -1839,7 +1921,7 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),           // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
@@ -1855,14 +1937,15 @@ var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(*Parked)(nil),         // 11: keelhaul.router.Parked
 	(*Await)(nil),          // 12: keelhaul.router.Await
 	(*ListActors)(nil),     // 13: keelhaul.router.ListActors
-	(*Pending)(nil),        // 14: keelhaul.router.Pending
-	(*Items)(nil),          // 15: keelhaul.router.Items
-	(*Feed)(nil),           // 16: keelhaul.router.Feed
-	(*FeedBounds)(nil),     // 17: keelhaul.router.FeedBounds
-	(*FeedPage)(nil),       // 18: keelhaul.router.FeedPage
-	(*Detour)(nil),         // 19: keelhaul.router.Detour
-	(*Answer)(nil),         // 20: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 21: keelhaul.journal.Mail
+	(*Values)(nil),         // 14: keelhaul.router.Values
+	(*Pending)(nil),        // 15: keelhaul.router.Pending
+	(*Items)(nil),          // 16: keelhaul.router.Items
+	(*Feed)(nil),           // 17: keelhaul.router.Feed
+	(*FeedBounds)(nil),     // 18: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),       // 19: keelhaul.router.FeedPage
+	(*Detour)(nil),         // 20: keelhaul.router.Detour
+	(*Answer)(nil),         // 21: keelhaul.router.Answer
+	(*journalpb.Mail)(nil), // 22: keelhaul.journal.Mail
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
@@ -1874,23 +1957,24 @@ var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	11, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
 	12, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
 	13, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	14, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	15, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	16, // 11: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	3,  // 12: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	21, // 13: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 14: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 15: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	17, // 16: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	17, // 17: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 18: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 19: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	18, // 20: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	16, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	17, // 11: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	14, // 12: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	3,  // 13: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	22, // 14: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 15: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 16: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	18, // 17: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	18, // 18: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 19: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 20: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	19, // 21: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -1911,16 +1995,17 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Pending)(nil),
 		(*Request_Items)(nil),
 		(*Request_Feed)(nil),
+		(*Request_Values)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
