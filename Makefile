@@ -1,7 +1,7 @@
 TOOL := go tool -modfile=tools/go.mod
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: clients build run test race bench lint generate golden seal chaos audit sim sabotage bugs fuzz
+.PHONY: clients client-tools build run test seeds race bench lint generate golden seal chaos audit sim sabotage bugs fuzz
 
 build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul chaos
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/testbed
@@ -9,30 +9,19 @@ build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul ch
 run: build ## Start a cluster, and see a fee sent twice and charged once
 	@sh examples/parcelwise/tour.sh
 
-# Plain go test is silent about a test that skips; gotestsum ends with each one and its reason.
-# Many tests start clusters of their own, so only a few packages run at a time.
-GOTEST := $(TOOL) gotestsum --format pkgname --format-hide-empty-pkg -- -timeout 45m -p $$(($(CORES) / 4 + 2))
+SUITE = go run ./test/suite $(if $(JOBS),-jobs $(JOBS))
 
 test: ## Run the tests
-	$(GOTEST) ./...
+	$(SUITE)
 
-# On more than one thread, large synctest bubbles crash the race detector itself. It still
-# finds races on one, since it looks for accesses without an order, not for simultaneous ones.
-# A few tests are about sheer volume, and would take it many minutes each.
+seeds: ## Run the tests on fresh seeds: make seeds COUNT=20 PACKAGES=./internal/host
+	$(SUITE) -seed 0 -count $(or $(COUNT),1) $(PACKAGES)
+
+# A few tests are about sheer volume, and would take the race detector many minutes each.
 BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
-RACE = CGO_ENABLED=1 $(GOTEST) -race -cpu 1
-# On one thread two packages take far longer than the rest, so they are run in parts, which -j runs side by side.
-SLOWEST = ./internal/host ./internal/replication
-.PHONY: race-1 race-2 race-3 race-4
-race: race-1 race-2 race-3 race-4 ## Run the tests of the core under the race detector, which needs a C compiler
-race-1:
-	$(RACE) -skip '$(BULKY)' ./client $(addprefix ./internal/,gateway/express gateway journal cluster/membership node gateway/router transport)
-race-2:
-	$(RACE) -skip '$(BULKY)' -run '^Test[A-E]' $(SLOWEST)
-race-3:
-	$(RACE) -skip '$(BULKY)' -run '^Test[F-M]' $(SLOWEST)
-race-4:
-	$(RACE) -skip '$(BULKY)|^Test[A-M]' $(SLOWEST)
+CORE = ./client $(addprefix ./internal/,admission cluster/directory cluster/membership cluster/witness gateway gateway/express gateway/router host journal node replication storage/disk storage/wal transport)
+race: ## Run the tests of the core under the race detector, which needs a C compiler
+	$(SUITE) -race -skip '$(BULKY)' $(CORE)
 
 bench: build ## Run the standard benchmark on a fresh local cluster
 	@bin/keelhaul bench local
@@ -44,10 +33,12 @@ lint: ## Check formatting, go vet and staticcheck
 	go vet -C test/monitoring/collector ./...
 	$(TOOL) staticcheck ./...
 
-clients: clients/python/.venv/bin/mypy ## Check and test the Python and TypeScript clients; this installs their type checkers
+clients: client-tools ## Check and test the Python and TypeScript clients
+	CI=true go test ./test/clients
+
+client-tools: clients/python/.venv/bin/mypy ## Install their type checkers, and check the Python client's types
 	cd clients/python && .venv/bin/mypy --cache-dir .venv/cache
 	cd clients/typescript && npm install --no-audit --no-fund
-	CI=true go test ./test/clients
 
 clients/python/.venv/bin/mypy:
 	python3 -m venv clients/python/.venv
@@ -86,4 +77,4 @@ bugs: ## Run the tests of the open bugs, which are expected to fail; some need r
 
 FUZZTIME ?= 30s
 fuzz: ## Run every fuzzer for FUZZTIME, which is a time such as 10m or a count such as 500x
-	@sh test/fuzz.sh $(FUZZTIME) $(JOBS)
+	@sh test/fuzz.sh $(FUZZTIME) $(or $(JOBS),$$((($(CORES) + 1) / 2)))

@@ -46,13 +46,19 @@ func main() {
 		}
 	}
 	bugs = slices.DeleteFunc(bugs, func(b bug) bool { return flag.NArg() > 0 && !slices.Contains(flag.Args(), b.name) })
-	if unexpected := runAll(bugs, *jobs, *verbose); unexpected > 0 {
+	scratch, err := os.MkdirTemp("", "bugs")
+	if err != nil {
+		log.Fatal(err)
+	}
+	unexpected := runAll(bugs, programsOf(bugs, scratch), *jobs, *verbose)
+	os.RemoveAll(scratch)
+	if unexpected > 0 {
 		log.Fatalf("%d tests of open bugs did not fail as %s says. If a bug is fixed, take out its line, its test's build tag and its known issue.", unexpected, listFile)
 	}
 	fmt.Printf("the %d tests of open bugs ended as expected\n", len(bugs))
 }
 
-func runAll(bugs []bug, jobs int, verbose bool) (unexpected int) {
+func runAll(bugs []bug, programs programs, jobs int, verbose bool) (unexpected int) {
 	var (
 		mu      sync.Mutex
 		running sync.WaitGroup
@@ -64,7 +70,7 @@ func runAll(bugs []bug, jobs int, verbose bool) (unexpected int) {
 		running.Go(func() {
 			defer func() { <-slots }()
 			began := time.Now()
-			outcome, output := b.run()
+			outcome, output := b.run(programs)
 			mu.Lock()
 			defer mu.Unlock()
 			verdict := "as listed"
@@ -92,7 +98,24 @@ func withoutLogs(output string) string {
 	return output[max(len(output)-4000, 0):]
 }
 
-func (b bug) run() (outcome, string) {
+// programs builds the test program of each package that has a bug, when it is first wanted.
+type programs map[string]func() (string, error)
+
+func programsOf(bugs []bug, scratch string) programs {
+	all := programs{}
+	for i, b := range bugs {
+		dir, program := filepath.Dir(b.file), filepath.Join(scratch, fmt.Sprint(i))
+		all[dir] = sync.OnceValues(func() (string, error) {
+			if exit, output := execute(dir, scratch, "go", "test", "-c", "-vet=off", "-trimpath", "-tags", tag, "-o", program); exit != 0 {
+				return "", errors.New(output)
+			}
+			return program, nil
+		})
+	}
+	return all
+}
+
+func (b bug) run(programs programs) (outcome, string) {
 	// Whatever the test leaves behind goes with this folder.
 	scratch, err := os.MkdirTemp("", "bug")
 	if err != nil {
@@ -112,11 +135,12 @@ func (b bug) run() (outcome, string) {
 		for _, match := range testName.FindAllStringSubmatch(string(source), -1) {
 			names = append(names, match[1])
 		}
-		program := filepath.Join(scratch, "test")
-		dir, command = filepath.Dir(b.file), []string{program, "-test.run", "^(" + strings.Join(names, "|") + ")$"}
-		if exit, output := execute(dir, scratch, "go", "test", "-c", "-tags", tag, "-o", program); exit != 0 {
-			return unbuilt, output
+		dir = filepath.Dir(b.file)
+		program, err := programs[dir]()
+		if err != nil {
+			return unbuilt, err.Error()
 		}
+		command = []string{program, "-test.run", "^(" + strings.Join(names, "|") + ")$"}
 	}
 	exit, output := execute(dir, scratch, command...)
 	return b.judge(exit, output), output

@@ -33,7 +33,7 @@ func (b bench) build(chosen []safeguard) error {
 	if err != nil {
 		return err
 	}
-	tests := []string{"test", "-c", "-vet=off", "-overlay", overlay, "-o", b.dir + string(filepath.Separator)}
+	tests := []string{"test", "-c", "-vet=off", "-trimpath", "-overlay", overlay, "-o", b.dir + string(filepath.Separator)}
 	for _, s := range chosen {
 		tests = append(tests, "./"+s.testPackage())
 	}

@@ -3,7 +3,8 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
+
+	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 // Pebble leaves its buffers to the collector, which a run that repeats does not have. So the
@@ -12,10 +13,10 @@ import (
 
 const pebbleModule = "github.com/cockroachdb/pebble/v2"
 
-var pebbleEdits = []edit{
+var pebbleEdits = []seeded.Edit{
 	// Blocks and write buffers, which Pebble frees by hand when it is built with cgo.
-	{"internal/manual/manual_nocgo.go", "slice := make([]byte, n)", "slice := take(n)"},
-	{"internal/manual/manual_nocgo.go", "recordFree(purpose, b.n)\n}", `recordFree(purpose, b.n)
+	{File: "internal/manual/manual_nocgo.go", Old: "slice := make([]byte, n)", New: "slice := take(n)"},
+	{File: "internal/manual/manual_nocgo.go", Old: "recordFree(purpose, b.n)\n}", New: `recordFree(purpose, b.n)
 		if b.n > 0 {
 			spares[classOf(b.n)] = append(spares[classOf(b.n)], b.data)
 		}
@@ -45,42 +46,42 @@ var pebbleEdits = []edit{
 		return slice
 	}`},
 	// A table's writer hands its encoder on to the next. All stores have the same schema of keys.
-	{"sstable/colblk_writer.go", "\tw.dataBlock.Init(o.KeySchema)\n", `if last := len(encoders) - 1; last >= 0 {
+	{File: "sstable/colblk_writer.go", Old: "\tw.dataBlock.Init(o.KeySchema)\n", New: `if last := len(encoders) - 1; last >= 0 {
 		w.dataBlock.DataBlockEncoder, encoders = encoders[last], encoders[:last]
 		w.dataBlock.Reset()
 	} else {
 		w.dataBlock.Init(o.KeySchema)
 	}
 	`},
-	{"sstable/colblk_writer.go", "*w = RawColumnWriter{meta: w.meta, err: errWriterClosed}\n\treturn nil\n}", `encoders = append(encoders, w.dataBlock.DataBlockEncoder)
+	{File: "sstable/colblk_writer.go", Old: "*w = RawColumnWriter{meta: w.meta, err: errWriterClosed}\n\treturn nil\n}", New: `encoders = append(encoders, w.dataBlock.DataBlockEncoder)
 		*w = RawColumnWriter{meta: w.meta, err: errWriterClosed}
 		return nil
 	}
 
 	var encoders []colblk.DataBlockEncoder`},
-	{"sstable/colblk/block.go", "cap(e.buf) > maxBlockRetainedSize", "false"},
+	{File: "sstable/colblk/block.go", Old: "cap(e.buf) > maxBlockRetainedSize", New: "false"},
 	// Tables here are small, and most have one block of index.
-	{"sstable/colblk_writer.go", "make([]byte, len(blk)*16)", "make([]byte, len(blk))"},
-	{"sstable/block/compression.go", "tempBufferInitialSize = 32 * 1024", "tempBufferInitialSize = 64"},
-	{"sstable/block/compression.go", "tempBufferMaxReusedSize = 256 * 1024", "tempBufferMaxReusedSize = 1 << 30"},
+	{File: "sstable/colblk_writer.go", Old: "make([]byte, len(blk)*16)", New: "make([]byte, len(blk))"},
+	{File: "sstable/block/compression.go", Old: "tempBufferInitialSize = 32 * 1024", New: "tempBufferInitialSize = 64"},
+	{File: "sstable/block/compression.go", Old: "tempBufferMaxReusedSize = 256 * 1024", New: "tempBufferMaxReusedSize = 1 << 30"},
 }
 
 // copyPebble puts the edited module in dir, and returns a go.mod that takes it from there.
 // An overlay would not do, since it may not cover the module cache.
 func copyPebble(dir string) (goMod string, err error) {
-	source, err := goSays("list", "-f", "{{.Dir}}", pebbleModule)
+	source, err := seeded.Go("list", "-f", "{{.Dir}}", pebbleModule)
 	if err != nil {
 		return "", err
 	}
 	if err := os.CopyFS(dir, os.DirFS(source)); err != nil {
 		return "", err
 	}
-	files, err := applyEdits(source, pebbleEdits)
+	files, err := seeded.Apply(dir, pebbleEdits)
 	if err != nil {
 		return "", err
 	}
-	for name, text := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
+	for path, text := range files {
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
 			return "", err
 		}
 	}
