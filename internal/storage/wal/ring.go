@@ -169,8 +169,8 @@ func (r *ring) createZeroed(path string, size int64) error {
 	piece := spareZeros.Get().(*[zerosPiece]byte)
 	defer spareZeros.Put(piece)
 	zeros := piece[:min(size, zerosPiece)]
-	clear(zeros) // a file may change what it is given to write
 	for written := int64(0); written < size && err == nil; {
+		clear(zeros) // a file may change what it is given to write
 		_, err = file.Write(zeros)
 		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= size) {
 			err = file.Sync()
