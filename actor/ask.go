@@ -12,8 +12,8 @@ import (
 // [Ask] or a [Call]. It is plain data, saved with the turn that began to wait, so
 // its fields are the place for whatever the next turn needs to remember.
 type Sequel[S, R any] interface {
-	// Resume takes the turn. It is given a reply, or else a [*Refusal] or
-	// [ErrTimeout]. Returning an error discards the turn's changes, and the
+	// Resume takes the turn. It is given a reply, or else a [*Refusal], an Ask's
+	// [ErrTimeout] or a Call's [*Unanswered]. Returning an error discards the turn's changes, and the
 	// sequel does not run again.
 	Resume(t *Turn[S], reply R, err error) error
 }
@@ -38,6 +38,8 @@ func OnAnswer[M Sequel[S, R], S, R any](name string, earlier ...Conversion) Part
 		// would say that nothing was applied. A time-out is the outcome that leaves that open.
 		case t.result.Ending == app.TimedOut, t.result.Ending == app.Replied && len(t.result.Data) == 0:
 			return nil, m.Resume(t, reply, ErrTimeout)
+		case t.result.Ending == app.Unanswered:
+			return nil, m.Resume(t, reply, unanswered(t.result.Data))
 		case t.result.Ending == app.Refused:
 			return nil, m.Resume(t, reply, &Refusal{string(t.result.Data)})
 		}

@@ -23,20 +23,45 @@ import (
 type Service[Q, R any] string
 
 // Call has a request made of a service, once the turn is saved, and does not wait.
-// The request is tried until the service replies or refuses, through any failure
-// of the service or the cluster. Then the sequel takes one turn.
+// The request is tried until the service replies or refuses, through any failure of the
+// service or the cluster, unless a [Deadline], a [Retry], [CancelCall] or an operator ends it [Unanswered].
+// Then the sequel takes one turn. Calls are made in no particular order.
 //
 // No system can make a request exactly once over a network. So each attempt
-// carries the same key, which no other call ever has, and it is for the service
-// to act only once on it. If a restore loses the turn, and its message comes again
-// and makes the same request, that has the same key too.
-// Calls are made in no particular order.
-func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R]) {
-	if err := checkName(string(service)); err != nil {
-		t.failure = fmt.Errorf("service %.70q: %w", service, err)
-	} else if body, ok := t.marshal(&request, nil); ok {
-		t.await(app.NewExchange(t.rand), t.now, &app.Call{Service: string(service), Request: body}, then)
+// carries the same key, and it is for the service to act only once on it.
+//
+// Give a call that must not happen twice a name, with [Named]. Without one, its key comes from the
+// request and the path that led to it, which may differ when a restore has lost the turn and it is taken again.
+func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R], options ...CallOption) {
+	if call := t.newCall(string(service), options); call != nil {
+		var ok bool
+		if call.Request, ok = t.marshal(&request, nil); ok {
+			t.await(app.NewExchange(t.rand), t.now, call, then)
+		}
 	}
+}
+
+// CancelCall withdraws this actor's call of that name, if it is pending. Once the turn is saved
+// no further attempt begins, and the sequel gets [Unanswered] with [ErrCancelled]. But an attempt
+// that is under way runs to its end, and if the service answers it, the sequel gets that answer.
+func CancelCall[S, Q, R any](t *Turn[S], service Service[Q, R], name CallName) {
+	if call := t.newCall(string(service), []CallOption{name}); call != nil {
+		call.Cancel = true
+		t.timers = append(t.timers, app.Timer{Name: app.SequelTimer("cancel"), Call: call})
+	}
+}
+
+// newCall returns nil if it has spoiled the turn.
+func (t *Turn[S]) newCall(service string, options []CallOption) *app.Call {
+	if err := checkName(service); err != nil {
+		t.failure = fmt.Errorf("service %.70q: %w", service, err)
+		return nil
+	}
+	call := &app.Call{Service: service}
+	for _, option := range options {
+		option.applyTo(call, t.now, &t.effects)
+	}
+	return call
 }
 
 // Limits protects a service from a node, and a node from the service.
@@ -59,8 +84,8 @@ type Provider struct {
 // Idempotency-Key header for instance, and must return soon after ctx ends.
 //
 // A reply or a [*Refusal] goes to the sequel. Any other error, or a panic, leaves
-// the outcome unknown, and the call is tried again after 0.1 to 10 s. The error is
-// logged, so keep the request and any credentials out of it.
+// the outcome unknown unless it wraps [ErrNotSent], and the call is tried again as its [Retry] says.
+// The error is saved, logged and shown to operators, so keep the request and any credentials out of it.
 //
 // The conversions are for requests that an earlier release has stored.
 func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request Q) (R, error), limits Limits, earlier ...Conversion) Provider {
@@ -77,6 +102,13 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 			return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
 		}
 		return resultOf(try(ctx, key, request))
+	}
+	p.service.Reply = func(body []byte) (app.Result, error) {
+		var reply R
+		if err := decodeRequest(body, &reply, nil); err != nil {
+			return app.Result{}, err
+		}
+		return resultOf(reply, nil)
 	}
 	return p
 }

@@ -24,6 +24,7 @@ type Turn[S any] struct {
 	position ident.Position
 	now      time.Time
 	result   app.Result // for a sequel
+	beat     app.Beat   // for a timer
 	effects
 }
 
@@ -58,6 +59,19 @@ func (t *Turn[S]) Position() uint64 { return uint64(t.position) }
 // Now is the hosting node's clock at the start of the turn. If most of the cluster's
 // machines contradict that clock, it is their time instead.
 func (t *Turn[S]) Now() time.Time { return t.now }
+
+// Due is when the timer that this turn is for was due, or zero if the turn is no timer's.
+// If the turn stands for several [Turn.Beats], it is the due time of the first.
+func (t *Turn[S]) Due() time.Time {
+	if t.beat.Count == 0 {
+		return time.Time{}
+	}
+	return t.beat.Due.In(t.now.Location())
+}
+
+// Beats is how many of a timer's due times this turn stands for, or 0 if the turn is no timer's. It is 1 unless
+// the timer repeats and is an interval or more late. Each due time is counted by exactly one turn, so charge by this.
+func (t *Turn[S]) Beats() int { return t.beat.Count }
 
 // Send sends m to another actor, or to this one, once the turn is saved. The
 // message is applied exactly once, and after all that this actor sent there
@@ -95,7 +109,7 @@ func (t *Turn[S]) SetTimerAt(name string, due time.Time, m Message[S]) { t.setTi
 // RepeatTimer is [Turn.SetTimerAt] for a timer that is due again at every interval
 // after the first time, until it is cancelled or replaced. It is never early and
 // does not drift, whatever the interval, and a refusal does not stop it. If the actor
-// could not be run for several intervals, the timer fires once for them all. A first
+// could not be run for several intervals, the timer fires once for them all: see [Turn.Beats]. A first
 // time before 1970 counts as the start of that year.
 //
 // If the interval is under a millisecond, the turn's own message is refused.
@@ -167,7 +181,7 @@ func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
 // time, which is what lets a refusal or a panic leave no trace.
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
-		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
+		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result, beat: in.Beat,
 		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: stamping{in.Stamp, in.FullStamps, in.DetailStamps}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {

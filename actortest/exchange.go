@@ -1,8 +1,6 @@
 package actortest
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,17 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
-
-// Provide says what is behind the services that the actors call, in place of
-// whatever was. A call is tried as soon as its turn is over. If that fails, it is
-// tried again when [World.Advance] has let the wait go by. A request that cannot be
-// read, or a reply that cannot be saved, fails the test.
-func (w *World) Provide(providers ...actor.Provider) {
-	w.t.Helper()
-	services, err := actor.Services(providers...)
-	w.must(err)
-	w.services = services
-}
 
 // Delay holds back what actors send to one actor, until deliver is called. Use it
 // to have an [actor.Ask] time out.
@@ -32,28 +19,6 @@ func Delay[S any](w *World, key actor.Key[S]) (deliver func()) {
 		w.t.Helper()
 		delete(w.delayed, a)
 		w.settle()
-	}
-}
-
-// attempt tries a call, and sets its alarm again: for the sequel, or another attempt.
-func (w *World) attempt(a alarm) {
-	w.t.Helper()
-	service := w.services[a.call.Service]
-	if service == nil {
-		w.t.Fatalf("actortest: %v calls the service %q: give the world one with Provide", a.to, a.call.Service)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), service.Timeout)
-	defer cancel()
-	result, err := service.Try(ctx, a.exchange, a.call.Request)
-	if err != nil {
-		a.attempts++
-		a.due = w.now.Add(app.Backoff(a.attempts))
-	} else {
-		a.from, a.result, a.call = "service/"+a.call.Service, result, nil
-	}
-	w.set(a)
-	if errors.Is(err, app.ErrMisfit) {
-		w.t.Fatalf("actortest: the call of %v to %q failed: %v", a.to, a.call.Service, err)
 	}
 }
 
@@ -96,6 +61,7 @@ func (w *World) conclude(a alarm, out *app.Output, refusal error) {
 	switch {
 	case a.result.Ending != 0:
 		w.cancel(a.to, app.SequelTimer(a.exchange))
+		w.noteEnding(a)
 	case a.exchange != "":
 		asker, _ := ident.ParseActor(a.from)
 		answer := app.Send{To: asker, Exchange: a.exchange, Ending: app.Replied, Body: out.Reply}

@@ -38,6 +38,9 @@ type World struct {
 	delayed map[ident.Actor]bool
 	mayPark bool
 	parked  []*Parked
+
+	callsHeld bool
+	callNames map[usedName]app.NameUse
 }
 
 // delivery is a message on its way.
@@ -56,10 +59,9 @@ func (d delivery) answers() bool { return d.result.Ending != 0 && d.timer == "" 
 // alarm is a delivery and, if it comes from a timer, that timer's settings.
 type alarm struct {
 	delivery
-	due      time.Time
-	set      app.Timer // as its turn set it
-	call     *app.Call // until it has a result
-	attempts uint32
+	due  time.Time
+	set  app.Timer // as its turn set it
+	call *pendingCall
 }
 
 // New returns a world with no state, whose clock stands at midnight UTC on
@@ -68,6 +70,7 @@ func New(t testing.TB, types ...actor.Definition) *World {
 	t.Helper()
 	w := &World{t: t, now: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), actors: map[ident.Actor]stored{}}
 	w.rand, w.delayed = rand.New(rand.NewPCG(0, 0)), map[ident.Actor]bool{}
+	w.callNames = map[usedName]app.NameUse{}
 	w.Deploy(types...)
 	return w
 }
@@ -86,7 +89,7 @@ func (w *World) Deploy(types ...actor.Definition) {
 	}
 }
 
-// Now reads the clock, which moves only in [World.Advance].
+// Now reads the clock, which moves only in [World.Advance] and [World.Outage].
 func (w *World) Now() time.Time { return w.now }
 
 // Advance moves the clock on, stopping at each timer's due time to fire it.
@@ -103,6 +106,18 @@ func (w *World) Advance(d time.Duration) {
 	w.now = end
 }
 
+// Outage moves the clock on while nothing runs, and then fires what is overdue. A timer that repeats
+// fires once, for all its [actor.Turn.Beats]. It ends with a [World.Failover].
+func (w *World) Outage(d time.Duration) {
+	w.t.Helper()
+	if d < 0 {
+		w.t.Fatalf("actortest: an outage cannot last %v", d)
+	}
+	w.now = w.now.Add(d)
+	w.Failover()
+	w.settle()
+}
+
 func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
 	name, err := w.names.Message(w.types[to.Type].State, m)
@@ -113,7 +128,7 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 		w.t.Fatalf("actortest: %q is %d bytes, and a node takes at most %d from a client", name, len(body), limits.Body)
 	}
 	a := alarm{delivery: delivery{to: to, message: name, body: body}}
-	out, err := w.run(a.delivery)
+	out, err := w.run(a)
 	if failed(err) {
 		w.t.Fatalf("actortest: %q to %v failed: %v", name, to, err)
 	}
@@ -155,7 +170,7 @@ func (w *World) deliver(a alarm) {
 	if a.answers() && !w.claim(&a.delivery) {
 		return
 	}
-	switch out, err := w.run(a.delivery); {
+	switch out, err := w.run(a); {
 	case !failed(err):
 		w.commit(a, out, err)
 	case w.mayPark:
@@ -174,7 +189,7 @@ func failed(err error) bool {
 	return err != nil && !refused
 }
 
-func (w *World) run(d delivery) (out app.Output, err error) {
+func (w *World) run(d alarm) (out app.Output, err error) {
 	typ := w.types[d.to.Type]
 	if typ == nil || typ.Handlers[d.message] == nil {
 		return out, errors.New("the deployed code does not take it: keep it registered while any may be on its way")
@@ -188,6 +203,9 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	in := app.Input{
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true, FullStamps: true, DigestStamps: true, DetailStamps: true,
+	}
+	if d.timer != "" && d.exchange == "" {
+		in.Beat = d.set.Beat(w.now.UnixMilli())
 	}
 	if out, err = typ.Handlers[d.message].Run(in); err == nil {
 		if err := tryWithNodeClock(typ.Handlers[d.message], in); err != nil {
@@ -261,14 +279,15 @@ func (w *World) release(from ident.Actor, out app.Output) {
 	}
 	for _, t := range out.Timers {
 		w.cancel(from, t.Name)
-		if t.Message == "" {
-			continue
-		}
 		d := delivery{to: from, message: t.Message, body: t.Body, timer: t.Name, exchange: app.ExchangeOf(t.Name)}
 		if d.exchange != "" {
 			d.result.Ending = app.TimedOut // unless an answer or a call's result comes first
 		}
-		w.set(alarm{delivery: d, due: time.UnixMilli(t.DueMs).UTC(), set: t, call: t.Call})
+		if a := (alarm{delivery: d, due: time.UnixMilli(t.DueMs).UTC(), set: t}); t.Call != nil {
+			w.begin(a, t.Call)
+		} else if t.Message != "" {
+			w.set(a)
+		}
 	}
 }
 

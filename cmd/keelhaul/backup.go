@@ -72,6 +72,7 @@ does no work until it is full, so if restore is interrupted, run it again.
 Once it has finished, another run changes nothing, and fails.
 
 Stop the old cluster first: both would fire the same timers and make the same calls.
+The new one holds its calls to services until "keelhaul calls release".
 
 ` + placeHelp,
 		Example: "  keelhaul --url http://10.0.1.1:7700 restore s3://backups/parcelwise/2027-01-01 --nodes 5",
@@ -82,6 +83,7 @@ Stop the old cluster first: both would fire the same timers and make the same ca
 	flags.IntVar(&target.Shape.Shards, "shards", 0, "how many shards to start with (default: to suit the nodes)")
 	flags.IntVar(&target.Shape.Replicas, "replicas", 0, "copies of each shard (default 3)")
 	flags.Uint64Var((*uint64)(&target.TokensAbove), "tokens-above", 0, "a `token` from an earlier restore, for the new ones to exceed too")
+	flags.BoolVar(&target.ReleaseCalls, "release-calls", false, "let calls leave at once, although some may repeat those of lost turns")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
 	_ = cmd.MarkFlagRequired("nodes")
 	c.onBackup(cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
@@ -94,7 +96,11 @@ Stop the old cluster first: both would fire the same timers and make the same ca
 			defer cancel()
 			return c.foundUnlessRestoring(ctx, request)
 		}
-		return backup.Restore(ctx, store, target, o)
+		m, err := backup.Restore(ctx, store, target, o)
+		if err == nil && !target.ReleaseCalls {
+			fmt.Fprintln(c.log, heldNotice)
+		}
+		return m, err
 	})
 	return cmd
 }

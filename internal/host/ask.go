@@ -39,9 +39,10 @@ func (a *activation) callOffTimeout(j *job, why error) bool {
 }
 
 // resume completes the job of a timer that holds a sequel: with the call's result or,
-// if there is none, with a time-out. It does nothing for any other timer.
+// if there is none, with a time-out. Any other timer it only notes.
 func (j *job) resume(timer *pb.Timer) {
 	if j.exchange = app.ExchangeOf(j.timer); j.exchange == "" {
+		j.fired = timer
 		return
 	}
 	j.service, j.result = timer.Service, timer.Result

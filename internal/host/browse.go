@@ -31,8 +31,8 @@ func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) 
 	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (api.Pending, int, error) {
 		pending, err := s.Pending(ctx, a)
 		for i, t := range pending.Timers {
-			if t.Service != "" { // an attempt is due by the shard's age, which means nothing outside
-				pending.Timers[i].DueMs = h.Env.Now().UnixMilli() + max(t.DueMs-s.AgeMs(), 0)
+			if t.Service != "" {
+				pending.Timers[i].DueMs = h.dateOfAge(s, t.DueMs)
 			}
 		}
 		return pending, (len(pending.Timers) + len(pending.Outbox)) * limits.Key, err

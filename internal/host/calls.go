@@ -1,8 +1,10 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -47,18 +49,34 @@ func (h *Host) service(name string) service {
 // that is lost, or an old host is still at it, the service sees the key again.
 type calls struct {
 	*shard
+	failing failingCalls
+
+	// underWay has each call from before its attempt reads it until what that found is journaled.
+	// So once a Stop is committed, a call that is not here has had its last attempt.
+	underWay sync.Map // of callID, to the due time of the attempt
+	// unrecorded is set once an attempt could not be journaled. No row then shows that its call was never sent.
+	unrecorded atomic.Bool
 
 	mu      sync.Mutex
-	callers map[journal.Agenda]*caller // for the services that have had calls; nil once the session is over
+	agendas map[journal.Agenda]*firing // those that have had calls; nil once the session is over
 	running sync.WaitGroup
+}
+
+// callID names a call within its shard.
+type callID struct {
+	actor ident.Actor
+	timer string
+}
+
+func newCalls(sh *shard) *calls {
+	return &calls{shard: sh, agendas: map[journal.Agenda]*firing{}, failing: failingCalls{wake: make(chan struct{}, 1)}}
 }
 
 // caller works through one service's agenda. An attempt has a slot only while the service has it. What
 // it found may then wait long for a slow actor, and counts only against that actor's [lane].
 type caller struct {
 	*firing
-	service  service
-	underWay sync.Map // of journal.Firing, which the agenda lists until the attempt is journaled
+	service service
 }
 
 // attempt is what one try at a call found.
@@ -66,57 +84,72 @@ type attempt struct {
 	dueMs  int64 // tells it from the call's other attempts
 	result app.Result
 	err    error
+	unsent bool // it failed, and surely has not reached the service
 }
 
 func (c *calls) run() {
-	_ = c.session.FirstCalls(c.expect) // an error ends the session
+	if c.session.FirstCalls(c.expect) == nil { // an error ends the session
+		c.failing.follow(c.session)
+	}
 	<-c.session.Context().Done()
 	c.mu.Lock()
-	c.callers = nil
+	c.agendas = nil
 	c.mu.Unlock()
 	c.running.Wait()
 }
 
 // expect notes that an agenda has something committed that is due at dueMs.
 func (c *calls) expect(agenda journal.Agenda, slice ident.Slice, dueMs int64) {
-	if agenda == journal.Timers {
+	switch agenda {
+	case journal.Timers:
 		c.timers.expect(slice, dueMs)
-	} else if caller := c.callerOf(agenda); caller != nil {
-		caller.expect(slice, dueMs)
+	case journal.Failing:
+		wake.Up(c.failing.wake)
+	default:
+		if f := c.firingOf(agenda); f != nil {
+			f.expect(slice, dueMs)
+		}
 	}
 }
 
-func (c *calls) callerOf(name journal.Agenda) *caller {
+func (c *calls) expectAll(slice ident.Slice, listings []journal.Listing) {
+	for _, l := range listings {
+		c.expect(l.Agenda, slice, l.DueMs)
+	}
+}
+
+func (c *calls) firingOf(agenda journal.Agenda) *firing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.callers != nil && c.callers[name] == nil {
-		fresh := &caller{firing: newFiring(newTimers(c.shard, name)), service: c.service(string(name))}
-		c.callers[name], fresh.begin = fresh, fresh.attempt
-		c.running.Go(fresh.follow)
+	if c.agendas != nil && c.agendas[agenda] == nil {
+		f := newFiring(newTimers(c.shard, agenda))
+		if agenda == journal.Endings {
+			f.begin = func(due journal.Firing, ended func()) { f.deliver(due, endingJob(due), func(error) { ended() }) }
+		} else {
+			f.begin = (&caller{f, c.service(string(agenda))}).attempt
+		}
+		c.agendas[agenda] = f
+		c.running.Go(f.follow)
 	}
-	return c.callers[name]
+	return c.agendas[agenda]
 }
 
 // attempt starts one once the service has a slot free.
 func (c *caller) attempt(f journal.Firing, ended func()) {
-	if _, begun := c.underWay.LoadOrStore(f, nil); begun {
+	if dueMs, _ := c.calls.underWay.Load(callID{f.Actor, f.Name}); dueMs == f.DueMs { // the agenda lists it until it is journaled
 		ended()
 		return
-	}
-	end := func() {
-		c.underWay.Delete(f)
-		ended()
 	}
 	select {
 	case c.service.slots <- struct{}{}:
 	case <-c.session.Context().Done():
-		end()
+		ended()
 		return
 	}
-	call, _ := c.session.Timer(f.Actor, f.Name) // an error ends the session
-	if !awaits(call, f.DueMs) {
+	call, end := c.claimCall(f)
+	if call == nil {
 		<-c.service.slots
-		end()
+		ended()
 		return
 	}
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
@@ -125,14 +158,54 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the lanes narrow
 			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
 		}
-		c.deliver(f, &job{timer: f.Name, attempt: found}, end)
+		c.deliver(f, &job{timer: f.Name, attempt: found}, func(err error) {
+			end(err != nil && !found.unsent)
+			ended()
+		})
 		<-c.service.slots
 	}()
 }
 
+// claimCall returns the call that is due, if an attempt may begin. It is then under way until end is called.
+func (c *caller) claimCall(f journal.Firing) (_ *pb.Timer, end func(unrecorded bool)) {
+	end = c.calls.begin(callID{f.Actor, f.Name}, f.DueMs)
+	if end == nil {
+		c.fail(f)
+		return nil, nil
+	}
+	call, _ := c.session.Timer(f.Actor, f.Name) // an error ends the session
+	if awaits(call, f.DueMs) && c.mayLeave(call) {
+		return call, end
+	}
+	if end(false); awaits(call, f.DueMs) {
+		c.fail(f) // it is looked at again, unless it has left the agenda by then
+	}
+	return nil, nil
+}
+
+// begin counts a call as under way, or returns nil if it is so already.
+func (c *calls) begin(id callID, dueMs int64) (end func(unrecorded bool)) {
+	if _, begun := c.underWay.LoadOrStore(id, dueMs); begun {
+		return nil
+	}
+	return func(unrecorded bool) {
+		if unrecorded {
+			c.unrecorded.Store(true)
+		}
+		c.underWay.Delete(id)
+	}
+}
+
 // awaits reports whether a timer is a call whose next attempt is the one due then.
 func awaits(call *pb.Timer, dueMs int64) bool {
-	return call != nil && call.Result == nil && !call.Parked && call.DueMs == dueMs
+	return journal.IsCall(call) && !call.Parked && call.DueMs == dueMs
+}
+
+// mayLeave is the last look at a call before an attempt, which must already be among those under way.
+func (sh *shard) mayLeave(call *pb.Timer) bool {
+	hold := sh.session.Hold()
+	now, _ := sh.Time()
+	return !hold.Held && call.Call.GetStop() == nil && now.UnixMilli() < hold.DeadlineMs(call)
 }
 
 // try makes an attempt at the call that a timer holds. The caller has one of the service's slots.
@@ -141,13 +214,22 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 	endSpan := sh.traceAttempt(actor, call)
 	if s.Service == nil {
 		found.err = fmt.Errorf("this program does not provide the service %q: add it to the node's Services", call.Service)
+		found.unsent = true
 	} else {
+		ctx := ctx
+		if deadlineMs := sh.session.Hold().DeadlineMs(call); deadlineMs != journal.Never {
+			now, _ := sh.Time()
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.UnixMilli(deadlineMs).Sub(now))
+			defer cancel()
+		}
 		// A provider that ignores its context is abandoned, or it would keep the slot for ever.
 		var r sandbox.Return
 		r, found.err = sh.Quarantine.Await(ctx, &quarantine.Call{
 			Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
+		found.unsent = sandbox.Is(found.err, sandbox.NotSent)
 		if found.result = r.Result; r.Result.Ending == app.Replied && sh.holdsMarks() {
 			found.result.Data = app.WithoutMemberMarks(app.Unstamped(r.Result.Data))
 		} else if !sh.stampsValues() {
@@ -158,7 +240,7 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()
 	if found.err != nil && ctx.Err() == nil {
 		sh.callComplaint.Do(func() {
-			sh.Env.Log.Warn("a call failed, and will be tried again",
+			sh.Env.Log.Warn("a call failed; see `keelhaul calls`",
 				"service", call.Service, "actor", actor.String(), "key", key, "attempt", call.Attempts+1, "err", asFailure(found.err).ForLog)
 		})
 		wake.After(ctx, failurePause)
@@ -193,19 +275,45 @@ func (j *job) providerFailed(err error) error {
 	return api.Errorf(api.CodeHandlerFailed, "the provider of %s failed, and the call has no result: %v", j.service, err)
 }
 
-// reschedule journals a call's result, or else the time of its next attempt.
+// reschedule journals what an attempt found: a call's result, or else its failure and the time of the next.
 func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 	sh := a.shard
 	call.Attempts++
 	call.Parked = false
 	if found.err == nil {
-		call.DueMs, call.Request = 0, nil // due by any clock
-		call.Result = &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}
-	} else {
-		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(app.Backoff(call.Attempts)).Milliseconds()
+		return a.saveResult(j, call, found.result)
 	}
+	now, _ := sh.Time()
+	hold, retry := sh.session.Hold(), journal.RetryOf(call)
+	journal.NoteFailure(call, asFailure(found.err).ForLog, now.UnixMilli(), !found.unsent)
+	switch {
+	case call.Call.Stop != nil:
+	case now.UnixMilli() >= hold.DeadlineMs(call):
+		journal.StopCall(call, app.NoAnswer{Why: app.PastDeadline}.Result())
+	case retry.Spent(call.Attempts):
+		journal.StopCall(call, app.NoAnswer{Why: app.GaveUp}.Result())
+	default:
+		hold.CountTime(call, now.UnixMilli())
+		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(retry.Wait(call.Attempts)).Milliseconds()
+		return a.saveCall(j, call)
+	}
+	return a.conclude(j, call) // this attempt counts as under way until that is saved, so no other can begin
+}
+
+// saveResult ends a call. Its sequel is then due by any clock.
+func (a *activation) saveResult(j *job, call *pb.Timer, result app.Result) error {
+	call.DueMs, call.Request, call.Parked = 0, nil, false
+	call.Result = &pb.Result{Ending: uint32(result.Ending), Data: result.Data}
+	if call.Call != nil {
+		call.Call.Stop = nil
+	}
+	return a.saveCall(j, call)
+}
+
+func (a *activation) saveCall(j *job, call *pb.Timer) error {
+	sh := a.shard
 	return a.aside(j, journal.Reschedule(j.timer, call), func() {
-		sh.calls.expect(journal.AgendaOf(call), a.actor.Slice(), call.DueMs)
-		sh.answer(j, api.Ack{}, nil)
+		sh.answer(j, api.Ack{}, nil) // first, or what is due next might find this attempt still under way
+		sh.calls.expectAll(a.actor.Slice(), journal.ListingsOf(call))
 	})
 }

@@ -52,7 +52,7 @@ type lane struct {
 func newFiring(t *timers) *firing {
 	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, passing: admission.Slicer{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
 	f.begin = func(timer journal.Firing, ended func()) {
-		f.deliver(timer, &job{timer: timer.Name, setAt: timer.SetAt}, ended)
+		f.deliver(timer, &job{timer: timer.Name, setAt: timer.SetAt}, func(error) { ended() })
 	}
 	return f
 }
@@ -145,12 +145,12 @@ func (f *firing) leave(l *lane) {
 }
 
 // deliver puts a timer's job in its actor's mailbox.
-func (f *firing) deliver(timer journal.Firing, j *job, ended func()) {
+func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 	f.nFiring.Add(1)
 	j.done = func(_ api.Ack, err error) {
 		f.nFiring.Add(-1)
 		f.Memory.Wake() // the job's memory went back while pull still counted it
-		ended()         // first, or a scan might pass the failed one over as still under way
+		ended(err)      // first, or a scan might pass the failed one over as still under way
 		if err != nil {
 			f.fail(timer)
 		}

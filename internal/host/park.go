@@ -201,6 +201,9 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	case call: // its sequel is skipped, which never had an answer
 		j.result = &pb.Result{Ending: uint32(app.TimedOut)}
+	case !j.order.skip && j.timer != "" && j.exchange == "":
+		j.fired, err = a.journal.Timer(j.timer)
+		return err == nil, err
 	case !j.order.skip:
 		return true, nil
 	}

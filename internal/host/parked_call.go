@@ -6,6 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // A parked call is tried away from its actor's worker, as any call is, since the service may take minutes.
@@ -28,19 +29,22 @@ type callRetry struct {
 
 var errCalledOff = api.Errorf(api.CodeUnavailable, "the call was not tried, since it was about to be skipped or cancelled; see whether it is still parked")
 
+var errCallsHeld = api.Errorf(api.CodeConflict, "the call was not tried, since calls are held after a restore or a recovery; see `keelhaul calls`")
+
 // retryCall begins an attempt at the parked call that an order names. The caller must be the actor's worker.
 func (sh *shard) retryCall(j *job) {
 	waiting, stopWaiting := context.WithCancel(sh.session.Context())
 	which, retry := parkedCall{j.to.actor, j.order.id}, callRetry{make(chan struct{}), stopWaiting}
 	sh.parking.attempts.Store(which, retry)
-	done := j.done
+	done, end := j.done, func(bool) {}
 	j.done = func(ack api.Ack, err error) {
+		end(false) // a parked call is in doubt already
 		sh.parking.attempts.Delete(which)
 		stopWaiting()
 		close(retry.over)
 		done(ack, err)
 	}
-	sh.resubmitAfter(j, func() (*attempt, error) { return sh.tryParked(waiting, j) })
+	sh.resubmitAfter(j, func() (*attempt, error) { return sh.tryParked(waiting, j, &end) })
 }
 
 // awaitRetry reports whether the order's call is being retried, and if so puts the order off until that is over.
@@ -83,7 +87,8 @@ func (sh *shard) resubmitAfter(j *job, wait func() (*attempt, error)) {
 
 // tryParked makes the attempt once the service has a slot free. Parked calls wait for
 // slots one at a time, so that the service's other calls do not queue behind them all.
-func (sh *shard) tryParked(waiting context.Context, j *job) (*attempt, error) {
+// It sets end, as [calls.begin] returns it.
+func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*attempt, error) {
 	s := sh.service(j.service)
 	if !acquire(waiting, s.nextParked) {
 		return nil, errCalledOff
@@ -93,8 +98,15 @@ func (sh *shard) tryParked(waiting context.Context, j *job) (*attempt, error) {
 		return nil, errCalledOff
 	}
 	defer func() { <-s.slots }()
+	begun := sh.calls.begin(callID{j.to.actor, j.timer}, journal.Never)
+	if begun == nil {
+		return nil, errCalledOff
+	}
+	*end = begun
 	call, _ := sh.session.Timer(j.to.actor, j.timer) // an error ends the session
-	if call == nil || call.SetAt != j.number {
+	if sh.session.Hold().Held {
+		return nil, errCallsHeld
+	} else if !journal.IsCall(call) || call.SetAt != j.number || !sh.mayLeave(call) {
 		return nil, errCalledOff
 	}
 	return sh.try(s, j.to.actor, j.timer, call, true), nil

@@ -190,6 +190,9 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 		t.Result = &api.Resumed{Outcome: "refused", Reason: string(r.Result.Data)}
 	case app.TimedOut:
 		t.Result = &api.Resumed{Outcome: "timed_out"}
+	case app.Unanswered:
+		none := app.NoAnswerOf(r.Result.Data)
+		t.Result = &api.Resumed{Outcome: "unanswered", Reason: string(none.Why), MayHaveActed: &none.MayHaveActed}
 	}
 	return t
 }

@@ -76,15 +76,23 @@ func (t *timers) watch(fire func(journal.Firing)) {
 			t.expect(d.slice, next)
 		}
 		if sleep, ok := t.plan(); ok {
-			if alarm.Reset(sleep); t.agenda != journal.Timers {
+			if alarm.Reset(sleep); t.byAge() {
 				t.session.SaveAge()
 			}
 		}
 	}
 }
 
+func (t *timers) byAge() bool { return t.agenda != journal.Timers && t.agenda != journal.Endings }
+
+// nowMs is how far the agenda is due. Under a hold no attempt is, and no ending but those of stopped calls.
 func (t *timers) nowMs() int64 {
-	if t.agenda != journal.Timers {
+	switch held := t.agenda != journal.Timers && t.session.Hold().Held; {
+	case held && t.byAge():
+		return -lookEvery.Milliseconds()
+	case held:
+		return 0
+	case t.byAge():
 		return t.session.AgeMs()
 	}
 	_, reached := t.Time()
@@ -131,7 +139,8 @@ func (t *timers) plan() (sleep time.Duration, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.wakeAt = slices.Min(t.next)
-	ms := min(max(t.wakeAt-t.nowMs(), 1), lookEvery.Milliseconds())
+	now := t.nowMs()
+	ms := max(min(t.wakeAt, now+lookEvery.Milliseconds())-now, 1)
 	return time.Duration(ms) * time.Millisecond, t.wakeAt != journal.Never || len(t.failed) > 0
 }
 

@@ -22,15 +22,44 @@ import (
 // host's clock was a month ahead would otherwise wait a month.
 type Agenda string
 
-// Timers is the agenda of timers. Any other is a service's name.
-const Timers Agenda = ""
+// Any agenda but these is a service's name.
+const (
+	// Timers is the agenda of timers.
+	Timers Agenda = ""
+	// Endings has calls by the dates of their deadlines, and at 0 those that have been stopped.
+	// So a call ends on time however many others wait for its service.
+	Endings Agenda = "\xff"
+	// Failing has calls by the dates of their first failures. Nothing in it comes due: it is for operators.
+	Failing Agenda = "\xfe"
+)
 
-// AgendaOf says where a timer is listed.
-func AgendaOf(t *pb.Timer) Agenda {
-	if t.Result != nil {
-		return Timers
+// Listing is a timer's row in an agenda.
+type Listing struct {
+	Agenda Agenda
+	DueMs  int64
+}
+
+// ListingsOf says where a timer is listed. A call is always somewhere, unless an earlier release has parked it.
+func ListingsOf(t *pb.Timer) (listings []Listing) {
+	if !IsCall(t) {
+		if t == nil || t.Parked {
+			return nil
+		}
+		return []Listing{{Timers, t.DueMs}}
 	}
-	return Agenda(t.Service)
+	stopped := t.Call.GetStop() != nil
+	if !stopped && !t.Parked {
+		listings = append(listings, Listing{Agenda(t.Service), t.DueMs})
+	}
+	if t.Call.GetLastError() != "" {
+		listings = append(listings, Listing{Failing, t.Call.FailingSinceMs})
+	}
+	if stopped {
+		listings = append(listings, Listing{Endings, 0})
+	} else if t.Call.GetDeadlineMs() != 0 {
+		listings = append(listings, Listing{Endings, t.Call.DeadlineMs})
+	}
+	return listings
 }
 
 // place is the kind and the order of the agenda's rows for a due time.
@@ -53,16 +82,16 @@ func (a Agenda) from(slice ident.Slice, dueMs int64) replication.Span {
 // and the next host carries on from there.
 func (s *Session) AgeMs() int64 { return s.age().Milliseconds() }
 
-// FirstCalls visits the earliest call of each service in each slice.
+// FirstCalls visits the earliest call of each agenda in each slice.
 func (s *Session) FirstCalls(visit func(service Agenda, slice ident.Slice, dueMs int64)) error {
 	return s.checked(walk(s.DB, span(kindCallDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
-			name, rest, whole := cutText(it.Key()[sliceKeyLen:])
-			if !whole || name == "" || len(rest) < 8 || binary.BigEndian.Uint64(rest) >= Never {
-				return malformed(it.Key())
+			service, dueEnd, err := agendaOfKey(it.Key())
+			if err != nil {
+				return err
 			}
-			service, slice := Agenda(name), sliceOf(it.Key())
-			visit(service, slice, int64(binary.BigEndian.Uint64(rest)))
+			slice := sliceOf(it.Key())
+			visit(service, slice, int64(lastNumber(it.Key()[:dueEnd])))
 			ok = it.SeekGE(service.from(slice, 0).End)
 		}
 		return nil

@@ -84,6 +84,7 @@ func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, erro
 			shown := api.PendingTimer{
 				Name: string(it.Key()[len(timers.Start):]), Message: t.Message, DueMs: t.DueMs, EveryMs: t.EveryMs,
 				Service: t.Service, Attempts: int(t.Attempts), Parked: t.Parked,
+				Call: t.Call.GetName(), LastError: t.Call.GetLastError(), Held: IsCall(&t) && s.Hold().Held,
 			}
 			if shown.Exchange = app.ExchangeOf(shown.Name); shown.Exchange != "" {
 				shown.Name = ""

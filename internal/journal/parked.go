@@ -70,14 +70,7 @@ func Park(p *pb.Stuck) Aside {
 			d.put(kindReceived, from, &count)
 			return cmp.Or(err, d.noteParked(Piece{Record: p.Record, Scope: p.Scope}))
 		}
-		timer, err := d.actor.Timer(string(p.Timer))
-		if timer != nil {
-			timer.Parked = true
-			d.putTimerRow(string(p.Timer), timer)
-			k, order := AgendaOf(timer).place(timer.DueMs)
-			d.write(k, order, p.Timer, nil, true)
-		}
-		return err
+		return d.parkTimer(p)
 	}
 }
 

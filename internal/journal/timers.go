@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -12,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// A timer has two rows: one under its name, and one in an [Agenda].
+// A timer has two rows: one under its name, and one in an [Agenda]. A call may be in several: see [ListingsOf].
 
 // Timer is the timer of that name, or nil if none is set.
 func (a *Actor) Timer(name string) (*pb.Timer, error) {
@@ -46,69 +48,85 @@ func (a *Actor) TimerNames() (names []string, err error) {
 
 // cancelTimer deletes all of a timer's rows, and returns it if it was set.
 func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
-	old, err := d.unsetTimer(name)
-	if old.GetBulkApart() {
-		d.deleteBulk(name)
-	}
-	return old, err
-}
-
-// unsetTimer is cancelTimer, but leaves the row of its bulk.
-func (d *Draft) unsetTimer(name string) (*pb.Timer, error) {
 	old, err := d.actor.Timer(name)
 	if old == nil {
 		return nil, err
+	} else if old.BulkApart {
+		d.deleteBulk(name)
 	}
-	d.put(kindTimer, name, nil)
-	if old.Parked {
-		err = d.putParked(ParkedID("", name, old.SetAt), nil)
-	} else {
-		k, order := AgendaOf(old).place(old.DueMs)
-		d.write(k, order, []byte(name), nil, true)
-	}
-	return old, err
+	return old, d.replaceTimer(name, old, nil)
 }
 
-func (d *Draft) putTimer(name string, timer *pb.Timer) {
-	d.putTimerRow(name, timer)
-	k, order := AgendaOf(timer).place(timer.DueMs)
-	d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)
+// replaceTimer writes a timer's row and keeps the agendas in step, but leaves the row of its bulk. Either timer may be nil.
+func (d *Draft) replaceTimer(name string, old, timer *pb.Timer) error {
+	was, now := ListingsOf(old), ListingsOf(timer)
+	for _, l := range was {
+		if !slices.Contains(now, l) {
+			k, order := l.Agenda.place(l.DueMs)
+			d.write(k, order, []byte(name), nil, true)
+		}
+	}
+	for _, l := range now {
+		if !slices.Contains(was, l) {
+			k, order := l.Agenda.place(l.DueMs)
+			d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)
+		}
+	}
+	if timer == nil {
+		d.put(kindTimer, name, nil)
+	} else {
+		d.putTimerRow(name, timer)
+	}
+	if old.GetParked() && !timer.GetParked() {
+		return d.putParked(ParkedID("", name, old.SetAt), nil)
+	}
+	return nil
+}
+
+// Reschedule replaces a timer by a changed copy of itself, which keeps the position that set it.
+func Reschedule(name string, timer *pb.Timer) Aside {
+	return func(d *Draft) error {
+		old, err := d.actor.Timer(name)
+		d.moveBulk(name, timer)
+		return errors.Join(err, d.replaceTimer(name, old, timer))
+	}
+}
+
+// parkTimer takes a timer out of its agenda, if it is set. A call keeps its deadline.
+func (d *Draft) parkTimer(p *pb.Stuck) error {
+	old, err := d.actor.Timer(string(p.Timer))
+	if old == nil {
+		return err
+	}
+	timer := proto.CloneOf(old)
+	if timer.Parked = true; IsCall(timer) {
+		NoteFailure(timer, "parked: its provider has crashed a process", p.Record.TimeMs, true)
+	}
+	return d.replaceTimer(string(p.Timer), old, timer)
 }
 
 func (d *Draft) setTimers(t *Turn) error {
-	causes, counts, scope := timerCauses(t), map[string]uint64{}, d.outgoingOf(t).stays()
-	for i, cause := range causes {
+	calls := turnCalls{d: d, t: t}
+	if err := calls.noteEnding(); err != nil {
+		return err
+	}
+	scope := d.outgoingOf(t).stays()
+	for i, cause := range timerCauses(t) {
 		timer := &t.Output.Timers[i]
-		if cause != nil && timer.Call != nil {
-			key, err := d.callKey(t, timer, cause, counts)
-			if err != nil {
-				return err
-			}
-			// After a forced recovery the same mail may come twice. Its second call has
-			// the first's key, but must not replace the first's sequel.
-			timer.Name = app.SequelTimer(key)
-			if pending, err := d.actor.Timer(timer.Name); err != nil {
-				return err
-			} else if pending != nil {
-				timer.Name = app.SequelTimer(app.Again(key, t.Position))
-			}
-		}
-		if _, err := d.cancelTimer(timer.Name); err != nil {
-			return err
-		}
-		if timer.Message == "" {
-			continue
-		}
 		row := &pb.Timer{
 			DueMs: timer.DueMs, SetAt: uint64(t.Position),
 			EveryMs: timer.Every.Milliseconds(), EveryNs: int32(timer.Every % time.Millisecond), RoundingNs: int32(timer.Rounding),
 			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace, Cause: cause, Scope: scope,
 		}
+		var err error
 		if timer.Call != nil {
-			timer.DueMs = d.actor.s.AgeMs()
-			row.DueMs, row.Service, row.Request = timer.DueMs, timer.Call.Service, timer.Call.Request
+			err = calls.add(timer, row)
+		} else if _, err = d.cancelTimer(timer.Name); err == nil && timer.Message != "" {
+			err = d.replaceTimer(timer.Name, nil, row)
 		}
-		d.putTimer(timer.Name, row)
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -125,6 +143,8 @@ func labelsOf(timer *app.Timer) []string {
 	switch {
 	case timer.Message == "":
 		return nil
+	case timer.Call != nil && timer.Call.Name != "":
+		return []string{"named call", timer.Call.Service, timer.Call.Name}
 	case timer.Call != nil:
 		return []string{"call", timer.Call.Service, string(app.Unmarked(timer.Call.Request))}
 	case app.ExchangeOf(timer.Name) != "":
@@ -133,45 +153,8 @@ func labelsOf(timer *app.Timer) []string {
 	return []string{"timer", timer.Name}
 }
 
-// The marks begin the names of two sorts of [kindSent] rows. They are not UTF-8, as a receiver's address is.
-const (
-	kinMark  = "\xfe" // and a call's Kin, or what stands for that in a scope: how many calls have had it
-	callMark = "\xff" // and a call's Own: what that count was once it was made
-)
-
-// callKey is what a service is given for a call of that cause. Equal calls from one scope, or else from sibling
-// turns, are numbered as they are made, so it does not matter which turn makes which. A sibling's call that
-// is made again, as when a forced recovery repeats mail with no scope, keeps its number. counts has what this draft has counted.
-func (d *Draft) callKey(t *Turn, call *app.Timer, cause app.Cause, counts map[string]uint64) (string, error) {
-	if t.Scope != nil && d.actor.s.KeysByScope {
-		equal := app.Cause(t.Scope.Id).Then(0, labelsOf(call)...)
-		n, err := d.countCall(equal, counts)
-		return equal.Nth(n - 1).Key(), err
-	} else if !t.Cause.HasSiblings() {
-		return cause.Own().Key(), nil // the turn's equal calls are numbered already
-	}
-	own := callMark + string(cause.Own())
-	var count pb.Count
-	again, err := d.actor.lookup(kindSent, own, &count)
-	if !again && err == nil {
-		count.Last, err = d.countCall(cause.Kin(), counts)
-		d.put(kindSent, own, &count)
-	}
-	return cause.Kin().Nth(count.Last - 1).Key(), err
-}
-
-// countCall counts one more of some equal calls, and returns how many there now are.
-func (d *Draft) countCall(equal app.Cause, counts map[string]uint64) (_ uint64, err error) {
-	name := kinMark + string(equal)
-	count := pb.Count{Last: counts[name]}
-	if count.Last == 0 {
-		_, err = d.actor.lookup(kindSent, name, &count)
-	}
-	count.Last++
-	counts[name] = count.Last
-	d.put(kindSent, name, &count)
-	return count.Last, err
-}
+// BeatOf is what a timer's turn at that time stands for.
+func BeatOf(row *pb.Timer, nowMs int64) app.Beat { return timerOf("", row).Beat(nowMs) }
 
 // timerOf reads a row that setTimers wrote, other than a call's.
 func timerOf(name string, row *pb.Timer) app.Timer {

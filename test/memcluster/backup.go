@@ -26,7 +26,7 @@ func (c *Cluster) ReplaceByBackup(store backup.Store) {
 	c.Restore(store)
 }
 
-// Restore starts every node on an empty disk, and restores a backup there. None may be running.
+// Restore starts every node on an empty disk, restores a backup there, and releases its calls. None may be running.
 func (c *Cluster) Restore(store backup.Store) {
 	for _, n := range c.Nodes {
 		n.FS = vfs.NewMem()
@@ -45,7 +45,7 @@ func (c *Cluster) Restore(store backup.Store) {
 		}
 		return nil
 	}
-	_, err := backup.Restore(c.t.Context(), store, backup.Target{Cluster: c.reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
+	_, err := backup.Restore(c.t.Context(), store, backup.Target{Cluster: c.reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found, ReleaseCalls: true}, backup.Options{})
 	c.Must(err)
 	c.Client.Close()
 	c.connect()

@@ -26,11 +26,11 @@ func TestBugRestorePaysTwice(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		var mu sync.Mutex
 		debits := map[string]int64{} // by key
-		services, err := actor.Services(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (struct{}, error) {
+		services, err := actor.Services(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			debits[key] = d.Cents
-			return struct{}{}, nil
+			return freight.DebitReceipt{}, nil
 		}, actor.Limits{}))
 		c.Must(err)
 		for range 3 {
@@ -67,7 +67,7 @@ func TestBugRestorePaysTwice(t *testing.T) {
 			}
 			return nil
 		}
-		_, err = backup.Restore(t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: 3}, Found: found}, backup.Options{})
+		_, err = backup.Restore(t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: 3}, Found: found, ReleaseCalls: true}, backup.Options{})
 		c.Must(err)
 		time.Sleep(10 * time.Second)
 		send("account/acme/settle", "settle-1", "{}")

@@ -35,5 +35,5 @@ export interface Turn {
   from?: string;
   timer?: string;
   exchange?: string;
-  result?: { outcome: "replied" | "refused" | "timed_out"; reply?: unknown; reason?: string };
+  result?: { outcome: "replied" | "refused" | "timed_out" | "unanswered"; reply?: unknown; reason?: string; may_have_acted?: boolean };
 }

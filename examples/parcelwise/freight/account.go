@@ -22,6 +22,8 @@ type Account struct {
 	SettledCents int64 `json:"settled_cents"`
 	// SettlingCents is with the payment provider, whose answer has not come.
 	SettlingCents int64 `json:"settling_cents,omitempty"`
+	// Debits counts the calls to the provider, and so names them.
+	Debits int64 `json:"debits,omitempty"`
 }
 
 // Charge passes one of a shipment's fees on to an account.

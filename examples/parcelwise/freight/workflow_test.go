@@ -19,11 +19,11 @@ const (
 func TestSettleCollectsEachCentOnce(t *testing.T) {
 	w := newWorld(t)
 	answer, taken := errors.New("down"), map[string]int64{}
-	w.Provide(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (struct{}, error) {
+	w.Provide(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
 		if answer == nil {
 			taken[key] = d.Cents
 		}
-		return struct{}{}, answer
+		return freight.DebitReceipt{}, answer
 	}, actor.Limits{}))
 	settle := func(wantSettled, wantSettling int64) {
 		t.Helper()

@@ -16,7 +16,7 @@ func (hangsUp) RoundTrip(*http.Request) (*http.Response, error) { return nil, io
 // A provider's error is logged. The second URL is malformed.
 func TestBugExampleLogsItsPaymentKey(t *testing.T) {
 	for _, url := range []string{"http://sk_live_1:@pay.example.com/charges", "http://sk_live_1:@pay example/charges"} {
-		err := debit(t.Context(), &http.Client{Transport: hangsUp{}}, url, "key", freight.Debit{})
+		_, err := debit(t.Context(), &http.Client{Transport: hangsUp{}}, url, "key", freight.Debit{})
 		if err == nil || strings.Contains(err.Error(), "sk_live") {
 			t.Errorf("got %v", err)
 		}

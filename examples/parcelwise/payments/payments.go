@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -27,22 +28,22 @@ func Provider(url string, transport http.RoundTripper) actor.Provider {
 		// Go would follow most redirects with a GET, whose 200 would pass for payment.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return freight.Payments.Provide(func(ctx context.Context, key string, d freight.Debit) (struct{}, error) {
+	return freight.Payments.Provide(func(ctx context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
 		if url == "" {
-			return struct{}{}, errors.New("there is no payment provider: start the nodes with --payments-url")
+			return freight.DebitReceipt{}, fmt.Errorf("there is no payment provider: start the nodes with --payments-url: %w", actor.ErrNotSent)
 		}
-		return struct{}{}, debit(ctx, client, strings.TrimSuffix(url, "/")+"/charges", key, d)
+		return debit(ctx, client, strings.TrimSuffix(url, "/")+"/charges", key, d)
 	}, actor.Limits{Concurrency: concurrency})
 }
 
-func debit(ctx context.Context, client *http.Client, url, key string, d freight.Debit) error {
+func debit(ctx context.Context, client *http.Client, url, key string, d freight.Debit) (none freight.DebitReceipt, _ error) {
 	body, err := json.Marshal(d)
 	if err != nil {
-		return err
+		return none, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return withoutURL(err)
+		return none, withoutURL(err)
 	}
 	// HTTP/1 pairs answers with requests by their order alone. On a connection that
 	// is used again, one answer too many would settle the next customer's debit.
@@ -51,16 +52,31 @@ func debit(ctx context.Context, client *http.Client, url, key string, d freight.
 	request.Header.Set("Idempotency-Key", key)
 	response, err := client.Do(request)
 	if err != nil {
-		return withoutURL(err)
+		return none, withoutURL(err)
 	}
 	defer response.Body.Close()
 	switch {
 	case response.StatusCode/100 == 2:
-		return nil
+		return receiptOf(response)
 	case response.StatusCode == http.StatusPaymentRequired:
-		return &actor.Refusal{Reason: "the payment was declined"}
+		return none, &actor.Refusal{Reason: "the payment was declined"}
 	}
-	return fmt.Errorf("the payment provider answered %s", response.Status)
+	return none, fmt.Errorf("the payment provider answered %s", response.Status)
+}
+
+// receiptOf reads the amount from a success whose body is JSON and has "cents". The status alone says that it was paid.
+func receiptOf(response *http.Response) (freight.DebitReceipt, error) {
+	var receipt freight.DebitReceipt
+	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
+		return receipt, nil
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if err != nil {
+		return receipt, fmt.Errorf("cannot read the payment provider's receipt: %w", err)
+	} else if json.Unmarshal(body, &receipt) != nil || receipt.Cents < 0 {
+		return freight.DebitReceipt{}, nil
+	}
+	return receipt, nil
 }
 
 // withoutURL makes an error of package http fit for the log. It quotes the URL, which may hold the provider's key.

@@ -201,9 +201,11 @@ type Turn struct {
 
 // Resumed is what a sequel was given.
 type Resumed struct {
-	Outcome string          `json:"outcome"` // replied, refused or timed_out
+	Outcome string          `json:"outcome"` // replied, refused, timed_out or unanswered
 	Reply   json.RawMessage `json:"reply,omitempty"`
 	Reason  string          `json:"reason,omitempty"`
+	// MayHaveActed is there for a call that ended unanswered.
+	MayHaveActed *bool `json:"may_have_acted,omitempty"`
 }
 
 // History is a page of an actor's turns, oldest first.

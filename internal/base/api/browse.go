@@ -68,6 +68,10 @@ type PendingTimer struct {
 	Service  string `json:"service,omitempty"`
 	Attempts int    `json:"attempts,omitempty"`
 	Parked   bool   `json:"parked,omitempty"`
+	// Of a call.
+	Call      string `json:"call,omitempty"` // its name
+	LastError string `json:"last_error,omitempty"`
+	Held      bool   `json:"held,omitempty"`
 }
 
 // PendingMail is mail that is not yet known to have had its turn. An answer has

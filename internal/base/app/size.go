@@ -29,6 +29,9 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 		}
 		if t.Call != nil {
 			timers += 2*len(t.Call.Service) + measure(t.Call.Request)
+			if t.Call.Name != "" || !t.Call.Deadline.IsZero() { // the name's row, or the deadline's
+				timers += rowOverhead + len(t.Call.Name)
+			}
 		}
 	}
 	for _, r := range o.Rows {

@@ -11,7 +11,7 @@ type Timer struct {
 	DueMs   int64
 	Message string
 	Body    []byte
-	Call    *Call // if set, the timer is a sequel's, and fires once this has a result
+	Call    *Call // if set, the timer is a sequel's, and fires once this has a result; or it stands for a cancellation, and has no Message
 
 	// Every is zero unless the timer repeats. Rounding is then how much later DueMs is
 	// than the exact due time. The next is counted from the exact one, so that no
@@ -45,7 +45,21 @@ func (o *Output) Repeat(fired Timer, nowMs int64) {
 	if fired.Every <= 0 || o.Ends || slices.ContainsFunc(o.Timers, func(t Timer) bool { return t.Name == fired.Name }) {
 		return
 	}
-	due := time.UnixMilli(fired.DueMs).Add(-fired.Rounding)
-	missed := max(time.UnixMilli(nowMs).Sub(due), 0).Truncate(fired.Every)
-	o.Timers = append(o.Timers, fired.At(due.Add(missed).Add(fired.Every)))
+	beat := fired.Beat(nowMs)
+	o.Timers = append(o.Timers, fired.At(beat.Due.Add(time.Duration(beat.Count-1)*fired.Every).Add(fired.Every)))
+}
+
+// Beat is what a timer's turn stands for: Count due times, of which Due is the first.
+type Beat struct {
+	Due   time.Time
+	Count int
+}
+
+// Beat counts the due times that have come by the time of the timer's turn. [Output.Repeat] goes on from the last, so each is counted once.
+func (t Timer) Beat(nowMs int64) Beat {
+	beat := Beat{Due: time.UnixMilli(t.DueMs).Add(-t.Rounding), Count: 1}
+	if t.Every > 0 {
+		beat.Count += int(max(time.UnixMilli(nowMs).Sub(beat.Due), 0) / t.Every)
+	}
+	return beat
 }

@@ -1,9 +1,7 @@
 package router
 
 import (
-	"bytes"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -12,57 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
-// shardsInPage is how many shards are asked, all at once, for one page of a list.
-const shardsInPage = 64
-
-// ListStuck returns a page of the cluster's parked messages, or of its refused
-// ones. A shard that does not answer is named and passed over: the list is most
-// wanted when something is wrong.
-func (r *Router) ListStuck(ctx context.Context, refused bool, after string) (api.StuckList, error) {
-	if err := r.Ready(); err != nil {
-		return api.StuckList{}, err
-	}
-	at, err := parseCursor(after)
-	if err != nil {
-		return api.StuckList{}, err
-	}
-
-	type part struct {
-		shard     ident.Shard
-		end, next journal.Cursor
-		items     []api.Stuck
-		err       error
-	}
-	var (
-		parts []*part
-		asked sync.WaitGroup
-	)
-	for from := at; from.Slice() < ident.Slices && len(parts) < shardsInPage; {
-		shard := r.Table().Locate(from.Slice())
-		p := &part{shard: shard.ID, end: journal.CursorAt(shard.Range.End)}
-		request := atSlice(from.Slice())
+// ListStuck returns a page of the cluster's parked messages, or of its refused ones.
+func (r *Router) ListStuck(ctx context.Context, refused bool, after string) (list api.StuckList, err error) {
+	list.Messages, list.Next, list.Unreachable, err = listAll[api.Stuck](ctx, r, after, func(request *pb.Request, from journal.Cursor) {
 		request.Work = &pb.Request_ListStuck{ListStuck: &pb.ListStuck{Refused: refused, From: from}}
-		asked.Go(func() {
-			var a *pb.Answer
-			a, p.err = r.fetch(ctx, request, &p.items)
-			p.next = a.GetNext()
-		})
-		parts, from = append(parts, p), p.end
-	}
-	asked.Wait()
-
-	list := api.StuckList{Messages: []api.Stuck{}}
-	for _, p := range parts {
-		if p.err != nil {
-			list.Unreachable, p.next = append(list.Unreachable, p.shard), p.end
-		}
-		list.Messages, at = append(list.Messages, p.items...), p.next
-		if !bytes.Equal(p.next, p.end) || len(list.Messages) >= api.MaxHistory {
-			break // the shard has more, or is no longer as the table has it
-		}
-	}
-	list.Next = formatCursor(at)
-	return list, nil
+	})
+	return list, err
 }
 
 // Parked returns one parked message.

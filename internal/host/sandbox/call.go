@@ -173,6 +173,7 @@ const (
 	Overran                // it did not return in time
 	Crashed                // it ended its process
 	Held                   // it was not run, since it might end the node
+	NotSent                // a provider says that its service has not had the request
 )
 
 func (f *Failure) Error() string { return f.Text }
@@ -256,6 +257,8 @@ func failureOf(err error, role Role) *Failure {
 		f.Kind = BadMessage
 	} else if errors.Is(err, app.ErrNewer) {
 		f.Kind = NewerState
+	} else if role == Provider && errors.Is(err, app.ErrNotSent) {
+		f.Kind = NotSent
 	}
 	return f
 }

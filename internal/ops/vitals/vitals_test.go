@@ -158,3 +158,5 @@ func TestSilentStaleAndSkewedNodes(t *testing.T) {
 		}
 	})
 }
+
+func (*node) FailingCalls() *api.FailingCalls { return nil }

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"encoding/json"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// Call is a call to a service that has no result yet.
+type Call struct {
+	Actor   string          `json:"actor"` // type/key
+	ID      string          `json:"id"`    // within the actor
+	Service string          `json:"service"`
+	Key     string          `json:"key"` // that the service is given
+	Name    string          `json:"name,omitempty"`
+	Global  bool            `json:"global,omitempty"`
+	Request json.RawMessage `json:"request,omitempty"`
+	Sequel  string          `json:"sequel"`
+
+	MadeMs     int64 `json:"made_ms,omitempty"`
+	NextMs     int64 `json:"next_ms,omitempty"`     // when its next attempt is due
+	DeadlineMs int64 `json:"deadline_ms,omitempty"` // unless it is held
+
+	Attempts       int    `json:"attempts"`
+	LastError      string `json:"last_error,omitempty"`
+	FailingSinceMs int64  `json:"failing_since_ms,omitempty"`
+
+	Held   bool `json:"held"`
+	Parked bool `json:"parked,omitempty"`
+	Ending bool `json:"ending,omitempty"` // as soon as no attempt is under way
+	// MayRepeat says that the service may have had this call from turns which a restore or a recovery has lost.
+	MayRepeat bool `json:"may_repeat"`
+	// KeyMayDiffer adds that it may have had another key then, since it has no name. The service cannot know it for a repeat.
+	KeyMayDiffer bool `json:"key_may_differ,omitempty"`
+}
+
+// CallList is a page of GET /v1/calls. It covers some of the shards, so it may be empty without
+// being the last. A call that is tried meanwhile may be listed twice.
+type CallList struct {
+	Held bool `json:"held"`
+	// Hold is the id of the hold, if calls are held.
+	Hold  string `json:"hold,omitempty"`
+	Calls []Call `json:"calls"`
+	// Next is the "after" of the next page. It is empty on the last.
+	Next string `json:"next,omitempty"`
+	// Unreachable lists the shards that are left out because they did not answer.
+	Unreachable []ident.Shard `json:"unreachable,omitempty"`
+}
+
+// EndCall is the body of POST /v1/calls/answer, which takes a Reply or a Refusal, and of POST /v1/calls/skip, which takes neither.
+type EndCall struct {
+	Actor   string          `json:"actor"`
+	ID      string          `json:"id"`
+	Reply   json.RawMessage `json:"reply,omitempty"`
+	Refusal string          `json:"refusal,omitempty"`
+}
+
+// ReleaseCalls is the body of POST /v1/calls/release. It names its hold, so that it can never release a later one.
+type ReleaseCalls struct {
+	Hold string `json:"hold"`
+}
+
+// FailingCalls sums up pending calls whose last attempts have failed.
+type FailingCalls struct {
+	Count  int  `json:"count"`
+	More   bool `json:"more,omitempty"` // than were counted
+	Oldest Call `json:"oldest"`         // without its request
+}
+
+// Plus adds two up. Either may be nil, for none.
+func (f *FailingCalls) Plus(g *FailingCalls) *FailingCalls {
+	switch {
+	case f == nil:
+		return g
+	case g == nil:
+		return f
+	case g.Oldest.FailingSinceMs < f.Oldest.FailingSinceMs:
+		f, g = g, f
+	}
+	return &FailingCalls{Count: f.Count + g.Count, More: f.More || g.More, Oldest: f.Oldest}
+}

@@ -1,0 +1,40 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+)
+
+// ReleaseCalls ends the hold that has that id. It may be repeated. Its errors are [*api.Error].
+func (d *Directory) ReleaseCalls(ctx context.Context, hold string) error {
+	history, err := strconv.ParseUint(hold, 16, 64)
+	if err != nil {
+		return api.Errorf(api.CodeInvalid, "a release must name its hold, as `keelhaul calls list` shows it, and %.40q is none", hold)
+	}
+	t, err := d.enrolled()
+	if err != nil {
+		return err
+	}
+	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
+}
+
+func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placement.Rows, _ error) {
+	switch {
+	case ident.History(history) != t.History:
+		return rows, api.Errorf(api.CodeConflict, "the cluster's latest hold is not %v, and nothing was released: another restore or recovery may have followed; see `keelhaul calls list` again", ident.History(history))
+	case !t.CallsHeld():
+		return rows, nil
+	case t.Restoring || slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Recovering }):
+		return rows, api.Errorf(api.CodeConflict, "some shards have yet to be restored or recovered, so nobody can have seen their calls; nothing was released")
+	}
+	rows.Settings = new(t.Settings)
+	now, _ := g.members.Time()
+	rows.Settings.CallsReleased, rows.Settings.CallsReleasedMs = t.History, now.UnixMilli()
+	return rows, nil
+}

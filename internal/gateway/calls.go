@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// Calls reaches the cluster's pending calls to services. Its errors are [*api.Error].
+type Calls interface {
+	ListCalls(ctx context.Context, failing bool, after string) (api.CallList, error)
+	EndCall(ctx context.Context, a ident.Actor, order api.EndCall) error
+}
+
+// listCalls serves GET /v1/calls.
+func (g *Gateway) listCalls(x *exchange) error {
+	query := x.r.URL.Query()
+	after, failing := query.Get("after"), query.Get("failing")
+	if len(after) > maxStuckName {
+		return invalid(`"after" must be the "next" of an earlier page`)
+	} else if failing != "" && failing != "true" && failing != "false" {
+		return invalid(`"failing" must be true or false`)
+	}
+	return respondWith(x, func(ctx context.Context) (api.CallList, error) {
+		return g.Calls.ListCalls(ctx, failing == "true", after)
+	})
+}
+
+// endCall serves POST /v1/calls/answer, or POST /v1/calls/skip.
+func (g *Gateway) endCall(answer bool) func(*exchange) error {
+	form := `{"actor": "TYPE/KEY", "id": ID}`
+	if answer {
+		form = `{"actor": "TYPE/KEY", "id": ID}, and either "reply": JSON or "refusal": REASON`
+	}
+	return func(x *exchange) error {
+		var order api.EndCall
+		if err := x.readOrder(&order, form); err != nil {
+			return err
+		}
+		actor, ok := ident.ParseActor(order.Actor)
+		replies, refuses := len(order.Reply) > 0, order.Refusal != ""
+		if !ok || order.ID == "" || replies && refuses || answer != (replies || refuses) {
+			return invalid("%s takes %s; GET /v1/calls lists the calls", x.r.URL.Path, form)
+		}
+		ctx, cancel := x.workContext()
+		defer cancel()
+		if err := g.Calls.EndCall(ctx, actor, order); err != nil {
+			return err
+		}
+		return x.respond(struct{}{})
+	}
+}
+
+// releaseCalls serves POST /v1/calls/release.
+func (g *Gateway) releaseCalls(x *exchange) error {
+	var order api.ReleaseCalls
+	if err := x.readOrder(&order, `{"hold": ID}`); err != nil {
+		return err
+	}
+	ctx, cancel := x.workContext()
+	defer cancel()
+	if err := g.Operator.ReleaseCalls(ctx, order.Hold); err != nil {
+		return err
+	}
+	return x.respond(struct{}{})
+}

@@ -1,0 +1,46 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// ListCalls returns a page of the cluster's pending calls to services, or of those that are failing.
+func (r *Router) ListCalls(ctx context.Context, failing bool, after string) (list api.CallList, err error) {
+	if t := r.Table(); t != nil { // first, so that the id is never of a later hold than the calls
+		list.Held, list.Hold = t.CallsHeld(), t.Hold()
+	}
+	list.Calls, list.Next, list.Unreachable, err = listAll[api.Call](ctx, r, after, func(request *pb.Request, from journal.Cursor) {
+		request.Work = &pb.Request_ListCalls{ListCalls: &pb.ListCalls{Failing: failing, From: from}}
+	})
+	return list, err
+}
+
+// EndCall answers or skips one of an actor's calls.
+func (r *Router) EndCall(ctx context.Context, a ident.Actor, order api.EndCall) error {
+	work := &pb.EndCall{Id: order.ID, Reply: order.Reply, Refusal: order.Refusal}
+	_, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_EndCall{EndCall: work}})
+	return err
+}
+
+func (r *Router) serveCalls(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	work := request.GetListCalls()
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
+		calls, next, err := r.Host.Calls(ctx, work.Failing, work.From)
+		answer := document(calls, err)
+		answer.Next = next
+		return answer
+	})
+}
+
+func (r *Router) serveEndCall(request *pb.Request, done func(*pb.Answer)) {
+	work := request.GetEndCall()
+	r.Host.EndCall(actorOf(request), api.EndCall{ID: work.Id, Reply: work.Reply, Refusal: work.Refusal}, func(_ api.Ack, err error) {
+		done(answerOf(new(pb.Answer), err))
+	})
+}

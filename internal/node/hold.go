@@ -1,0 +1,13 @@
+package node
+
+import (
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
+
+// callHold says whether a shard's calls may leave. A replica that has been recovered
+// more often than the table knows is of a history that nobody can have released.
+func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
+	t := l.directory.Table()
+	return journal.CallHold{Held: t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch, ReleasedMs: t.CallsReleasedMs}
+}

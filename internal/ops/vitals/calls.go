@@ -1,0 +1,31 @@
+package vitals
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// calls goes by what the journals have, and not by rates: a call that fails every ten seconds is failing all the time.
+func (d *diagnosis) calls() {
+	if hold := d.Cluster.CallsHeld; hold != "" {
+		d.add("calls_held", api.Warning, nil, "Calls to services are held, since a restore or a recovery may have lost turns that made some.",
+			"Have the lost messages sent again, compare `keelhaul calls list` with each service's books, answer or skip the repeats, and run `keelhaul calls release --hold "+hold+"`.")
+	}
+	var failing *api.FailingCalls
+	nodes := d.reporting(func(r *api.Report) bool { return r.FailingCalls != nil })
+	for _, name := range nodes {
+		failing = failing.Plus(d.Reports[name].FailingCalls)
+	}
+	if failing == nil {
+		return
+	}
+	how, c := count(failing.Count, "call"), failing.Oldest
+	if failing.More {
+		how = "at least " + how
+	}
+	since := time.Duration(max(d.TimeMs-c.FailingSinceMs, 0)) * time.Millisecond
+	d.add("calls", api.Warning, nodes, fmt.Sprintf("Failing: %s. That of %q to %s has failed for %v, last with %q.", how, c.Actor, c.Service, since.Round(time.Second), c.LastError),
+		"They are tried again under the same keys. See `keelhaul calls list --failing`; mend the service, or end one with `keelhaul calls answer` or `skip`.")
+}
