@@ -167,6 +167,7 @@ func recoveredAndSentAgain(t *testing.T, mayPark bool, draw func(ledger string) 
 		b.play("a", flows...)
 		b.want("at first", 1, flows...)
 		loss.recover()
+		b.through.ReleaseCalls()
 		b.play("a", flows...)
 		if skipped := b.skipParked(); skipped > 0 && !mayPark {
 			t.Errorf("%d pieces of mail were parked", skipped)

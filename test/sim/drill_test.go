@@ -167,7 +167,7 @@ func (d *drill) destroy() {
 func (d *drill) restore(ctx context.Context, t tap) error {
 	s := d.fresh
 	_, err := backup.Restore(ctx, d.store, backup.Target{
-		Cluster: s.cluster(t), Shape: api.Init{Nodes: s.Nodes, Shards: s.Shards},
+		Cluster: s.cluster(t), Shape: api.Init{Nodes: s.Nodes, Shards: s.Shards}, ReleaseCalls: true,
 		Found: func(_ context.Context, request api.Init) error {
 			if s.request(http.MethodGet, s.machines[0].url()+"/v1/cluster/routes", time.Second, nil, nil) == nil {
 				return api.Errorf(api.CodeAlreadyInitialized, "by an earlier try")

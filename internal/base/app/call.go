@@ -115,6 +115,10 @@ type Service struct {
 	Reply       func(reply []byte) (Result, error)
 	Timeout     time.Duration // for one attempt
 	Concurrency int           // attempts at once, from one node
+	// Places says how its requests and replies are stored.
+	Places []Place
+	// RewriteRequest is [Handler.RewriteBody] for a request.
+	RewriteRequest func([]byte) ([]byte, error)
 }
 
 // ErrMisfit marks an attempt that failed on the types of its request or reply, or on the reply's size.

@@ -54,7 +54,8 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"mail_backlog":      func(_ *api.Vitals, r n3) { r.MailBacklogs = []api.MailBacklog{{ForMs: 15_000}, {Type: "brief"}} },
 		"overloaded":        func(_ *api.Vitals, r n3) { r.Overload = &api.Overload{ShortOf: []string{"memory"}} },
 		"handlers":          func(_ *api.Vitals, r n3) { r.Load.Failures = 1 },
-		"calls":             func(_ *api.Vitals, r n3) { r.Load.FailedCalls = 1 },
+		"calls":             func(_ *api.Vitals, r n3) { r.FailingCalls = &api.FailingCalls{Count: 1} },
+		"calls_held":        func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
 	} {
 		v := healthy()
 		ail(v, v.Reports["n3"])

@@ -43,6 +43,7 @@ func forcedRecovery(s *stage) {
 	s.staysOut(returning, "a disk that the recovery gave up", "removed")
 	s.newFault("replace", returning).stopFor(0, killAndWipe, returning)
 	s.awaitWhole("recover")
+	s.exits("recover", 0, laggard, "calls", "release", "--yes")
 	s.deal("kill-all", "restart", "empty")
 	s.finish()
 }
