@@ -16,8 +16,9 @@ import (
 func TestBugRestoreChangesRequest(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		b := &books{Cluster: c, t: t}
-		b.open(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (struct{}, error) {
-			return b.debit(key, int(d.Cents))
+		b.open(freight.Payments.Provide(func(_ context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
+			_, err := b.debit(key, int(d.Cents))
+			return freight.DebitReceipt{}, err
 		}, actor.Limits{}))
 		b.send("shipment/1/customs_fee", "first", `{"account": "acme", "cents": 500}`)
 		store := b.backUp()
