@@ -73,6 +73,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.placementCommand(),
 		c.parkedCommand(),
 		c.sweepCommand(),
+		c.callsCommand(),
 		c.nodeCommand(),
 		c.backupCommand(),
 		c.restoreCommand(),

@@ -56,7 +56,7 @@ run this during a network cut, or while a missing disk could still be brought ba
 	return cmd
 }
 
-const recovered = "Recovery has begun. `keelhaul status` shows the shards regaining their replicas."
+const recovered = "Recovery has begun. `keelhaul status` shows the shards regaining their replicas.\n" + heldNotice
 
 // recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.
 func (c *cli) recovery(ctx context.Context, confirm string) (plan api.Recovery, err error) {

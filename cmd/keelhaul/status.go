@@ -111,6 +111,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	if cluster.DisksNeverRestored {
 		row(w, "Disks:", "never restored")
 	}
+	if cluster.CallsHeld != "" {
+		row(w, "Calls:", "held since a restore or a recovery; see `keelhaul calls --help`")
+	}
 	if cluster.Shards.Stalled > 0 {
 		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")
 	}

@@ -63,6 +63,7 @@ type Config struct {
 	Parking  Parking
 	Feeds    feed.Shards
 	Stored   Stored
+	Calls    Calls
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
 	Browser    Browser

@@ -36,6 +36,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
+	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -67,7 +68,9 @@ type Config struct {
 	Lineage func() ident.Cluster
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
-	Deliver        DeliverFunc
+	// CallHold says whether a shard's calls may leave. By default they always may.
+	CallHold func(replication.Descriptor) journal.CallHold
+	Deliver  DeliverFunc
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
@@ -153,6 +156,9 @@ func New(c Config) *Host {
 	if c.Lineage == nil {
 		c.Lineage = func() ident.Cluster { return 0 }
 	}
+	if c.CallHold == nil {
+		c.CallHold = func(replication.Descriptor) journal.CallHold { return journal.CallHold{} }
+	}
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }
 	}
@@ -216,6 +222,7 @@ func (h *Host) Lead(log journal.Log) {
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads, FilterBudget: h.filterBudget,
 			Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			ClusterVersion: h.ClusterVersion, Now: h.Env.Now, KeysByScope: h.Lineage().KeysByScope(),
+			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
 		})
 		if err != nil {
 			return

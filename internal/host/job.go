@@ -48,6 +48,7 @@ type job struct {
 	// A timer. Its message is looked up when its turn comes.
 	timer string
 	setAt ident.Position
+	fired *pb.Timer // its row
 
 	// A question, or a sequel.
 	exchange string
@@ -59,6 +60,9 @@ type job struct {
 	parked  *pb.Stuck // that message
 
 	visit *journal.Visit // of the sweep; it takes no turn
+
+	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
+	errand func(*activation, *job) error
 
 	crash string          // how its handler crashed a sandbox, if it did
 	slow  bool            // its handler overran, now or on an earlier try, or is held by the quarantine

@@ -15,7 +15,7 @@ const stuckAfter = 8
 
 type metrics struct {
 	fences, activations, turns, duplicates, failures, delivered prometheus.Counter
-	attempts                                                    *prometheus.CounterVec
+	attempts, callsEnded                                        *prometheus.CounterVec
 	lateAnswers, abandoned, rejected, rewritten                 prometheus.Counter
 	timerDelay                                                  prometheus.Histogram
 }
@@ -54,7 +54,17 @@ func newMetrics(h *Host) metrics {
 	sum("sweep_slices_left", "Slices whose old values the sweep has yet to finish with.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Slices })
 	sum("old_values_unreadable", "Values of earlier releases that the program cannot read.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Unreadable })
 	sum("old_values_waiting", "Values of earlier releases that the sweep waits for.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Waiting })
+	sum("calls_failing", "Pending calls whose last attempts have failed, up to 1,000 a shard.", func(sh *shard) int { return sh.calls.failing.count() })
+	sum("shards_holding_calls", "Shards whose calls wait for an operator's release.", func(sh *shard) int {
+		if sh.session.Hold().Held {
+			return 1
+		}
+		return 0
+	})
 	m := metrics{
+		callsEnded: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "keelhaul_host_calls_unanswered_total", Help: "Calls that ended without their service's answer: deadline, cancelled, gave_up, skipped or answered_by_operator.",
+		}, []string{"service", "why"}),
 		rewritten: counter("old_values_rewritten_total", "Values of earlier releases that the sweep has given the present form."),
 		timerDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "keelhaul_host_timer_delay_seconds", Help: "Time from a timer's due time to its turn. One that was set in the past counts from then.",

@@ -33,6 +33,8 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 		owed, err = a.screenMail(j)
 	case j.order != nil:
 		owed, err = a.screenOrder(j)
+	case j.errand != nil:
+		return false, j.errand(a, j)
 	case j.attempt != nil:
 		return false, a.noteAttempt(j)
 	case j.visit != nil:

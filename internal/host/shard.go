@@ -44,7 +44,7 @@ type shard struct {
 func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
-	sh.calls = &calls{shard: sh, callers: map[journal.Agenda]*caller{}}
+	sh.calls = newCalls(sh)
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}
 	sh.sweeper = newSweeper(sh)
 	return sh

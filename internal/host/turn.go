@@ -115,6 +115,9 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(), FullStamps: sh.ClusterVersion() >= journal.FullStampsVersion,
 		DigestStamps: sh.ClusterVersion() >= journal.DigestStampsVersion, DetailStamps: sh.ClusterVersion() >= journal.DetailStampsVersion,
 	}
+	if j.fired != nil {
+		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())
+	}
 	var last *encoder
 	if !j.run.placed {
 		last = &encoder{forecast: forecast, expected: expected}
@@ -226,10 +229,9 @@ func (a *activation) release(j *job, t *journal.Turn) {
 	for _, sent := range t.Mail {
 		sh.relay.post(sh.outbox, sent)
 	}
+	sh.calls.expectAll(a.actor.Slice(), t.Calls)
 	for _, timer := range t.Output.Timers {
-		if timer.Call != nil {
-			sh.calls.expect(journal.Agenda(timer.Call.Service), a.actor.Slice(), timer.DueMs)
-		} else if timer.Message != "" {
+		if timer.Call == nil && timer.Message != "" {
 			sh.timers.expect(a.actor.Slice(), timer.DueMs)
 		}
 	}

@@ -38,13 +38,3 @@ func hasHeadless(e *pb.Entry) bool {
 func Drop(p Piece, parked bool) Aside {
 	return func(d *Draft) error { return d.receive(p, parked) }
 }
-
-// Reschedule replaces a timer by a changed copy of itself, which keeps the position that set it.
-func Reschedule(name string, timer *pb.Timer) Aside {
-	return func(d *Draft) error {
-		_, err := d.unsetTimer(name)
-		d.moveBulk(name, timer)
-		d.putTimer(name, timer)
-		return err
-	}
-}

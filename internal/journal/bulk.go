@@ -42,7 +42,7 @@ func (d *Draft) putTimerRow(name string, timer *pb.Timer) {
 
 // moveBulk decides where the bulk of a timer that is about to be written again will be, and writes or deletes its row.
 func (d *Draft) moveBulk(name string, timer *pb.Timer) {
-	apart := AgendaOf(timer) != Timers && len(timer.Body)+len(timer.Request) >= minBulk
+	apart := IsCall(timer) && len(timer.Body)+len(timer.Request) >= minBulk
 	if apart && !timer.BulkApart {
 		d.putBulk(name, timer)
 	} else if timer.BulkApart && !apart {

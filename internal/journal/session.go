@@ -54,6 +54,10 @@ type Config struct {
 	Now func() time.Time
 	// KeysByScope has the keys of calls made from scopes, and not from causes. It must never change in a lineage.
 	KeysByScope bool
+	// Lineage goes into the keys of named calls.
+	Lineage ident.Cluster
+	// CallHold says whether the shard's calls may leave just now. If it is nil, they always may.
+	CallHold func() CallHold
 }
 
 // Session is one host's hold on a shard, from its fence to the first doubt.

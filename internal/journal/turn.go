@@ -36,6 +36,7 @@ type Turn struct {
 	Position ident.Position
 	Receipt  *pb.Receipt // for a client's message
 	Mail     []Sent
+	Calls    []Listing // of the calls that it has made or cancelled
 }
 
 // Prepare puts the actor's next turn into rows. It fails with [ErrTooLarge], or

@@ -141,6 +141,7 @@ func begin(cfg Config) (*life, error) {
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
+		CallHold:       l.callHold,
 		RoomFor:        l.roomFor,
 		Queue:          l.queue,
 		Memory:         waiting,
@@ -156,7 +157,7 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
-		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
+		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
 		Stored:     l.router,
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),

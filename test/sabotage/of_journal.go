@@ -139,8 +139,8 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "a call's key follows its cause",
-		file: "internal/journal/timers.go",
-		find: "if cause != nil && timer.Call != nil {", put: "if cause != nil && timer.Call != nil && !BROKEN {",
+		file: "internal/journal/calls.go",
+		find: "if row.Cause == nil {", put: "if row.Cause == nil || BROKEN {",
 		pkg: "test/memcluster", test: "TestACallsKeyFollowsItsCause",
 		unseen: "it restores no backup",
 	},

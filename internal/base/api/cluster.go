@@ -51,6 +51,8 @@ type Cluster struct {
 	Restoring bool   `json:"restoring,omitempty"`
 	// Sweeping says that values which an earlier release stored may not all have been looked at yet.
 	Sweeping bool `json:"sweeping,omitempty"`
+	// CallsHeld is the id of the hold that follows a restore or a recovery, until an operator has released it.
+	CallsHeld string `json:"calls_held,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
 }

@@ -86,6 +86,7 @@ type Input struct {
 	State  State
 	Rows   Rows       // of the actor's collections
 	Result Result     // for a sequel
+	Beat   Beat       // for a timer
 	Rand   *rand.Rand // for the ids of exchanges
 	// HoldMarks says that the cluster's version is too low for the marks of members and interfaces.
 	HoldMarks bool

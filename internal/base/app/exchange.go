@@ -1,13 +1,10 @@
 package app
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
@@ -61,6 +58,7 @@ const (
 	Replied Ending = iota + 1
 	Refused
 	TimedOut
+	Unanswered // a call, whose data is then a [NoAnswer]
 )
 
 // Result is what a sequel is given.
@@ -69,40 +67,5 @@ type Result struct {
 	Data   []byte // the reply as JSON, or the reason for refusing
 }
 
-// Call is a request to a service.
-type Call struct {
-	Service string
-	Request []byte // JSON
-}
-
-// Services is what a node can call, by name.
-type Services map[string]*Service
-
-// Service is something outside the cluster.
-type Service struct {
-	// Try makes one attempt. After a reply or a refusal there is no other; after
-	// an error there is, with the same key.
-	Try         func(ctx context.Context, key string, request []byte) (Result, error)
-	Timeout     time.Duration // for one attempt
-	Concurrency int           // attempts at once, from one node
-	// Places says how its requests and replies are stored.
-	Places []Place
-	// RewriteRequest is [Handler.RewriteBody] for a request.
-	RewriteRequest func([]byte) ([]byte, error)
-}
-
 // AnsweredMs is when the time-out of a question is due once its answer has come: in the year 9999.
 const AnsweredMs = 253402214400_000
-
-// ErrMisfit marks an attempt that failed on the types of its request or reply, or on the reply's size.
-// A node tries it again like any other, but only a new release will help.
-var ErrMisfit = errors.New("the program must be mended")
-
-// The wait after a failed attempt doubles from the first of these to the last.
-const (
-	firstBackoff = 200 * time.Millisecond
-	lastBackoff  = 10 * time.Second
-)
-
-// Backoff is how long a call waits after its nth failed attempt, before jitter.
-func Backoff(n uint32) time.Duration { return min(firstBackoff<<min(n-1, 16), lastBackoff) }

@@ -325,6 +325,8 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return setDisksNeverRestored(t, r.DisksNeverRestored)
 		})
+	case *pb.Request_ReleaseCalls:
+		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.releaseCalls(t, r.ReleaseCalls) })
 	case *pb.Request_FinishRestore:
 		return g.submit(ctx, finishRestore)
 	case *pb.Request_Leap: // the caller repeats it until it sees the result

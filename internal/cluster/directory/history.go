@@ -12,6 +12,9 @@ func (d *Directory) firstHistory(t *placement.Table) (rows placement.Rows) {
 	if t.History == 0 {
 		rows.Settings = new(t.Settings)
 		rows.Settings.History = d.drawHistory()
+		if !t.Restoring { // no turn is lost, so no call is held
+			rows.Settings.CallsReleased = rows.Settings.History
+		}
 	}
 	return rows
 }

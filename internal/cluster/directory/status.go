@@ -37,6 +37,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Initialized, status.Version, status.DisksNeverRestored = true, t.ClusterVersion, t.DisksNeverRestored
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
+	status.CallsHeld = t.Hold()
 	status.Nodes, status.Namesakes = nodeStatuses(t, view), namesakes(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
 	// As for the directory's group: zero would say that the next node may go down. A majority of two is both.

@@ -99,6 +99,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,
 		Restoring:      c.Backup != "",
+		CallsReleased:  c.firstRelease(),
 		Ancestor:       c.Ancestor,
 
 		DisksNeverRestored: c.DisksNeverRestored,

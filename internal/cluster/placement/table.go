@@ -67,6 +67,10 @@ type Settings struct {
 	// an old copy that is put back all the same can lose acknowledged turns. See journal/193-a-power-cut-that-kills-a-machine.md.
 	DisksNeverRestored bool
 
+	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
+	CallsReleased   ident.History
+	CallsReleasedMs int64
+
 	// Changing is the member that was last admitted or retired, until a quorum is known
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.
 	Changing ident.Node

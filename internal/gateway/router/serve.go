@@ -35,7 +35,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 		return nil, err
 	}
 	if request.Slice != nil {
-		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetValues() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
 			return nil, errors.New("bad slice")
 		}
 	} else if !ident.ValidKey(request.Key) {
@@ -143,6 +143,10 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		r.serveList(request, deadline, done)
 	case *pb.Request_Parked:
 		r.serveParked(request, deadline, done)
+	case *pb.Request_ListCalls:
+		r.serveCalls(request, deadline, done)
+	case *pb.Request_EndCall:
+		r.serveEndCall(request, done)
 	case *pb.Request_Await:
 		r.serveAwait(request, deadline, done)
 	case *pb.Request_ListActors:

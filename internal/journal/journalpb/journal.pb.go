@@ -2227,6 +2227,7 @@ type Timer struct {
 	Request       []byte  `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	Attempts      uint32  `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Result        *Result `protobuf:"bytes,11,opt,name=result,proto3" json:"result,omitempty"`
+	Call          *Call   `protobuf:"bytes,90,opt,name=call,proto3" json:"call,omitempty"`                             // absent if it was made before cluster version 11
 	BulkApart     bool    `protobuf:"varint,16,opt,name=bulk_apart,json=bulkApart,proto3" json:"bulk_apart,omitempty"` // from cluster version 7: body and request are in another row; see bulk.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2367,11 +2368,162 @@ func (x *Timer) GetResult() *Result {
 	return nil
 }
 
+func (x *Timer) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 func (x *Timer) GetBulkApart() bool {
 	if x != nil {
 		return x.BulkApart
 	}
 	return false
+}
+
+// Call is what a timer knows of its call, besides the request. Its times are dates.
+type Call struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Global   bool                   `protobuf:"varint,2,opt,name=global,proto3" json:"global,omitempty"`
+	MadeMs   int64                  `protobuf:"varint,3,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	MadeHeld bool                   `protobuf:"varint,4,opt,name=made_held,json=madeHeld,proto3" json:"made_held,omitempty"` // while calls were held, so perhaps by a turn that was taken before and lost
+	// The token of the host that knows that no attempt has reached the service, or 0.
+	UnsentUnder uint64 `protobuf:"varint,5,opt,name=unsent_under,json=unsentUnder,proto3" json:"unsent_under,omitempty"`
+	DeadlineMs  int64  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"` // 0 if it has none
+	CountedMs   int64  `protobuf:"varint,7,opt,name=counted_ms,json=countedMs,proto3" json:"counted_ms,omitempty"`    // when deadline_ms was right; a later hold moves it
+	// An app.Retry.
+	MostAttempts   uint32 `protobuf:"varint,8,opt,name=most_attempts,json=mostAttempts,proto3" json:"most_attempts,omitempty"`
+	FirstWaitMs    int64  `protobuf:"varint,9,opt,name=first_wait_ms,json=firstWaitMs,proto3" json:"first_wait_ms,omitempty"`
+	LongestWaitMs  int64  `protobuf:"varint,10,opt,name=longest_wait_ms,json=longestWaitMs,proto3" json:"longest_wait_ms,omitempty"`
+	LastError      string `protobuf:"bytes,11,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	FailingSinceMs int64  `protobuf:"varint,12,opt,name=failing_since_ms,json=failingSinceMs,proto3" json:"failing_since_ms,omitempty"`
+	// No further attempt may begin. This becomes the result, unless one that is under way is answered.
+	Stop          *Result `protobuf:"bytes,13,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Call) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Call) GetGlobal() bool {
+	if x != nil {
+		return x.Global
+	}
+	return false
+}
+
+func (x *Call) GetMadeMs() int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
+}
+
+func (x *Call) GetMadeHeld() bool {
+	if x != nil {
+		return x.MadeHeld
+	}
+	return false
+}
+
+func (x *Call) GetUnsentUnder() uint64 {
+	if x != nil {
+		return x.UnsentUnder
+	}
+	return 0
+}
+
+func (x *Call) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Call) GetCountedMs() int64 {
+	if x != nil {
+		return x.CountedMs
+	}
+	return 0
+}
+
+func (x *Call) GetMostAttempts() uint32 {
+	if x != nil {
+		return x.MostAttempts
+	}
+	return 0
+}
+
+func (x *Call) GetFirstWaitMs() int64 {
+	if x != nil {
+		return x.FirstWaitMs
+	}
+	return 0
+}
+
+func (x *Call) GetLongestWaitMs() int64 {
+	if x != nil {
+		return x.LongestWaitMs
+	}
+	return 0
+}
+
+func (x *Call) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *Call) GetFailingSinceMs() int64 {
+	if x != nil {
+		return x.FailingSinceMs
+	}
+	return 0
+}
+
+func (x *Call) GetStop() *Result {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
 }
 
 // Stuck is a parked message, or in brief a refused one.
@@ -2392,7 +2544,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2556,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2569,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -2670,7 +2822,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x1b\n" +
 	"\tstands_in\x18\x06 \x01(\bR\bstandsIn\x12.\n" +
-	"\x04seen\x18\a \x03(\v2\x1a.keelhaul.journal.HopsSeenR\x04seen\"\xce\x03\n" +
+	"\x04seen\x18\a \x03(\v2\x1a.keelhaul.journal.HopsSeenR\x04seen\"\xfa\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -2688,9 +2840,28 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x1d\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12*\n" +
+	"\x04call\x18Z \x01(\v2\x16.keelhaul.journal.CallR\x04call\x12\x1d\n" +
 	"\n" +
-	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xf4\x01\n" +
+	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xb3\x03\n" +
+	"\x04Call\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06global\x18\x02 \x01(\bR\x06global\x12\x17\n" +
+	"\amade_ms\x18\x03 \x01(\x03R\x06madeMs\x12\x1b\n" +
+	"\tmade_held\x18\x04 \x01(\bR\bmadeHeld\x12!\n" +
+	"\funsent_under\x18\x05 \x01(\x04R\vunsentUnder\x12\x1f\n" +
+	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
+	"deadlineMs\x12\x1d\n" +
+	"\n" +
+	"counted_ms\x18\a \x01(\x03R\tcountedMs\x12#\n" +
+	"\rmost_attempts\x18\b \x01(\rR\fmostAttempts\x12\"\n" +
+	"\rfirst_wait_ms\x18\t \x01(\x03R\vfirstWaitMs\x12&\n" +
+	"\x0flongest_wait_ms\x18\n" +
+	" \x01(\x03R\rlongestWaitMs\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
+	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
+	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xf4\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
@@ -2722,7 +2893,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),      // 0: keelhaul.journal.Padding
 	(Outcome)(0),      // 1: keelhaul.journal.Outcome
@@ -2751,7 +2922,8 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*HopsSeen)(nil),  // 24: keelhaul.journal.HopsSeen
 	(*Tally)(nil),     // 25: keelhaul.journal.Tally
 	(*Timer)(nil),     // 26: keelhaul.journal.Timer
-	(*Stuck)(nil),     // 27: keelhaul.journal.Stuck
+	(*Call)(nil),      // 27: keelhaul.journal.Call
+	(*Stuck)(nil),     // 28: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	6,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -2773,13 +2945,15 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	24, // 16: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
 	22, // 17: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
 	18, // 18: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	17, // 19: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	22, // 20: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 19: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	18, // 20: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	17, // 21: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	22, // 22: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -2793,7 +2967,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ type Target struct {
 	// TokensAbove is the highest token known from elsewhere, such as an earlier
 	// restore of the same backup.
 	TokensAbove ident.Token
+	// ReleaseCalls ends the hold with which the cluster opens.
+	ReleaseCalls bool
 }
 
 // Restore verifies a backup, founds a cluster, fills it, and only then lets it
@@ -90,9 +92,19 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	}); err != nil {
 		return nil, err
 	}
-	return m, retry(ctx, func() error {
-		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": name}, new(api.Cluster))
+	var opened api.Cluster
+	err = retry(ctx, func() error {
+		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": name}, &opened)
 	})
+	if err != nil || !t.ReleaseCalls || opened.CallsHeld == "" {
+		return m, err
+	}
+	if err := retry(ctx, func() error {
+		return t.anyNode(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: opened.CallsHeld}, new(struct{}))
+	}); err != nil {
+		return m, fmt.Errorf("the cluster is restored, but its calls may still be held; run `keelhaul calls release`: %w", err)
+	}
+	return m, nil
 }
 
 // recoveriesAfter is the count that a restored cluster starts from, given the highest token in its backup, and one from elsewhere.

@@ -213,8 +213,7 @@ func (d *diagnosis) work() {
 	}
 	d.about("handlers", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Failures > 0 }),
 		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
-	d.about("calls", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.FailedCalls > 0 }),
-		"Calls to outside services fail on %s.", `They are repeated under the same keys. Search that node's log for "a call failed".`)
+	d.calls()
 }
 
 // mailBacklogs adds a finding for each kind of mail that has been behind for longer than mail may take.

@@ -39,7 +39,7 @@ func (m *Monitor) serve() {
 				report, last = now.report(last), now
 			}
 			m.Describe(&report.Report)
-			report.MailBacklogs = m.Host.MailBacklogs()
+			report.MailBacklogs, report.FailingCalls = m.Host.MailBacklogs(), m.Host.FailingCalls()
 			report.Hosting, report.NowMs = m.Host.Hosting(), m.Env.Now().UnixMilli()
 			data, _ := json.Marshal(report) // on an error, the asker takes this node for silent
 			reply(data)

@@ -130,6 +130,8 @@ type Settings struct {
 	Backup             string                 `protobuf:"bytes,8,opt,name=backup,proto3" json:"backup,omitempty"`
 	Restoring          bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
+	CallsReleased      uint64                 `protobuf:"fixed64,90,opt,name=calls_released,json=callsReleased,proto3" json:"calls_released,omitempty"`
+	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
@@ -247,6 +249,20 @@ func (x *Settings) GetRestoring() bool {
 func (x *Settings) GetSweptAt() uint64 {
 	if x != nil {
 		return x.SweptAt
+	}
+	return 0
+}
+
+func (x *Settings) GetCallsReleased() uint64 {
+	if x != nil {
+		return x.CallsReleased
+	}
+	return 0
+}
+
+func (x *Settings) GetCallsReleasedMs() int64 {
+	if x != nil {
+		return x.CallsReleasedMs
 	}
 	return 0
 }
@@ -837,6 +853,7 @@ type Request struct {
 	//	*Request_Amend
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
+	//	*Request_ReleaseCalls
 	//	*Request_Leap
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -1029,6 +1046,15 @@ func (x *Request) GetFinishRestore() bool {
 	return false
 }
 
+func (x *Request) GetReleaseCalls() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ReleaseCalls); ok {
+			return x.ReleaseCalls
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetLeap() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Leap); ok {
@@ -1136,6 +1162,10 @@ type Request_FinishRestore struct {
 	FinishRestore bool `protobuf:"varint,10,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Request_ReleaseCalls struct {
+	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
+}
+
 type Request_Leap struct {
 	Leap uint64 `protobuf:"varint,22,opt,name=leap,proto3,oneof"` // from cluster version 7 on: the caller was vouched for when its table had this version
 }
@@ -1171,6 +1201,8 @@ func (*Request_Amend) isRequest_Kind() {}
 func (*Request_SwapSchemas) isRequest_Kind() {}
 
 func (*Request_FinishRestore) isRequest_Kind() {}
+
+func (*Request_ReleaseCalls) isRequest_Kind() {}
 
 func (*Request_Leap) isRequest_Kind() {}
 
@@ -2108,7 +2140,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xd2\x03\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xa5\x04\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2121,7 +2153,9 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fpieces_per_node\x18\a \x01(\rR\rpiecesPerNode\x12\x16\n" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
 	"\trestoring\x18\t \x01(\bR\trestoring\x12\x19\n" +
-	"\bswept_at\x18A \x01(\x04R\asweptAt\x12\x1a\n" +
+	"\bswept_at\x18A \x01(\x04R\asweptAt\x12%\n" +
+	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
+	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
@@ -2182,7 +2216,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xdf\x06\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x86\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2200,7 +2234,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12D\n" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
-	" \x01(\bH\x00R\rfinishRestore\x12\x14\n" +
+	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
+	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x14\n" +
 	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -2379,6 +2414,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Amend)(nil),
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
+		(*Request_ReleaseCalls)(nil),
 		(*Request_Leap)(nil),
 	}
 	type x struct{}

@@ -149,6 +149,21 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallsReleasedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallsReleasedMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.CallsReleased != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallsReleased))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.DisksNeverRestored {
 		i--
 		if m.DisksNeverRestored {
@@ -1099,6 +1114,21 @@ func (m *Request_DisksNeverRestored) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0x5
 	i--
 	dAtA[i] = 0x88
+	return len(dAtA) - i, nil
+}
+func (m *Request_ReleaseCalls) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ReleaseCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleaseCalls))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xd1
 	return len(dAtA) - i, nil
 }
 func (m *Entries) MarshalVT() (dAtA []byte, err error) {
@@ -2068,6 +2098,12 @@ func (m *Settings) SizeVT() (n int) {
 	if m.DisksNeverRestored {
 		n += 3
 	}
+	if m.CallsReleased != 0 {
+		n += 10
+	}
+	if m.CallsReleasedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallsReleasedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2466,6 +2502,15 @@ func (m *Request_DisksNeverRestored) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Request_ReleaseCalls) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *Entries) SizeVT() (n int) {
@@ -3346,6 +3391,35 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DisksNeverRestored = bool(v != 0)
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsReleased", wireType)
+			}
+			m.CallsReleased = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallsReleased = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsReleasedMs", wireType)
+			}
+			m.CallsReleasedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallsReleasedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5283,6 +5357,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Request_DisksNeverRestored{DisksNeverRestored: b}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseCalls", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Request_ReleaseCalls{ReleaseCalls: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7941,6 +8026,35 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DisksNeverRestored = bool(v != 0)
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsReleased", wireType)
+			}
+			m.CallsReleased = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallsReleased = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsReleasedMs", wireType)
+			}
+			m.CallsReleasedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallsReleasedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9895,6 +10009,17 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Request_DisksNeverRestored{DisksNeverRestored: b}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseCalls", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Request_ReleaseCalls{ReleaseCalls: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,6 +138,8 @@ type Request struct {
 	//	*Request_Probe
 	//	*Request_ListStuck
 	//	*Request_Parked
+	//	*Request_ListCalls
+	//	*Request_EndCall
 	//	*Request_Await
 	//	*Request_ListActors
 	//	*Request_Pending
@@ -275,6 +277,24 @@ func (x *Request) GetParked() *Parked {
 	return nil
 }
 
+func (x *Request) GetListCalls() *ListCalls {
+	if x != nil {
+		if x, ok := x.Work.(*Request_ListCalls); ok {
+			return x.ListCalls
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetEndCall() *EndCall {
+	if x != nil {
+		if x, ok := x.Work.(*Request_EndCall); ok {
+			return x.EndCall
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAwait() *Await {
 	if x != nil {
 		if x, ok := x.Work.(*Request_Await); ok {
@@ -391,6 +411,14 @@ type Request_Parked struct {
 	Parked *Parked `protobuf:"bytes,22,opt,name=parked,proto3,oneof"`
 }
 
+type Request_ListCalls struct {
+	ListCalls *ListCalls `protobuf:"bytes,90,opt,name=list_calls,json=listCalls,proto3,oneof"`
+}
+
+type Request_EndCall struct {
+	EndCall *EndCall `protobuf:"bytes,91,opt,name=end_call,json=endCall,proto3,oneof"`
+}
+
 type Request_Await struct {
 	Await *Await `protobuf:"bytes,30,opt,name=await,proto3,oneof"`
 }
@@ -432,6 +460,10 @@ func (*Request_Probe) isRequest_Work() {}
 func (*Request_ListStuck) isRequest_Work() {}
 
 func (*Request_Parked) isRequest_Work() {}
+
+func (*Request_ListCalls) isRequest_Work() {}
+
+func (*Request_EndCall) isRequest_Work() {}
 
 func (*Request_Await) isRequest_Work() {}
 
@@ -1002,6 +1034,120 @@ func (x *Parked) GetAction() Parked_Action {
 	return Parked_SHOW
 }
 
+// ListCalls asks for a page of a shard's pending calls.
+type ListCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Failing       bool                   `protobuf:"varint,1,opt,name=failing,proto3" json:"failing,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a journal.Cursor
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCalls) Reset() {
+	*x = ListCalls{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCalls) ProtoMessage() {}
+
+func (x *ListCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCalls.ProtoReflect.Descriptor instead.
+func (*ListCalls) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListCalls) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
+}
+
+func (x *ListCalls) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// EndCall is an api.EndCall for one of the actor's calls.
+type EndCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Reply         []byte                 `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndCall) Reset() {
+	*x = EndCall{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndCall) ProtoMessage() {}
+
+func (x *EndCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndCall.ProtoReflect.Descriptor instead.
+func (*EndCall) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EndCall) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EndCall) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *EndCall) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Await is answered with the actor's position, once it has reached this one.
 type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1012,7 +1158,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1170,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1183,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Await) GetPosition() uint64 {
@@ -1058,7 +1204,7 @@ type ListActors struct {
 
 func (x *ListActors) Reset() {
 	*x = ListActors{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1216,7 @@ func (x *ListActors) String() string {
 func (*ListActors) ProtoMessage() {}
 
 func (x *ListActors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1229,7 @@ func (x *ListActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActors.ProtoReflect.Descriptor instead.
 func (*ListActors) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListActors) GetFrom() []byte {
@@ -1112,7 +1258,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1270,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1283,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Values) GetEnd() uint32 {
@@ -1170,7 +1316,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1328,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1341,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -1210,7 +1356,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1368,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1381,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Items) GetCollection() string {
@@ -1279,7 +1425,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1437,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1450,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Feed) GetHistory() uint64 {
@@ -1391,7 +1537,7 @@ type FeedBounds struct {
 
 func (x *FeedBounds) Reset() {
 	*x = FeedBounds{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1549,7 @@ func (x *FeedBounds) String() string {
 func (*FeedBounds) ProtoMessage() {}
 
 func (x *FeedBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1562,7 @@ func (x *FeedBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBounds.ProtoReflect.Descriptor instead.
 func (*FeedBounds) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedBounds) GetEnd() uint32 {
@@ -1466,7 +1612,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1624,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1637,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedPage) GetBounds() *FeedBounds {
@@ -1527,7 +1673,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1685,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1698,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1602,7 +1748,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1760,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1773,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1760,7 +1906,7 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\x84\a\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xf8\a\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1773,7 +1919,10 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x05probe\x18\b \x01(\v2\x16.keelhaul.router.ProbeH\x00R\x05probe\x12;\n" +
 	"\n" +
 	"list_stuck\x18\x15 \x01(\v2\x1a.keelhaul.router.ListStuckH\x00R\tlistStuck\x121\n" +
-	"\x06parked\x18\x16 \x01(\v2\x17.keelhaul.router.ParkedH\x00R\x06parked\x12.\n" +
+	"\x06parked\x18\x16 \x01(\v2\x17.keelhaul.router.ParkedH\x00R\x06parked\x12;\n" +
+	"\n" +
+	"list_calls\x18Z \x01(\v2\x1a.keelhaul.router.ListCallsH\x00R\tlistCalls\x125\n" +
+	"\bend_call\x18[ \x01(\v2\x18.keelhaul.router.EndCallH\x00R\aendCall\x12.\n" +
 	"\x05await\x18\x1e \x01(\v2\x16.keelhaul.router.AwaitH\x00R\x05await\x12>\n" +
 	"\vlist_actors\x18\x1f \x01(\v2\x1b.keelhaul.router.ListActorsH\x00R\n" +
 	"listActors\x124\n" +
@@ -1830,7 +1979,14 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Action\x12\b\n" +
 	"\x04SHOW\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
-	"\x04SKIP\x10\x02\"#\n" +
+	"\x04SKIP\x10\x02\"9\n" +
+	"\tListCalls\x12\x18\n" +
+	"\afailing\x18\x01 \x01(\bR\afailing\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"I\n" +
+	"\aEndCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"#\n" +
 	"\x05Await\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"6\n" +
 	"\n" +
@@ -1921,7 +2077,7 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),           // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
@@ -1935,17 +2091,19 @@ var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(*Hosted)(nil),         // 9: keelhaul.router.Hosted
 	(*ListStuck)(nil),      // 10: keelhaul.router.ListStuck
 	(*Parked)(nil),         // 11: keelhaul.router.Parked
-	(*Await)(nil),          // 12: keelhaul.router.Await
-	(*ListActors)(nil),     // 13: keelhaul.router.ListActors
-	(*Values)(nil),         // 14: keelhaul.router.Values
-	(*Pending)(nil),        // 15: keelhaul.router.Pending
-	(*Items)(nil),          // 16: keelhaul.router.Items
-	(*Feed)(nil),           // 17: keelhaul.router.Feed
-	(*FeedBounds)(nil),     // 18: keelhaul.router.FeedBounds
-	(*FeedPage)(nil),       // 19: keelhaul.router.FeedPage
-	(*Detour)(nil),         // 20: keelhaul.router.Detour
-	(*Answer)(nil),         // 21: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 22: keelhaul.journal.Mail
+	(*ListCalls)(nil),      // 12: keelhaul.router.ListCalls
+	(*EndCall)(nil),        // 13: keelhaul.router.EndCall
+	(*Await)(nil),          // 14: keelhaul.router.Await
+	(*ListActors)(nil),     // 15: keelhaul.router.ListActors
+	(*Values)(nil),         // 16: keelhaul.router.Values
+	(*Pending)(nil),        // 17: keelhaul.router.Pending
+	(*Items)(nil),          // 18: keelhaul.router.Items
+	(*Feed)(nil),           // 19: keelhaul.router.Feed
+	(*FeedBounds)(nil),     // 20: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),       // 21: keelhaul.router.FeedPage
+	(*Detour)(nil),         // 22: keelhaul.router.Detour
+	(*Answer)(nil),         // 23: keelhaul.router.Answer
+	(*journalpb.Mail)(nil), // 24: keelhaul.journal.Mail
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
@@ -1955,26 +2113,28 @@ var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	8,  // 4: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
 	10, // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
 	11, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	12, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	13, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	15, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	16, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	17, // 11: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	14, // 12: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
-	3,  // 13: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	22, // 14: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 15: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 16: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	18, // 17: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	18, // 18: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 19: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 20: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	19, // 21: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 7: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
+	13, // 8: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
+	14, // 9: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	15, // 10: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	17, // 11: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	18, // 12: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	19, // 13: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	16, // 14: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	3,  // 15: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	24, // 16: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 17: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 18: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	20, // 19: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	20, // 20: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 21: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 22: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	21, // 23: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -1990,6 +2150,8 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Probe)(nil),
 		(*Request_ListStuck)(nil),
 		(*Request_Parked)(nil),
+		(*Request_ListCalls)(nil),
+		(*Request_EndCall)(nil),
 		(*Request_Await)(nil),
 		(*Request_ListActors)(nil),
 		(*Request_Pending)(nil),
@@ -1998,14 +2160,14 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Values)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
