@@ -79,6 +79,7 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 		"GET /v1/outlines":                    "11.......",
 		"GET /v1/cluster/routes":              "11.......",
 		"GET /nowhere":                        "11.......",
+		"GET /metrics/runtime":                "11.33333.",
 		"GET /metrics":                        "11.33333.",
 		"GET /v1/actors/shipment/a":           "11..3333.",
 		"HEAD /v1/actors/shipment/a":          "11..3333.",

@@ -51,7 +51,7 @@ func FuzzRequest(f *testing.F) {
 	h, handedOn := fuzzed(f)
 	f.Fuzz(func(t *testing.T, method, target, id, after, body string) {
 		u, err := url.ParseRequestURI(target)
-		if err != nil || u.Path == "/metrics" || strings.Contains(u.Path, "silent") || strings.Contains(u.Path, "slow") {
+		if err != nil || u.Path == "/metrics" || u.Path == "/metrics/runtime" || strings.Contains(u.Path, "silent") || strings.Contains(u.Path, "slow") {
 			return // not JSON, or keys that make the fake wait
 		}
 		r, w := httptest.NewRequest("GET", "/", strings.NewReader(body)), httptest.NewRecorder()

@@ -204,4 +204,7 @@ func TestMetrics(t *testing.T) {
 			t.Errorf("not our name: %s", line)
 		}
 	}
+	if text := call(h, "GET /metrics/runtime", "").Body.String(); !strings.Contains(text, "\ngo_goroutines ") || strings.Contains(text, "keelhaul_") {
+		t.Errorf("a stock dashboard would get:\n%s", text)
+	}
 }

@@ -23,12 +23,15 @@ type metrics struct {
 	sends              *prometheus.CounterVec
 	applied, duplicate prometheus.Counter
 	overloaded         prometheus.Counter
-	exporter           http.Handler
+	exporter, runtime  http.Handler
 }
 
 func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budget) *metrics {
-	prefixed := prometheus.WrapRegistererWithPrefix("keelhaul_", registry)
-	prefixed.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	// Every name at /metrics has our prefix. Stock dashboards want the process's without it, so those have a page of their own too.
+	stock := prometheus.NewRegistry()
+	for _, to := range []prometheus.Registerer{prometheus.WrapRegistererWithPrefix("keelhaul_", registry), stock} {
+		to.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	}
 
 	with := promauto.With(registry)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
@@ -50,6 +53,7 @@ func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budg
 			Help: "Sends answered, alone or in batches, by outcome: applied, duplicate or an error's code.",
 		}, []string{"outcome"}),
 		exporter: promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
+		runtime:  promhttp.HandlerFor(stock, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
 	}
 	m.applied, m.duplicate = m.sends.WithLabelValues("applied"), m.sends.WithLabelValues("duplicate")
 	m.overloaded = m.sends.WithLabelValues(string(api.CodeOverloaded))
@@ -59,9 +63,13 @@ func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budg
 	return m
 }
 
-// scrape serves GET /metrics. The answer is made first, so that a slow reader holds only its bytes.
-func (g *Gateway) scrape(x *exchange) error {
-	page := g.gather(x)
+func (g *Gateway) scrape(x *exchange) error { return g.export(x, g.metrics.exporter) }
+
+func (g *Gateway) scrapeRuntime(x *exchange) error { return g.export(x, g.metrics.runtime) }
+
+// export serves a page of metrics. The answer is made first, so that a slow reader holds only its bytes.
+func (g *Gateway) export(x *exchange, exporter http.Handler) error {
+	page := g.gather(x, exporter)
 	if err := x.memory.holdReport(page.Len()); err != nil {
 		return err
 	}
@@ -70,12 +78,12 @@ func (g *Gateway) scrape(x *exchange) error {
 	return nil
 }
 
-func (g *Gateway) gather(x *exchange) *recording {
+func (g *Gateway) gather(x *exchange, exporter http.Handler) *recording {
 	turn := &g.accounts.Of(x.caller.Token).gathering
 	turn.Lock()
 	defer turn.Unlock()
 	page := &recording{header: http.Header{}}
-	g.metrics.exporter.ServeHTTP(page, x.r)
+	exporter.ServeHTTP(page, x.r)
 	return page
 }
 

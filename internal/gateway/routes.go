@@ -79,6 +79,7 @@ func (g *Gateway) newRoutes() routes {
 			"/healthz":              get("healthz", healthz).to(anyone),
 			"/readyz":               get("readyz", g.readyz).to(anyone),
 			"/metrics":              get("metrics", g.scrape).to(readers),
+			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(readers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
 			members.Path:            get("outlines", outlines(g.Types)).to(anyToken),
 			"/v1/keys":              get("keys", g.keys),

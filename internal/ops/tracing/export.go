@@ -110,32 +110,43 @@ func (t *Tracer) export(ctx context.Context, spans []*wireSpan) {
 	if len(spans) == 0 {
 		return
 	}
-	if err := t.post(ctx, spans); err != nil {
-		t.dropped.Add(int64(len(spans)))
+	taken, err := t.post(ctx, spans)
+	t.exported.Add(taken)
+	t.dropped.Add(int64(len(spans)) - taken)
+	if err != nil {
 		t.complaint.Do(func() { t.Env.Log.Warn("dropping spans that the collector did not take; check --otlp-url", "err", err) })
-		return
 	}
-	t.exported.Add(int64(len(spans)))
 }
 
-func (t *Tracer) post(ctx context.Context, spans []*wireSpan) error {
+// post returns how many of the spans the collector took, and why it did not take the rest.
+func (t *Tracer) post(ctx context.Context, spans []*wireSpan) (taken int64, err error) {
 	body, err := json.Marshal(t.envelope(spans))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, t.endpoint, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	req.Header.Set("Content-Type", "application/json")
 	resp, err := t.client.Do(req)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer resp.Body.Close()
-	_, _ = io.CopyN(io.Discard, resp.Body, 1<<16) // so that the connection is kept
+	body, _ = io.ReadAll(io.LimitReader(resp.Body, 1<<16)) // the status decides, unless this says more
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %s", resp.Status)
+		return 0, fmt.Errorf("it answered %s", resp.Status)
 	}
-	return nil
+	var answer struct {
+		PartialSuccess struct {
+			RejectedSpans json.Number // OTLP writes a 64-bit number as a string, and takes either
+			ErrorMessage  string
+		}
+	}
+	_ = json.Unmarshal(body, &answer) // an empty answer is a full success
+	if rejected, _ := answer.PartialSuccess.RejectedSpans.Int64(); rejected > 0 {
+		return max(int64(len(spans))-rejected, 0), fmt.Errorf("it rejected %d: %q", rejected, answer.PartialSuccess.ErrorMessage)
+	}
+	return int64(len(spans)), nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -87,6 +88,21 @@ func TestAHungCollectorCostsOnlySpans(t *testing.T) {
 		_ = server.Close()
 		time.Sleep(time.Minute) // for the connections to end
 	})
+}
+
+func TestRejectedSpansCountAsDropped(t *testing.T) {
+	for answer, rejected := range map[string]int64{
+		``: 0, `{"partialSuccess":{}}`: 0, `{"partialSuccess":{"rejectedSpans":"2"}}`: 2, `{"partialSuccess":{"rejectedSpans":9}}`: 3,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, answer) }))
+		tracer := New(Config{Env: env.System(slog.New(slog.DiscardHandler)), Collector: server.URL})
+		tracer.export(t.Context(), make([]*wireSpan, 3))
+		tracer.Close()
+		server.Close()
+		if dropped, exported := tracer.dropped.Load(), tracer.exported.Load(); dropped != rejected || exported != 3-rejected {
+			t.Errorf("after %q, %d spans count as dropped and %d as exported", answer, dropped, exported)
+		}
+	}
 }
 
 // BenchmarkSpan makes and encodes a span like a turn's.
