@@ -12,6 +12,8 @@ type Parking interface {
 	ListStuck(ctx context.Context, refused bool, after string) (api.StuckList, error)
 	Parked(ctx context.Context, a ident.Actor, id string) (api.Stuck, error)
 	Unpark(ctx context.Context, a ident.Actor, id string, skip bool) (api.Unparked, error)
+	// Forgotten gives a page of the mail that recoveries have forgotten, and with a release takes that off the list.
+	Forgotten(ctx context.Context, after string, release *api.MailRelease) (api.ForgottenList, error)
 }
 
 // maxStuckName bounds a cursor, an address or an id. Real ones are far shorter.

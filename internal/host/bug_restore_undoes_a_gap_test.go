@@ -5,28 +5,23 @@ package host_test
 import (
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/host"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
-// The second of two pieces is applied behind a gap. Then both come to an actor that has seen
-// neither, which stands for the same one in a backup from before the recovery.
+// The second of two pieces is applied behind a gap. Then both ends go back to before the first, as in a restore.
 func TestBugRestoreUndoesAGap(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		bank := w.withBank()
-		both := func() *host.Delivery {
-			route := journal.Route{From: ident.Actor{Type: "diary", Key: "a"}, To: ident.Actor{Type: "diary", Key: "restored b"}}
-			return &host.Delivery{Route: route, Mail: inScope("payroll", 0, w.orders(1, "first", "second"))}
-		}
-		second := both().Mail[1:]
-		second[0].Number = 1
-		w.relayPast(second, func(uint64) bool { return false })
-		w.host.Load().Receive(both(), func(host.Receipt, error) {})
+	inStory(t, func(s *story) {
+		s.set("a: x beat>tick; tick: x; x: pay")
+		backup := []replica{s.copyOf(shop), s.copyOf(ledger)}
+		s.play("a")
+		s.recover(backup[1])
+		time.Sleep(6 * time.Second)
+		s.Must(s.unpark(s.wantParked(1)[0], false).err)
 		time.Sleep(time.Second)
-		if _, keys, _ := bank.seen(); keys > 2 {
-			t.Errorf("2 calls have had %d keys", keys)
+		s.recover(backup...)
+		s.play("a")
+		time.Sleep(6 * time.Second)
+		if keys := s.payments(); keys > 2 {
+			s.t.Errorf("2 calls have had %d keys", keys)
 		}
 	})
 }

@@ -29,28 +29,29 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 	return cause
 }
 
-// scopeOf says which scope a turn of that cause is in. Work that an earlier cluster version began has none.
-func (a *activation) scopeOf(j *job, cause app.Cause) (*pb.Scope, error) {
-	switch {
-	case cause == nil:
-		return nil, nil
-	case j.id != "" && a.shard.ClusterVersion() >= journal.ScopesVersion, j.scope != nil && j.parked.GetDoubtful():
-		return &pb.Scope{Id: cause.Kin()}, nil
-	case j.from != "":
-		return a.journal.ScopeOf(j.piece())
-	}
-	return j.scope, nil
-}
-
-// lacksKeys reports whether a turn may lead to a call, and is of mail that is [journal.Actor.BehindGap].
-// One that only changes the actor's state is right whether or not it was taken before, since that was lost.
-func (a *activation) lacksKeys(j *job, out *app.Output) (bool, error) {
-	if j.from == "" || len(out.Sends) == 0 && !slices.ContainsFunc(out.Timers, func(t app.Timer) bool { return t.Message != "" }) {
+// setScope gives a turn its root and its scope. Work that an earlier cluster version began may have no scope.
+//
+// It reports whether the turn is of mail behind a gap, and may lead to a call. One that
+// only changes the actor's state is right whether or not it was taken before, since that was lost.
+func (a *activation) setScope(j *job, t *journal.Turn) (behindGap bool, err error) {
+	if t.Cause == nil {
 		return false, nil
 	}
-	piece := j.piece()
-	piece.News = j.parked.GetDoubtful()
-	return a.journal.BehindGap(piece)
+	if t.Root = j.scope.GetRoot(); j.id != "" {
+		t.Root = a.firstCause(j.id)
+	} else if t.Root == nil {
+		t.Root = journal.InheritedRoot(t.Cause)
+	}
+	switch scoped := len(j.scope.GetId()) > 0; {
+	case j.id != "", scoped && j.parked.GetDoubtful():
+		t.Scope = &pb.Scope{Id: t.Cause.Kin()}
+	case scoped && j.from != "":
+		t.Scope, behindGap, err = a.journal.ScopeOf(j.piece())
+	case scoped:
+		t.Scope = j.scope
+	}
+	leadsOn := len(t.Output.Sends) > 0 || slices.ContainsFunc(t.Output.Timers, func(t app.Timer) bool { return t.Message != "" })
+	return behindGap && leadsOn, err
 }
 
 func (a *activation) firstCause(name string) app.Cause {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -16,6 +17,8 @@ type Delivery struct {
 	Mail        []*pb.Mail
 	Inquiry     *Inquiry // in place of mail
 	BackupEpoch uint64
+	Epoch       uint32 // of the sender's shard
+	Series      uint64 // is added to every number
 }
 
 // Receipt answers a [Delivery].
@@ -43,6 +46,10 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 		done(Receipt{}, ErrNotHost)
 		return
 	}
+	if epoch, _ := h.Recovered(d.From.Slice()); d.Epoch < epoch {
+		done(Receipt{}, errOldEpoch)
+		return
+	}
 	sh.session.SeeBackupEpoch(d.BackupEpoch)
 	if d.Inquiry != nil {
 		sh.answerInquiry(d, done)
@@ -51,7 +58,8 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 
 	from, jobs := d.From.String(), make([]*job, len(d.Mail))
 	for i, m := range d.Mail {
-		jobs[i] = &job{message: m.Message, body: m.Body, trace: m.Trace, cause: m.Cause, scope: m.Scope, from: from, number: m.Number, oldest: i == 0, exchange: m.Exchange}
+		jobs[i] = &job{message: m.Message, body: m.Body, trace: m.Trace, cause: m.Cause, scope: m.Scope, from: from, number: d.Series + m.Number, oldest: i == 0, exchange: m.Exchange}
+		jobs[i].repeat, jobs[i].doubt = m.Repeat, m.Doubt
 		if m.Ending != 0 {
 			jobs[i].result = &pb.Result{Ending: m.Ending, Data: m.Body}
 		}
@@ -88,4 +96,58 @@ func whenAnswered(jobs []*job, done func(saved int, failure error)) {
 			}
 		}
 	}
+}
+
+var (
+	errHeld = api.Errorf(api.CodePredecessorMissing, "a message from this sender is parked")
+	// errOldEpoch is for mail that a scan could not have seen.
+	errOldEpoch = api.Errorf(api.CodeUnavailable, "the sender's shard has been recovered since this mail left it")
+)
+
+func (a *activation) screenMail(j *job) (owed bool, err error) {
+	standing, err := a.journal.Expects(j.from, j.number, j.oldest)
+	switch {
+	case err != nil:
+		return false, err
+	case standing == journal.Early:
+		return false, api.Errorf(api.CodePredecessorMissing, "message %d from %s is ahead of its turn", j.number, j.from)
+	case standing == journal.Held:
+		return false, errHeld
+	case standing == journal.Repeat:
+		a.answerWhenSaved(j, api.Ack{}, nil)
+		return false, nil
+	case j.result != nil:
+		return a.screenAnswer(j)
+	case j.repeat: // a question that is dropped times out
+		return false, a.aside(j, journal.Drop(j.piece(), false), func() { a.shard.answer(j, api.Ack{}, nil) })
+	case j.doubt != pb.Doubt_NO_DOUBT:
+		return false, a.parkDoubtful(j, j.doubt)
+	}
+	return true, nil
+}
+
+func (j *job) piece() journal.Piece {
+	return journal.Piece{Number: j.number, Cause: j.cause, Scope: j.scope, Record: &pb.Record{From: j.from, Result: j.result}}
+}
+
+// doubts says why mail is in doubt, as an operator is told.
+var doubts = map[pb.Doubt]string{
+	pb.Doubt_LISTED_ROOT: "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
+		"see `keelhaul mail` and this actor's history, and skip it if it is a repeat, or retry it if it is news",
+	pb.Doubt_UNTRACED: "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
+		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`",
+	pb.Doubt_BEHIND_GAP: "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
+		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through",
+}
+
+// parkDoubtful parks mail that only a person can tell from a repeat.
+func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
+	sh := a.shard
+	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
+	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt]
+	sh.complaint.Do(func() {
+		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
+	})
+	wake.Up(sh.parking.wake)
+	return a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, errHeld) })
 }

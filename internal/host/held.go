@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -30,6 +31,7 @@ const (
 type Inquiry struct {
 	Oldest   uint64   // the number of its oldest mail
 	Answered []string // exchanges whose answers are among that mail
+	Cleared  bool     // the sender has no doubt of the oldest
 }
 
 // holdUp is what the relay knows of a route whose mail has failed.
@@ -86,6 +88,7 @@ func (r *relay) inquire(rt *route, p *path, room int) {
 		run           []*pb.Mail
 		more          bool
 	)
+	first := next
 	h.untold = false // an answer that commits from here on sets it again
 	if !r.read(o, func() (err error) {
 		run, more, err = o.session.Outbox(rt.Route, next, room/jobOverhead, room)
@@ -103,9 +106,7 @@ func (r *relay) inquire(rt *route, p *path, room int) {
 	r.credit.hold(p, d.bytes)
 	r.mu.Unlock()
 	defer r.mu.Lock()
-	r.deliver(&Delivery{Route: rt.Route, Inquiry: inquiry, BackupEpoch: o.session.BackupEpoch()}, func(receipt Receipt) {
-		r.settleInquiry(d, next, receipt)
-	})
+	o.inquire(r.deliver, rt.Route, inquiry, first, next, func(receipt Receipt) { r.settleInquiry(d, next, receipt) })
 }
 
 // settleInquiry ends one that has named the answers before a number.
@@ -137,7 +138,10 @@ func (sh *shard) answerInquiry(d *Delivery, done func(Receipt, error)) {
 	for _, exchange := range d.Inquiry.Answered {
 		jobs = append(jobs, &job{inquiry: true, from: from, exchange: exchange})
 	}
-	jobs = append(jobs, &job{inquiry: true, from: from, number: d.Inquiry.Oldest})
+	oldest := &job{inquiry: true, from: from, number: d.Series + d.Inquiry.Oldest}
+	if jobs = append(jobs, oldest); !d.Inquiry.Cleared {
+		oldest.doubt = pb.Doubt_LISTED_ROOT
+	}
 	whenAnswered(jobs, func(_ int, failure error) {
 		if failure != nil && failure != error(errHeld) {
 			done(Receipt{}, failure)
@@ -154,12 +158,17 @@ func (a *activation) screenInquiry(j *job, now time.Time) error {
 		return a.putOffTimeout(j, now.Add(answerAwaited).UnixMilli())
 	}
 	standing, err := a.journal.Expects(j.from, j.number, true)
-	if err == nil && standing == journal.Held {
-		return errHeld
-	} else if err == nil {
-		a.shard.answer(j, api.Ack{}, nil)
+	free := func() { a.shard.answer(j, api.Ack{}, nil) }
+	if err != nil {
+		return err
+	} else if standing != journal.Held {
+		free()
+		return nil
 	}
-	return err
+	if over, err := a.journal.DoubtOver(j.from, j.number); !over || j.doubt != pb.Doubt_NO_DOUBT {
+		return cmp.Or(err, error(errHeld))
+	}
+	return a.aside(j, journal.Readmit(j.from, j.number), free)
 }
 
 func (a *activation) putOffTimeout(j *job, dueMs int64) error {

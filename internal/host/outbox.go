@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // outbox is what the relay knows of one shard's mail. The relay's lock guards it.
@@ -20,7 +21,9 @@ type outbox struct {
 	session *journal.Session
 	trims   chan struct{} // told when delivered is no longer empty
 
-	surveyed  bool // the mail that earlier hosts left is marked too
+	open      bool               // the shard has no scan to wait for
+	forgotten *journal.Forgotten // is set then, and needs no lock afterwards
+	surveyed  bool               // the mail that earlier hosts left is marked too
 	closed    bool
 	routes    map[journal.Route]*route
 	topics    map[journal.Topic]*topic
@@ -42,6 +45,52 @@ func (o *outbox) topic(name journal.Topic) *topic {
 		o.topics[name] = t
 	}
 	return t
+}
+
+func (o *outbox) delivery(r journal.Route) *Delivery {
+	return &Delivery{Route: r, BackupEpoch: o.session.BackupEpoch(), Epoch: o.session.Epoch(), Series: o.forgotten.Series(r)}
+}
+
+// send delivers a run of mail, having checked it against any that is forgotten. It never blocks.
+func (o *outbox) send(deliver DeliverFunc, r journal.Route, run []*pb.Mail, done func(Receipt)) {
+	if o.forgotten.Empty() {
+		d := o.delivery(r)
+		d.Mail = run
+		deliver(d, done)
+		return
+	}
+	go func() {
+		run, err := o.forgotten.Check(r, run)
+		if err != nil {
+			done(Receipt{})
+			return
+		}
+		d, receipts := o.delivery(r), make(chan Receipt, 1)
+		d.Mail = run
+		deliver(d, func(receipt Receipt) { receipts <- receipt })
+		receipt := <-receipts
+		if o.forgotten.NoteDecided(r, run[:min(receipt.Saved, len(run))]) != nil {
+			receipt = Receipt{}
+		}
+		done(receipt)
+	}()
+}
+
+// inquire is send for an inquiry, which has looked at the mail from one number up to another.
+func (o *outbox) inquire(deliver DeliverFunc, r journal.Route, inquiry *Inquiry, first, end uint64, done func(Receipt)) {
+	d := o.delivery(r)
+	if d.Inquiry, inquiry.Cleared = inquiry, o.forgotten.Empty(); inquiry.Cleared {
+		deliver(d, done)
+		return
+	}
+	go func() {
+		var err error
+		if inquiry.Cleared, err = o.forgotten.Clears(r, inquiry.Oldest, first, end); err != nil {
+			done(Receipt{})
+		} else {
+			deliver(d, done)
+		}
+	}()
 }
 
 // sleep is the routes that wait for one shard to be back.

@@ -37,7 +37,6 @@ const (
 type relay struct {
 	deliver   DeliverFunc
 	hostOf    func(ident.Slice) ident.Node
-	version   func() uint32 // the cluster's
 	jitter    func(time.Duration) time.Duration
 	delivered prometheus.Counter
 	wake      chan struct{}
@@ -54,7 +53,7 @@ type relay struct {
 
 func newRelay(c Config, delivered prometheus.Counter) *relay {
 	return &relay{
-		deliver: c.Deliver, hostOf: c.HostOf, version: c.ClusterVersion, jitter: c.Env.Jitter, delivered: delivered,
+		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, delivered: delivered,
 		wake: make(chan struct{}, 1), puller: admission.Puller{Queue: c.Queue}, credit: newCredit(c.Memory),
 	}
 }
@@ -72,7 +71,7 @@ func (r *relay) offer(o *outbox, sent journal.Sent) (start func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rt := o.routes[key]
-	if o.closed || rt != nil && sent.Number < rt.next { // a read has come upon it already
+	if o.closed || !o.open || rt != nil && sent.Number < rt.next { // a read will come upon it, or has
 		return nil
 	} else if rt != nil && rt.active {
 		if rt.more = true; sent.Ending != 0 {
@@ -245,10 +244,7 @@ func (r *relay) prepare(rt *route, p *path, run []*pb.Mail) (start func()) {
 		d.answers = d.answers || m.Ending != 0
 	}
 	r.credit.hold(p, d.bytes)
-	return func() {
-		epoch := rt.topic.outbox.session.BackupEpoch()
-		r.deliver(&Delivery{Route: rt.Route, Mail: run, BackupEpoch: epoch}, func(receipt Receipt) { r.settle(d, receipt) })
-	}
+	return func() { rt.topic.outbox.send(r.deliver, rt.Route, run, func(receipt Receipt) { r.settle(d, receipt) }) }
 }
 
 // settle ends a delivery, and decides what becomes of its route.
@@ -282,7 +278,7 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 	case o.closed:
 	case saved == d.pieces:
 		r.proceed(rt)
-	case receipt.Futile == nil && r.version() >= journal.InquiriesVersion:
+	case receipt.Futile == nil:
 		r.holdUp(rt, d.first+uint64(saved), mayHaveAnswers)
 	default:
 		r.retry(rt, receipt.Futile)
@@ -407,8 +403,9 @@ func (r *relay) sleepUntil(o *outbox, back context.Context) *sleep {
 const trimSize = 128
 
 // serve finds the mail that a shard's earlier hosts left, and then trims what is delivered, until the session ends.
-func (r *relay) serve(o *outbox) {
+func (r *relay) serve(o *outbox, forgotten *journal.Forgotten) {
 	ctx := o.session.Context()
+	r.whileOpen(o, func() { o.forgotten, o.open = forgotten, true })
 	err := o.session.Topics(func(name journal.Topic, slice ident.Slice) {
 		r.whileOpen(o, func() { r.markSlice(o.topic(name), slice) })
 	})

@@ -66,8 +66,8 @@ func TestShardIsSearchedOnceForPaddedIDs(t *testing.T) {
 	}
 	inSubworld(t, "stubs", 1, func(t *testing.T, w world) {
 		a := w.activate(w.bequeath(box), box)
-		for i := range uint64(1100) { // the names of some end in a blank
-			w.begin(a, &journal.Turn{Record: &pb.Record{From: "account/acme"}, Number: i + 1})
+		for i := range uint64(1100) { // their names end in a blank
+			w.append(a.PrepareAside(journal.PutInherited(fmt.Sprintf("\x00%015d ", i), nil)))
 		}
 		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: "zz"}}))
 		s, _ := w.host(w.Nodes[0], sevenEras)

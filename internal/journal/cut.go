@@ -42,6 +42,9 @@ var ErrNoCut = errors.New("this node does not hold that cut")
 
 // Mark commits an entry of that backup epoch at least, and returns the shard's.
 func (s *Session) Mark(ctx context.Context, epoch uint64) (uint64, error) {
+	if !scanned(s.meta.Load(), s.desc.Epoch) { // its rows do not say that their list of forgotten mail is incomplete
+		return 0, ErrScanning
+	}
 	s.SeeBackupEpoch(epoch)
 	meta := s.commit(ctx, func(*pb.Entry) {})
 	if meta == nil {

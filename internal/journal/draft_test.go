@@ -76,7 +76,7 @@ func TestOutputSizeIsAtLeastWhatIsWritten(t *testing.T) {
 					t.Errorf("output %d counts as %d bytes, and takes %d", i, out.Size(), d.Size()-bare)
 				}
 				scoped, err := a.Prepare(&journal.Turn{
-					Record: &pb.Record{Trace: strings.Repeat("0", 55)}, Output: out, Cause: make(app.Cause, 32), Scope: &pb.Scope{Id: make([]byte, 16)},
+					Record: &pb.Record{Trace: strings.Repeat("0", 55)}, Output: out, Cause: make(app.Cause, 32), Scope: &pb.Scope{Id: make([]byte, 16)}, Root: journal.InheritedRoot(nil),
 				})
 				if w.Must(err); scoped.Size()-bare > out.Size()+out.SizeOfScopes() {
 					t.Errorf("with scopes, output %d counts as %d bytes, and takes %d", i, out.Size()+out.SizeOfScopes(), scoped.Size()-bare)

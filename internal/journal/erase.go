@@ -141,7 +141,7 @@ func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
 
 // redactRecord takes out of a turn what its actor was told, and what it said.
 func redactRecord(r *pb.Record) {
-	r.Body, r.Reason, r.Erased = nil, "", true
+	r.Body, r.Reason, r.Root, r.Way, r.Erased = nil, "", nil, 0, true
 	if r.Result != nil {
 		r.Result.Data = nil
 	}

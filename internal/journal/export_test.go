@@ -13,13 +13,14 @@ func (s *Session) GrowOlder(by time.Duration) { s.bornAge += by }
 
 func (s *Session) Padding() pb.Padding { return s.meta.Load().Padding }
 
-// AsVersion3 makes the stubs that an aside leaves expire, as those of cluster version 3 did.
-func AsVersion3(change Aside) Aside {
+// PutInherited writes a row as an earlier cluster version did for mail: a stub, or else a tally.
+func PutInherited(name string, value []byte) Aside {
 	return func(d *Draft) error {
-		err := change(d)
-		for _, w := range d.turn.Writes {
-			w.Expires = kind(w.Kind) == kindReceipt
+		if isStub([]byte(name)) {
+			d.write(kindReceipt, nil, []byte(name), value, false)
+		} else {
+			d.write(kindSent, nil, []byte(name), value, false)
 		}
-		return err
+		return nil
 	}
 }

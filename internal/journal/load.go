@@ -1,9 +1,12 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -23,7 +26,7 @@ var (
 //
 // The shard takes the age of the backup's oldest shard, so no pending call is due later than it was.
 func Load(ctx context.Context, log Log, l api.Cargo) error {
-	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs}}))
+	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Scan: inheritedScan(log.Descriptor().Epoch)}}))
 	if err != nil {
 		return err
 	}
@@ -66,6 +69,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		tx.Write.Set(row.Key, row.Value)
 	}
 	meta.AgeMs, meta.Restored = l.AgeMs, &pb.Restored{AgeMs: l.AgeMs}
+	meta.Scan = cmp.Or(meta.Scan, proto.CloneOf(l.Scan))
 	meta.OldestEra, meta.Era = restoredEra-erasBack, restoredEra
 	return rejection
 }

@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"errors"
+	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -14,12 +14,17 @@ import (
 // last number for good, and the receiver takes only the next. So the relay may
 // repeat itself as often as it likes, for as long as it likes.
 //
-// A forced recovery can set either end back. A sender that was recovered starts
-// a new block of epochNumbers numbers, or its new mail would be taken for repeats. A
+// A forced recovery can set either end back. A sender that was recovered delivers its mail in a new
+// series: it adds a multiple of seriesNumbers to each number, which puts that above all that have come. A
 // receiver that was recovered accepts a gap before a sender's oldest mail, since what it has
 // forgotten was trimmed from the outbox long ago. It does so more than once, since
 // a delivery from before the recovery may come late, and end inside the gap.
-const epochNumbers = 1 << 40
+const seriesNumbers = 1 << 40
+
+// missing is how many pieces lie between two, whatever their series.
+func missing(last, next uint64) uint64 {
+	return max(next%seriesNumbers, last%seriesNumbers+1) - (last%seriesNumbers + 1)
+}
 
 // MaxMails is the longest run of mail, which is delivered and trimmed as a whole.
 const MaxMails = limits.RunOfMail
@@ -41,10 +46,7 @@ func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
 	from, _ := ident.ParseActor(d.actor.address)
 	causes := mailCauses(t)
-	scopes, err := d.outgoingOf(t).mail()
-	if err != nil {
-		return err
-	}
+	scopes := d.outgoingOf(t).mail()
 	for i, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
@@ -58,7 +60,7 @@ func (d *Draft) send(t *Turn) error {
 			counts[m.To] = count
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
-		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
+		count.Last++
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i]}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
@@ -98,27 +100,62 @@ func mailCauses(t *Turn) []app.Cause {
 	}, func(i int) []byte { return sends[i].Body })
 }
 
-// receive counts a piece of mail as consumed.
-func (d *Draft) receive(p Piece, parked bool) error {
+// Piece is mail as its receiver has it.
+type Piece struct {
+	Number uint64
+	Cause  app.Cause // nil in an answer, and in mail that cluster version 2 saved
+	*pb.Record
+	Scope *pb.Scope // nil in mail that an earlier cluster version saved without one
+	News  bool      // it was parked in doubt, and an operator has retried it
+}
+
+// receive counts a piece of mail as consumed, by the turn at a position, or with 0 by none.
+//
+// The records of one sender's pieces form a chain that begins in the count, so a scan reads no others.
+// Answers are left out of it: no sequel is resumed twice, whatever its answerer has forgotten.
+func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 	from, number := p.From, p.Number
 	var old pb.Count
 	if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
 		return err
 	}
-	content, err := d.leaveStubs(p)
-	if err = errors.Join(err, d.tallyReceived(p)); err != nil {
-		return err
+	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost + missing(old.Last, number)}
+	count.Gap, count.BehindGap = d.actor.gapBefore(p, &old)
+	if at != 0 && p.Result == nil {
+		p.Record.Number, p.Root, p.Way = number, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause)
+		p.Previous, p.Between = old.Position, count.Unrecorded-1
+		count.Position, count.Unrecorded = uint64(at), 0
 	}
-	recent, before := remembered(&old, number)
-	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, content), BeforeRecovery: before}
-	count.Rewound = old.Rewound && number/epochNumbers == old.Last/epochNumbers
 	if parked {
-		// Hosts of earlier releases allow one gap after a recovery. This may have been parked before it, and must not use that up.
-		count.Epoch = 0
 		err = d.putParked(ParkedID(from, "", number), nil)
 	}
 	d.put(kindReceived, from, count)
 	return err
+}
+
+// holdBehind has a sender's later mail wait behind a piece that is parked, or with nil ends that.
+func (d *Draft) holdBehind(from string, p *pb.Stuck) error {
+	var count pb.Count
+	_, err := d.actor.lookup(kindReceived, from, &count)
+	count.Parked, count.ParkedNumber, count.Doubt = p != nil, p.GetNumber(), p.GetDoubt()
+	d.put(kindReceived, from, &count)
+	return err
+}
+
+// DoubtOver reports whether a sender's piece is parked for a doubt, which ends if the sender has none.
+func (a *Actor) DoubtOver(from string, number uint64) (bool, error) {
+	var count pb.Count
+	if _, err := a.lookup(kindReceived, from, &count); count.Doubt == pb.Doubt_NO_DOUBT || count.ParkedNumber != number {
+		return false, err
+	}
+	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.scan().GetReleased(), nil
+}
+
+// Readmit drops the parked copy of a piece, so that its sender delivers it anew.
+func Readmit(from string, number uint64) Aside {
+	return func(d *Draft) error {
+		return cmp.Or(d.putParked(ParkedID(from, "", number), nil), d.holdBehind(from, nil))
+	}
 }
 
 // answer adds the answer to a question to its turn's mail. A refusal has one too.
@@ -149,7 +186,7 @@ func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, erro
 	if _, err := a.lookup(kindReceived, from, &count); err != nil {
 		return Early, err
 	}
-	recovered := number%epochNumbers == 1 && number > 1 || a.s.desc.Epoch > 0 || count.Rewound
+	recovered := number/seriesNumbers > count.Last/seriesNumbers || a.s.desc.Epoch > 0
 	switch {
 	case number <= count.Last:
 		return Repeat, nil

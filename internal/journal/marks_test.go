@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // A turn that a restore has lost may be taken again by a release that marks the same JSON in another way.
@@ -25,7 +24,7 @@ func TestMarksChangeNoKey(t *testing.T) {
 		t.Error("a space within a string changes no key")
 	}
 	mail := func(body string) []byte {
-		return Piece{Cause: bare[0], Record: &pb.Record{Message: "fee", Body: []byte(body)}}.content().bytes()
+		return likeness("a/a", "b/b", "fee", 1, []byte(body))
 	}
 	if !bytes.Equal(mail(`["ACME"]`), mail("[\t\"ACME\"]")) {
 		t.Error("marks make mail other mail")

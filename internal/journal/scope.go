@@ -14,108 +14,100 @@ import (
 //   - The actor's timers, sequels and mail to itself stay in that scope, however many there are.
 //   - All mail of one name from a scope to another actor opens one scope there.
 //
-// So a scope belongs to one actor, and gets mail from one. That actor can therefore count, and the counts
-// tell apart what the path did: the nth equal call of a scope has the nth key, and its nth equal piece
-// of mail is the one that came before, if any did. The counts are rows, which a restore or a recovery takes
-// back along with the turns that they count.
+// So a scope belongs to one actor, and gets mail from one. That actor can therefore count, and the count
+// tells apart what the path did: the nth equal call of a scope has the nth key. The counts are rows, which a
+// restore or a recovery takes back along with the turns that they count.
 //
 // Two actors must never have one scope, or their equal calls would share a key. So a scope's id has its actor's
 // key in it, even if that key is made up: nothing tells such an actor from another that was chosen in its place.
 
+// A root says less still: it is a digest of the actor and the id of the client's message, and all the mail and
+// timers that come of that message carry it. Whatever course a turn takes the second time, its root is the same.
+//
+// Work that began before cluster version 11 gets a root at its next turn, with a byte more as a mark. That one
+// comes out the same only if the work goes on from there, and not if the client's message is taken again.
+const rootLen = 16
+
+// InheritedRoot is the root for a turn of that cause, whose mail or timer has none.
+func InheritedRoot(c app.Cause) []byte { return append(c.Own().Then(0, "root"), 0) }
+
+// wayOf tells apart pieces that say the same and are not the same: those of two scopes, or of two uses of an id that expires.
+func wayOf(scope *pb.Scope, cause app.Cause) (way uint64) {
+	if id := scope.GetId(); len(id) > 0 {
+		way = lastNumber(id)
+	}
+	if cause.Random() || way == 0 {
+		way ^= lastNumber(cause.Own())
+	}
+	return way
+}
+
 // outgoing gives scopes to the timers and the mail of one turn.
 type outgoing struct {
-	d     *Draft
-	scope *pb.Scope // the turn's; nil if it goes back to a cluster version before [ScopesVersion]
-	sends []app.Send
-	// continues says that the turn has an effect that stays in its scope.
-	continues bool
-	// opens says that the scope has had no turn before this one, and so has no tallies.
-	opens bool
-	// trails are those of the turn's mail so far.
-	trails map[string][]*pb.Hop
-	// wide says that the turn's hops get an AnyId. anyKind has that once the turn is counted.
-	wide    bool
-	anyKind *pb.Hop
-	// outline is that of the turn's scope, or 0 if its effects get none.
-	outline uint64
+	turn *Turn
+	self string
 }
 
-func (d *Draft) outgoingOf(t *Turn) *outgoing {
-	o := &outgoing{d: d, scope: t.Scope, sends: t.Output.Sends, opens: t.Record.Id != "" && !t.Cause.Random()}
-	if trail := t.Scope.GetTrail(); len(trail) > 1 && !t.Output.HasRoomForTrails() {
-		o.scope = &pb.Scope{Id: t.Scope.Id, Trail: trail[:1]}
+func (d *Draft) outgoingOf(t *Turn) outgoing { return outgoing{t, d.actor.address} }
+
+// stays is the scope of a timer, a sequel, or mail to the actor itself. It has only a root if the turn has no scope.
+func (o outgoing) stays() *pb.Scope {
+	if o.turn.Root == nil {
+		return o.turn.Scope // that of a timer which is skipped, and repeats
 	}
-	if t.Output.HasRoomForWideTrails() {
-		o.wide = d.actor.s.speaks(anyKindVersion)
-		if d.actor.s.speaks(outlinesVersion) {
-			o.outline = outlineOf(t.Scope)
-		}
-	} else if o.scope != nil {
-		o.scope = &pb.Scope{Id: o.scope.Id, Trail: narrowed(o.scope.Trail)}
-	}
-	for _, timer := range t.Output.Timers {
-		if timer.Message != "" {
-			o.continues = true
-		}
-	}
-	for _, m := range o.sends {
-		if m.Ending == 0 && m.To.String() == d.actor.address {
-			o.continues = true
-		}
-	}
-	return o
+	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root}
 }
 
-// stays is the scope of a timer, a sequel, or mail to the actor itself.
-func (o *outgoing) stays() *pb.Scope {
-	if o.scope == nil {
-		return nil
-	}
-	return &pb.Scope{Id: o.scope.Id, Trail: o.scope.Trail, Outline: o.outline}
+// opens reports whether the turn is surely the first of its scope.
+func (o outgoing) opens() bool {
+	t := o.turn
+	first := t.Record.From != "" && t.Record.From != o.self && t.Record.Result == nil && t.MailScope.GetEarlier() == 0
+	return !t.Cause.Random() && (t.Record.Id != "" || first)
 }
 
 // mail has a scope for each of the turn's messages. An answer needs none, since its sequel has one.
-func (o *outgoing) mail() ([]*pb.Scope, error) {
-	scopes := make([]*pb.Scope, len(o.sends))
-	if o.scope == nil {
-		return scopes, nil
-	}
-	tallies := &tallies{actor: o.d.actor, none: o.opens}
-	o.trails = map[string][]*pb.Hop{}
-	ranks := map[string]uint64{}
-	for i := range o.sends {
-		m := &o.sends[i]
+func (o outgoing) mail() []*pb.Scope {
+	sends := o.turn.Output.Sends
+	scopes, opened := make([]*pb.Scope, len(sends)), map[string]bool{}
+	for i := range sends {
+		m := &sends[i]
 		if m.Ending != 0 {
 			continue
-		} else if m.To.String() == o.d.actor.address {
-			scopes[i] = o.stays()
+		} else if scopes[i] = o.stays(); len(scopes[i].GetId()) == 0 || m.To.String() == o.self {
 			continue
 		}
-		keyless := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message)
-		scopes[i] = tallies.countSent(keyless.Then(0, m.To.Key), m)
-		scopes[i].Trail = o.trailFor(tallies, keyless)
-		scopes[i].Outline = o.outlineFor(m, scopes[i].Trail, ranks[string(keyless)])
-		ranks[string(keyless)]++
+		id := app.Cause(scopes[i].Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
+		if scopes[i] = (&pb.Scope{Id: id, Root: scopes[i].Root}); !o.opens() || opened[string(id)] {
+			scopes[i].Earlier = 1
+		}
+		opened[string(id)] = true
 	}
-	if !o.opens || o.continues { // or else no turn will read them
-		tallies.save(o.d)
-	}
-	return scopes, tallies.err
+	return scopes
 }
 
-// countSent counts a piece of mail for the scope of that id.
-func (ts *tallies) countSent(id app.Cause, m *app.Send) *pb.Scope {
-	body := bodyDigest(m.Body)
-	all := ts.change(tallyName(sentMark, id, nil))
-	scope := &pb.Scope{Id: id, Earlier: all.Pieces}
-	if all.Pieces++; scope.Earlier == 0 {
-		all.First = body
-		return scope
+// A receiver that was recovered may find a gap in a sender's numbers. The turns that it has lost may have made calls,
+// whose counts it has lost too. A piece behind the gap needs the keys that it had if its own turn was lost, and
+// new ones if not. Nothing that is left says which, unless it is the first of its scope. So it waits until an operator
+// calls a piece news. Mail is applied in order, and so all that follows is news too, and goes on in new scopes.
+
+// gapBefore returns the number that followed the last gap in a sender's mail, and whether a piece is in doubt for it.
+func (a *Actor) gapBefore(p Piece, count *pb.Count) (gap uint64, doubt bool) {
+	if gap, doubt = count.Gap, count.BehindGap; missing(count.Last, p.Number) > 0 {
+		gap, doubt = p.Number, true
 	}
-	alike := ts.change(tallyName(sentMark, id, body))
-	scope.EarlierAlike = alike.Pieces
-	if alike.Pieces++; string(all.First) == string(body) { // the first has no such row, which spares most mail one
-		scope.EarlierAlike++
+	return gap, doubt && !p.News && !a.s.scan().GetReleased()
+}
+
+// ScopeOf is the scope of a piece's turn, and says whether that turn must wait if it leads to anything.
+func (a *Actor) ScopeOf(p Piece) (_ *pb.Scope, behindGap bool, _ error) {
+	if p.Scope.GetEarlier() == 0 || a.s.desc.Epoch == 0 {
+		return p.Scope, false, nil
 	}
-	return scope
+	var count pb.Count
+	_, err := a.lookup(kindReceived, p.From, &count)
+	gap, doubt := a.gapBefore(p, &count)
+	if gap == 0 && err == nil {
+		gap, err = a.inheritedGap(p.Scope)
+	}
+	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(gap)}, doubt && a.s.KeysByScope, err
 }

@@ -1,8 +1,8 @@
 package journal_test
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/test/rig"
 )
 
 var oneScope = &pb.Scope{Id: app.Cause(nil).Then(0, "message")}
@@ -22,72 +23,38 @@ func (w world) sendInScope(a *journal.Actor, scope *pb.Scope, path string, sends
 	return turn.Mail
 }
 
-// history is the mail that box sends acme from oneScope, a turn for each word, which is a path and a body.
-// Each call is another life of box, whose numbers are of that block.
-func (w world) history(s *journal.Session, block uint64, words string) (pieces []journal.Piece) {
-	a := w.activate(s, ident.Actor{Type: "life", Key: fmt.Sprint(block)})
-	for _, word := range strings.Fields(words) {
-		path, body, _ := strings.Cut(word, ":")
-		m := w.sendInScope(a, oneScope, path, app.Send{To: acme, Message: "charge", Body: []byte(body)})[0]
-		pieces = append(pieces, journal.Piece{
-			Number: block<<40 + m.Number, Cause: m.Cause, Scope: m.Scope, Record: &pb.Record{From: box.String(), Message: m.Message, Body: m.Body},
-		})
-	}
-	return pieces
-}
-
-func TestMailThatComesByAnotherPathIsKnownByItsScope(t *testing.T) {
-	const fresh, same, doubtful = journal.Fresh, journal.Same, journal.Doubtful
-	for name, c := range map[string]struct {
-		lost, again string
-		want        []journal.Likeness
-	}{
-		"other names":                  {"a:x b:y", "c:x d:y e:z", []journal.Likeness{same, same, fresh}},
-		"another order":                {"a:x b:y", "c:y d:x", []journal.Likeness{same, same}},
-		"one more that is equal":       {"a:x b:x", "c:x d:x e:x", []journal.Likeness{same, same, fresh}},
-		"another body":                 {"a:x", "b:y", []journal.Likeness{doubtful}},
-		"news overtakes a repeat":      {"a:x", "b:y c:x", []journal.Likeness{doubtful, same}},
-		"two would drop for just one":  {"a:x", "b:x a:x", []journal.Likeness{same, doubtful}},
-		"the same paths, another pace": {"a:x b:x c:y", "c:y b:x a:x", []journal.Likeness{same, same, same}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, 1, func(t *testing.T, w world) {
-				s, _ := w.host(w.Nodes[0], week)
-				a := w.activate(s, acme)
-				judge := func(pieces []journal.Piece) (verdicts []journal.Likeness) {
-					for _, p := range pieces {
-						likeness, err := a.Resent(p)
-						w.Must(err)
-						verdicts = append(verdicts, likeness)
-						w.Must(<-w.append(a.PrepareAside(journal.Drop(p, false))))
-					}
-					return verdicts
-				}
-				if first := judge(w.history(s, 0, c.lost)); slices.Max(first) != fresh {
-					t.Errorf("with no recovery, the mail is %v", first)
-				}
-				if got := judge(w.history(s, 1, c.again)); !slices.Equal(got, c.want) {
-					t.Errorf("got %v, want %v", got, c.want)
-				}
-			})
-		})
-	}
-}
-
 // The turns that a receiver has lost had counted their calls. The next mail is other mail, and must not have their keys.
 func TestReceiverThatHasLostMailGoesOnInANewScope(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
-		s, _ := w.host(w.Nodes[0], week)
-		a, pieces := w.activate(s, acme), w.history(s, 0, "a:x b:x c:x d:x e:x")
+		n := w.Nodes[0]
+		s, _ := w.host(n, week)
+		w.Must(n.Store.Recover(rig.Shard, s.Range(), 2, 1))
+		s, _ = w.host(n, week)
+		a := w.activate(s, acme)
 		var ids []string
-		for _, p := range slices.Delete(pieces, 2, 3) {
-			scope, err := a.ScopeOf(p)
+		for _, number := range []uint64{1, 2, 4, 5} {
+			p := journal.Piece{Number: number, Scope: &pb.Scope{Id: oneScope.Id, Earlier: 1}, Record: &pb.Record{From: box.String()}}
+			scope, _, err := a.ScopeOf(p)
 			w.Must(err)
 			ids = append(ids, string(scope.Id))
 			w.Must(<-w.append(a.PrepareAside(journal.Drop(p, false))))
 		}
 		if ids[0] != ids[1] || ids[1] == ids[2] || ids[2] != ids[3] {
 			t.Errorf("two pieces before the gap and two after it have the scopes %x", ids)
+		}
+	})
+}
+
+// A turn is lost to a forced recovery, and taken again it mails another actor. The first receiver lives on.
+func TestSoleReceiversHaveScopesOfTheirOwn(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], week)
+		scopeFor := func(receiver string) []byte {
+			sender := w.activate(s, ident.Actor{Type: "life", Key: receiver}) // each is another life of one sender
+			return w.sendInScope(sender, oneScope, "turn", app.Send{To: ident.Actor{Type: "carrier", Key: receiver}, Message: "book"})[0].Scope.Id
+		}
+		if bytes.Equal(scopeFor("north"), scopeFor("south")) {
+			t.Error("two actors have one scope, and so their equal calls have one key")
 		}
 	})
 }
@@ -111,20 +78,27 @@ func TestNoTwoActorsHaveOneScope(t *testing.T) {
 	})
 }
 
-// Scopes and their tallies do not count against a handler's output, so they need room beside it.
+// Scopes do not count against a handler's output, so they need room beside it.
 func TestFullestTurnHasRoomForItsScopes(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		s, _ := w.host(w.Nodes[0], week)
-		var out app.Output
-		for size := 0; ; {
-			m := app.Send{To: ident.Actor{Type: "a", Key: fmt.Sprint(len(out.Sends))}, Message: longestName}
-			if size += (&app.Output{Sends: []app.Send{m}}).Size(); size > limits.Output {
-				break
+		a := w.activate(s, box)
+		const all = limits.Output / 276
+		for _, n := range []struct{ sends, timers int }{{all, 0}, {0, all}, {all / 2, all / 2}} {
+			var out app.Output
+			for i := range n.sends {
+				out.Sends = append(out.Sends, app.Send{To: ident.Actor{Type: "a", Key: fmt.Sprint(i)}, Message: longestName})
 			}
-			out.Sends = append(out.Sends, m)
+			for i := range n.timers {
+				out.Timers = append(out.Timers, app.Timer{Name: fmt.Sprint(i), DueMs: 1 << 42, Message: longestName})
+			}
+			out.Rows = []*app.Row{{Name: "rest"}}
+			out.Rows[0].Value = make([]byte, limits.Output-out.Size())
+			record := &pb.Record{Trace: strings.Repeat("0", 55), Body: make([]byte, 2*limits.Body)} // as a sequel has, with its result
+			d, err := a.Prepare(&journal.Turn{Record: record, Output: out, Cause: make(app.Cause, 40), Scope: oneScope, Root: journal.InheritedRoot(nil)})
+			if w.Must(err); d.Size()-len(record.Body) > out.Size()+out.SizeOfScopes() {
+				t.Errorf("%+v count as %d bytes, and take %d", n, out.Size()+out.SizeOfScopes(), d.Size()-len(record.Body))
+			}
 		}
-		record := &pb.Record{Trace: strings.Repeat("0", 55), Body: make([]byte, 2*limits.Body)} // as a sequel has, with its result
-		_, err := w.activate(s, box).Prepare(&journal.Turn{Record: record, Output: out, Cause: make(app.Cause, 40), Scope: oneScope})
-		w.Must(err)
 	})
 }

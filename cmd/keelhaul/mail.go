@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// forgottenMail sums up the pages of a list.
+type forgottenMail struct {
+	Traced   uint64 `json:"traced"`
+	Untraced uint64 `json:"untraced"`
+	Lost     uint64 `json:"lost"`
+	// Uncounted says that there is more untraced mail, and nobody knows how much.
+	Uncounted bool            `json:"uncounted"`
+	Mail      []api.Forgotten `json:"mail"`
+	More      bool            `json:"more"` // than Mail has
+}
+
+func (m *forgottenMail) add(f api.Forgotten, limit int) {
+	switch m.Uncounted = m.Uncounted || f.Count == 0; f.Kind {
+	case api.Traced:
+		m.Traced += f.Count
+	case api.Untraced:
+		m.Untraced += f.Count
+	case api.Lost:
+		m.Lost += f.Count
+	}
+	if m.More = len(m.Mail) == limit; !m.More {
+		m.Mail = append(m.Mail, f)
+	}
+}
+
+func (m *forgottenMail) writeCounts(w io.Writer) {
+	untraced := fmt.Sprint(m.Untraced)
+	if m.Uncounted {
+		untraced += " or more"
+	}
+	row(w, "Traced:", m.Traced, "applied, and forgotten by the sender; an equal repeat is dropped, and a possible one parked")
+	row(w, "Untraced:", untraced, "likewise, but a repeat would not be known, so all mail of recovered shards is parked")
+	row(w, "Lost:", m.Lost, "forgotten by the receiver, and not sent again")
+}
+
+// forgotten reads all pages, or with a release takes them off the list.
+func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int) (*forgottenMail, error) {
+	all := &forgottenMail{Mail: []api.Forgotten{}}
+	for after := ""; ; {
+		var page api.ForgottenList
+		var err error
+		if release == nil {
+			err = c.get(ctx, "/v1/mail?after="+url.QueryEscape(after), &page)
+		} else {
+			err = c.call(ctx, http.MethodPost, "/v1/mail/release", api.MailRelease{After: after, Traced: release.Traced}, &page)
+		}
+		for _, f := range page.Mail {
+			all.add(f, limit)
+		}
+		if after = page.Next; after == "" || err != nil {
+			return all, err
+		}
+	}
+}
+
+func (c *cli) mailCommand() *cobra.Command {
+	var limit int
+	cmd := &cobra.Command{
+		Use:   "mail",
+		Short: "List the messages between actors that forced recoveries have forgotten, and release what is parked for them",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if limit < 1 {
+				return usagef("--limit must be 1 or more")
+			}
+			all, err := c.forgotten(cmd.Context(), nil, limit)
+			if err != nil {
+				return err
+			}
+			return c.print(all, func(w io.Writer) {
+				if len(all.Mail) == 0 {
+					fmt.Fprintln(w, "No mail is forgotten.")
+					return
+				}
+				all.writeCounts(w)
+				fmt.Fprintln(w)
+				row(w, "KIND", "FROM", "TO", "MESSAGE", "COUNT")
+				for _, f := range all.Mail {
+					n := "unknown"
+					if f.Count > 0 {
+						n = fmt.Sprint(f.Count)
+					}
+					row(w, f.Kind, printable(cmp.Or(f.From, "any")), printable(cmp.Or(f.To, "any")), cmp.Or(f.Message, "-"), n)
+				}
+				if all.More {
+					fmt.Fprintln(w, "There is more; raise --limit to see it.")
+				}
+			})
+		},
+	}
+	cmd.Flags().IntVar(&limit, "limit", 100, "the most lines to list; the counts are of all")
+	cmd.AddCommand(c.mailRelease())
+	return cmd
+}
+
+func (c *cli) mailRelease() *cobra.Command {
+	var (
+		order api.MailRelease
+		yes   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "release",
+		Short: "Let through the mail that is parked because of untraced or lost mail",
+		Long: `Takes untraced and lost mail off the list. What is parked because of it is applied within
+seconds, repeats too: skip those first, with "keelhaul parked skip". Traced mail stays on the
+list, so its repeats are still dropped or parked. Without --yes, this only counts.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// The list is read first in any case, since that fails if a shard could not be released.
+			all, err := c.forgotten(cmd.Context(), nil, 0)
+			if err == nil && yes {
+				all, err = c.forgotten(cmd.Context(), &order, 0)
+			}
+			if err != nil {
+				return err
+			}
+			if !order.Traced {
+				all.Traced = 0
+			}
+			if err := c.print(all, func(w io.Writer) {
+				fmt.Fprintln(w, map[bool]string{true: "Released. These are off the list:", false: "A release takes these off the list:"}[yes])
+				all.writeCounts(w)
+			}); err != nil || yes {
+				return err
+			}
+			return usagef("nothing was released; run it again with --yes")
+		},
+	}
+	cmd.Flags().BoolVar(&yes, "yes", false, "release it")
+	cmd.Flags().BoolVar(&order.Traced, "traced", false, "take traced mail off the list too; if that is sent again, it is applied again")
+	return cmd
+}

@@ -1,0 +1,47 @@
+package api
+
+import "github.com/keelhaul/keelhaul/internal/base/ident"
+
+// MailHold is a recovered shard whose mail waits.
+type MailHold struct {
+	Shard  ident.Shard `json:"shard"`
+	Reason string      `json:"reason"`
+	// For a scan: the slice that it has come to, and why that slice's host has not answered.
+	Slice ident.Slice `json:"slice,omitempty"`
+	Error string      `json:"error,omitempty"`
+}
+
+// The reasons for a [MailHold].
+const (
+	HeldForScan    = "scan"    // it has yet to find out what mail it has forgotten
+	HeldForRelease = "release" // some of that cannot be traced, so all its mail is parked
+)
+
+// Forgotten is mail that a forced recovery has made one of its ends forget.
+type Forgotten struct {
+	Kind    string `json:"kind"`
+	From    string `json:"from,omitempty"`
+	To      string `json:"to,omitempty"`
+	Message string `json:"message,omitempty"`
+	Count   uint64 `json:"count"` // 0 if it is not known
+}
+
+// The kinds of [Forgotten] mail.
+const (
+	Traced   = "traced"   // its receiver has it, and its sender has not sent it again
+	Untraced = "untraced" // likewise, but a repeat could not be told from new mail
+	Lost     = "lost"     // its receiver has lost its turn, and its sender no longer has it
+)
+
+// ForgottenList is a page of such mail.
+type ForgottenList struct {
+	Mail []Forgotten `json:"mail"`
+	Next string      `json:"next,omitempty"`
+}
+
+// MailRelease takes a page of untraced and lost mail off the list, and lets through what is parked for it.
+type MailRelease struct {
+	After string `json:"after,omitempty"`
+	// Traced does so for traced mail too. If that is sent again, it is then applied again.
+	Traced bool `json:"traced,omitempty"`
+}

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// scan is the host's part in a shard's [journal.Scanner].
+type scan struct {
+	*shard
+	history ident.History // by this node's table, before the session took any mail
+
+	hold      atomic.Pointer[api.MailHold] // while mail waits for it
+	forgotten atomic.Pointer[journal.Forgotten]
+}
+
+func newScan(sh *shard) *scan {
+	s := &scan{shard: sh}
+	_, s.history = sh.Recovered(0)
+	return s
+}
+
+// run lets the shard's mail leave as soon as it may, and returns when the session ends.
+func (s *scan) run() {
+	scanner := journal.Scanner{Session: s.session, Peers: s.Peers, Waits: s.noteWait}
+	if s.Peers == nil {
+		scanner.Peers = s.Answer
+	}
+	forgotten, err := scanner.List()
+	if err != nil {
+		return
+	}
+	if s.forgotten.Store(forgotten); s.hold.Swap(nil) != nil {
+		s.Env.Log.Info("the scan for forgotten mail is complete, and the shard's mail leaves again; see `keelhaul mail`", "shard", s.session.Shard())
+	}
+	var losses sync.WaitGroup
+	defer losses.Wait()
+	scanner.Waits = func(ident.Slice, error) {}
+	losses.Go(func() { _ = scanner.ListLosses() }) // the next host goes on with it
+	s.relay.serve(s.outbox, forgotten)
+}
+
+func (s *scan) noteWait(at ident.Slice, err error) {
+	hold := &api.MailHold{Shard: s.session.Shard(), Reason: api.HeldForScan, Slice: at}
+	if err != nil {
+		hold.Error = err.Error()
+	}
+	s.hold.Store(hold)
+}
+
+// MailHolds lists the shards whose mail waits since a forced recovery.
+func (h *Host) MailHolds() (holds []api.MailHold) {
+	for _, sh := range *h.shards.Load() {
+		if hold := sh.scan.hold.Load(); hold != nil {
+			holds = append(holds, *hold)
+		} else if sh.scan.forgotten.Load().Untraced() {
+			holds = append(holds, api.MailHold{Shard: sh.session.Shard(), Reason: api.HeldForRelease})
+		}
+	}
+	return holds
+}
+
+var errUnheardOf = api.Errorf(api.CodeUnavailable, "the shard's host has not yet heard of the recovery")
+
+// Answer is a shard's part in the scan of another, or of itself.
+//
+// What it says of the asker's mail must be final. So its node must know of the recovery, and thus refuse the deliveries
+// of earlier epochs and hold its calls. And no such delivery may be waiting in a mailbox, which a new fence ensures.
+func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+	sh := h.shardOf(journal.Cursor(q.Cursor).Slice())
+	if sh == nil {
+		return nil, ErrNotHost
+	}
+	if q.For == pb.ScanQuestion_RECEIVED {
+		if epoch, history := h.Recovered(ident.Slice(q.Start)); epoch < q.Epoch && h.Peers != nil {
+			return nil, errUnheardOf
+		} else if history != sh.scan.history {
+			sh.session.Close()
+			return nil, ErrNotHost
+		}
+	}
+	answer, err := sh.session.Answer(ctx, q)
+	if err == journal.ErrEnded {
+		err = ErrNotHost
+	}
+	return answer, err
+}

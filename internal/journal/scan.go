@@ -1,0 +1,270 @@
+package journal
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// Scanner makes a recovered shard's list of [Forgotten] mail. It goes through the cluster once for each [pb.Scan_Stage],
+// a page at a time, and saves each page's rows with its cursor. So the next host goes on from there, as do both
+// halves of a split, and another recovery begins it again. A row that is found twice has the same key.
+//
+// The shard takes turns meanwhile, and delivers nothing. What it knows to be delivered therefore stands still.
+type Scanner struct {
+	Session *Session
+	Peers   Peers
+	// Waits is told which slice is being asked, and why that has failed, if it has.
+	Waits func(ident.Slice, error)
+}
+
+// scanRetry is the pause after a shard has not answered.
+const scanRetry = 250 * time.Millisecond
+
+func (s *Session) scan() *pb.Scan { return s.meta.Load().Scan }
+
+// scanned reports whether a shard has listed all the mail that it has sent and forgotten.
+func scanned(meta *pb.Meta, epoch uint32) bool {
+	return meta.Scan == nil || meta.Scan.Epoch == epoch && meta.Scan.Stage != pb.Scan_PIECES
+}
+
+// beginScans comes before a fence is applied, and gives a shard its first Scan. The last token says in which epoch an
+// earlier cluster version last hosted it.
+func beginScans(meta *pb.Meta, fence *pb.Fence) {
+	if fence.Epoch != nil && meta.Scan == nil {
+		meta.Scan = inheritedScan(uint32(meta.Token / api.TokensPerRecovery))
+		meta.Scan.Inherited = meta.Scan.Epoch != *fence.Epoch
+	}
+}
+
+// List returns when the shard's mail may leave. It fails only if the session is over.
+func (sc Scanner) List() (*Forgotten, error) {
+	s := sc.Session
+	if old := s.scan(); old.Epoch != s.desc.Epoch {
+		begun := &pb.Scan{Epoch: s.desc.Epoch, Stage: pb.Scan_PIECES, Series: old.Series, Inherited: old.Inherited, Unscanned: old.Unscanned}
+		if err := s.commitScan(&pb.ScanStep{Scan: begun}); err != nil {
+			return nil, err
+		}
+	}
+	series, err := s.readSeries()
+	if err == nil && s.scan().Stage == pb.Scan_PIECES {
+		if err = sc.stage(pb.Scan_PIECES, pb.ScanQuestion_RECEIVED, func(a *pb.ScanAnswer, step *pb.ScanStep) error { return sc.pieces(a, step, series) }); err == nil {
+			series, err = s.readSeries()
+		}
+	}
+	if err != nil || len(series) == 0 {
+		return nil, err
+	}
+	if at := uint32(s.desc.Range.Start) + 1; s.scan().RootsAt != at { // which a split or a restore may have left elsewhere
+		if err := s.commitScan(&pb.ScanStep{Scan: &pb.Scan{Epoch: s.desc.Epoch, Stage: pb.Scan_ROOTS, RootsAt: at}}); err != nil {
+			return nil, err
+		}
+	}
+	return &Forgotten{s: s, peers: sc.Peers, series: series}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
+}
+
+// ListLosses comes after [Scanner.List]. It is only for the operator, so nothing waits for it.
+func (sc Scanner) ListLosses() error {
+	return sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses)
+}
+
+// stage does what is left of one.
+func (sc Scanner) stage(stage pb.Scan_Stage, question pb.ScanQuestion_For, page func(*pb.ScanAnswer, *pb.ScanStep) error) error {
+	s := sc.Session
+	for s.scan().Stage == stage {
+		step := &pb.ScanStep{Scan: proto.CloneOf(s.scan())}
+		if step.Scan.Cursor == nil {
+			step.Scan.Cursor = CursorAt(0)
+		}
+		answer, err := sc.ask(&pb.ScanQuestion{For: question, Cursor: step.Scan.Cursor})
+		if err != nil {
+			return err
+		} else if err := page(answer, step); err != nil {
+			return err
+		}
+		if step.Scan.Cursor = answer.Next; Cursor(answer.Next).Slice() >= ident.Slices {
+			sc.endStage(step)
+		}
+		if err := s.commitScan(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (sc Scanner) endStage(step *pb.ScanStep) {
+	scan, own := step.Scan, sc.Session.desc.Range
+	if scan.Stage == pb.Scan_PIECES {
+		series := codec.Encode(&pb.Count{Last: uint64(max(scan.Series, 1)) * seriesNumbers})
+		for slice := own.Start; slice < own.End; slice++ {
+			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(slice, tagSeries), Value: series})
+		}
+		scan.Inherited, scan.Unscanned = false, false
+	}
+	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > pb.Scan_LOSSES {
+		scan.Stage = pb.Scan_DONE
+	}
+}
+
+// ask tries for as long as the session lasts.
+func (sc Scanner) ask(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+	s, at := sc.Session, Cursor(q.Cursor).Slice()
+	q.Start, q.End, q.Epoch = uint32(s.desc.Range.Start), uint32(s.desc.Range.End), s.desc.Epoch
+	for sc.Waits(at, nil); ; {
+		ctx, cancel := context.WithTimeout(s.ctx, api.DefaultTimeout)
+		answer, err := sc.Peers(ctx, q)
+		if cancel(); err == nil {
+			return answer, nil
+		} else if sc.Waits(at, err); !wake.After(s.ctx, scanRetry) {
+			return nil, ErrEnded
+		}
+	}
+}
+
+// pieces lists what a page's receivers have had beyond what their senders know to be delivered.
+func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[ident.Slice]uint64) error {
+	s, scan := sc.Session, step.Scan
+	var (
+		found []*pb.Forgotten
+		ahead []*pb.Pair
+	)
+	for _, pair := range page.Pairs {
+		from, _ := ident.ParseActor(pair.From)
+		delivered, err := s.delivered(ownerOf(from), pair.To)
+		if err != nil {
+			return err
+		}
+		pair.Above = delivered + series[from.Slice()]
+		scan.Series = max(scan.Series, uint32(max(pair.Last, pair.Above, pair.Parked.GetNumber())/seriesNumbers)+1)
+		if scan.Unscanned { // nothing says what that recovery forgot, or whether it has been sent again
+			found, scan.Unscanned = append(found, &pb.Forgotten{From: pair.From, Kind: pb.Forgotten_UNTRACED}), false
+		}
+		if pair.Parked.GetNumber() > pair.Above {
+			found = append(found, pair.Parked)
+		}
+		if pair.Parked = nil; pair.Number > pair.Above {
+			ahead = append(ahead, pair)
+		}
+	}
+	for len(ahead) > 0 {
+		to, _ := ident.ParseActor(ahead[0].To)
+		traces, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_TRACES, Cursor: CursorAt(to.Slice()), Pairs: ahead})
+		if err != nil {
+			return err
+		} else if err := s.commitScan(&pb.ScanStep{Rows: pieceRows(traces.Forgotten, scan)}); err != nil {
+			return err
+		}
+		ahead = traces.Pairs
+	}
+	step.Rows = pieceRows(found, scan)
+	return nil
+}
+
+func pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
+	for _, f := range found {
+		row := &pb.Forgotten{From: f.From, To: f.To, Message: f.Message, Pieces: f.Pieces}
+		root, alike := f.Root, f.Likeness
+		if len(root) < rootLen || len(root) > rootLen && scan.Inherited {
+			row.Kind, root, alike = pb.Forgotten_UNTRACED, anyRoot, likeness(f.From, f.To, "", 0, nil)
+		}
+		from, _ := ident.ParseActor(f.From)
+		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
+	}
+	return rows
+}
+
+// roots copies a page of those that some shard has listed.
+func (sc Scanner) roots(page *pb.ScanAnswer, step *pb.ScanStep) error {
+	for _, r := range page.Roots {
+		step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(sc.Session.desc.Range.Start, tagRoot, r[2:], r[:2]), Value: []byte{}})
+	}
+	return nil
+}
+
+// losses lists what a page's senders know to be delivered beyond what their receivers have.
+func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
+	s := sc.Session
+	for _, pair := range page.Pairs {
+		to, _ := ident.ParseActor(pair.To)
+		var count pb.Count
+		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
+			return s.checked(err)
+		} else if lost := count.Lost + missing(count.Last, pair.Number+1); lost > 0 {
+			row := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: lost, Kind: pb.Forgotten_LOST}
+			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, likeness(pair.From, pair.To, "", 0, nil)), Value: codec.Encode(row)})
+		}
+	}
+	return nil
+}
+
+// delivered is the number up to which an actor's mail to another has been trimmed. The count is read first: any
+// mail that a turn adds meanwhile is above it.
+func (s *Session) delivered(from owner, to string) (uint64, error) {
+	var count pb.Count
+	if _, err := s.get(from.key(kindSent, nil, []byte(to)), &count); err != nil {
+		return 0, s.checked(err)
+	}
+	order := Topic(count.Topic).order()
+	oldest, err := s.firstKey(disk.Span{Start: from.key(kindOutbox, order, mailName(to, 0)), End: from.key(kindOutbox, order, mailName(to, math.MaxUint64))})
+	if oldest == nil {
+		return count.Last, err
+	}
+	return min(count.Last, lastNumber(oldest)-1), err
+}
+
+// readSeries has an entry for each slice that has been recovered.
+func (s *Session) readSeries() (map[ident.Slice]uint64, error) {
+	series := map[ident.Slice]uint64{}
+	_, err := s.eachTagged(CursorAt(s.desc.Range.Start), []byte{tagSeries}, math.MaxInt, func(it *disk.Iterator) ([]byte, error) {
+		var row pb.Count
+		err := current(it, &row)
+		series[sliceOf(it.Key())] = row.Last
+		return nil, err
+	})
+	return series, err
+}
+
+// eachTagged visits a page of the rows of kindForgotten that have one of some tags, which must be in order, and says where
+// the next page begins. visit may return a prefix whose other rows it does not need.
+func (s *Session) eachTagged(from Cursor, tags []byte, limit int, visit func(*disk.Iterator) (skip []byte, err error)) (next Cursor, err error) {
+	next = CursorAt(s.desc.Range.End)
+	err = s.walk(span(kindForgotten, s.desc.Range), func(it *disk.Iterator) error {
+		for ok := it.SeekGE(append([]byte{byte(kindForgotten)}, from...)); ok; {
+			if len(it.Key()) <= sliceKeyLen {
+				return malformed(it.Key())
+			}
+			switch i, wanted := slices.BinarySearch(tags, it.Key()[sliceKeyLen]); {
+			case i == len(tags):
+				ok = it.SeekGE(forgottenKey(sliceOf(it.Key())+1, tags[0]))
+			case !wanted:
+				ok = it.SeekGE(forgottenKey(sliceOf(it.Key()), tags[i]))
+			case limit == 0:
+				next, ok = slices.Clone(it.Key()[1:]), false
+			default:
+				skip, err := visit(it)
+				if limit--; err != nil {
+					return err
+				} else if skip != nil {
+					ok = it.SeekGE(prefixed(skip).End)
+				} else {
+					ok = it.Next()
+				}
+			}
+		}
+		return nil
+	})
+	return next, s.checked(err)
+}
+
+// Epoch counts the shard's forced recoveries.
+func (s *Session) Epoch() uint32 { return s.desc.Epoch }

@@ -1,0 +1,231 @@
+package journal
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// An answer has no more than scanItems, each of two addresses at most. To find them it passes no more than scanRows.
+const scanItems, scanRows = 256, 1 << 14
+
+// ErrScanning is for what needs a shard's list of forgotten mail, while that is not complete.
+var ErrScanning error = api.Errorf(api.CodeUnavailable, "a recovered shard is still scanning the cluster for mail that it has forgotten; see `keelhaul doctor`")
+
+// Answer is the shard's part in a [Scanner]'s work, or in an operator's.
+func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAnswer, err error) {
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	a = new(pb.ScanAnswer)
+	switch {
+	case q.For == pb.ScanQuestion_RECEIVED:
+		err = s.received(q, a)
+	case q.For == pb.ScanQuestion_TRACES:
+		err = s.trace(q.Pairs, a)
+	case q.For == pb.ScanQuestion_SENT:
+		err = s.sent(q, a)
+	case !scanned(s.meta.Load(), s.desc.Epoch):
+		err = ErrScanning
+	case q.For == pb.ScanQuestion_ROOTS, q.For == pb.ScanQuestion_ROOT:
+		err = s.listedRoots(q, a)
+	default:
+		err = s.review(q, a)
+	}
+	return a, err
+}
+
+// counts visits a page of those of one kind whose other end is in the asker's range.
+func (s *Session) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other string, count *pb.Count)) (next Cursor, err error) {
+	next = CursorAt(s.desc.Range.End)
+	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
+	err = s.walk(span(k, s.desc.Range), func(it *disk.Iterator) error {
+		for ok, rows, items := it.SeekGE(append([]byte{byte(k)}, q.Cursor...)), 0, 0; ok; ok, rows = it.Next(), rows+1 {
+			if rows == scanRows || items == scanItems {
+				next = bytes.Clone(it.Key()[1:])
+				break
+			}
+			address, name, whole := cutText(it.Key()[sliceKeyLen:])
+			if !whole {
+				return malformed(it.Key())
+			}
+			if other, isCount := ident.ParseActor(string(name)); isCount && utf8.Valid(name) && asker.Contains(other.Slice()) {
+				count := new(pb.Count)
+				if err := current(it, count); err != nil {
+					return err
+				}
+				visit(owner{address, sliceOf(it.Key())}, string(name), count)
+				items++
+			}
+		}
+		return nil
+	})
+	return next, s.checked(err)
+}
+
+// received says how far the asker's mail has come.
+func (s *Session) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	a.Next, err = s.counts(kindReceived, q, func(to owner, from string, count *pb.Count) {
+		pair := &pb.Pair{From: from, To: to.address, Last: count.Last, Number: count.Last - count.Unrecorded, Position: count.Position}
+		if a.Pairs = append(a.Pairs, pair); count.Parked {
+			pair.Parked = &pb.Forgotten{Number: count.ParkedNumber}
+		}
+	})
+	for _, pair := range a.Pairs {
+		if pair.Parked != nil && err == nil {
+			err = s.traceParked(pair)
+		}
+	}
+	return err
+}
+
+// errUnparked has the asker try again.
+var errUnparked = api.Errorf(api.CodeUnavailable, "a parked message has had its turn meanwhile")
+
+// traceParked describes a piece that is parked. It counts as having come, since its copy may have a turn at any time.
+func (s *Session) traceParked(pair *pb.Pair) error {
+	number := pair.Parked.Number
+	if number == 0 { // an earlier cluster version parked it
+		pair.Parked = &pb.Forgotten{From: pair.From, To: pair.To, Pieces: 1, Number: pair.Last + 1}
+		return nil
+	}
+	to, _ := ident.ParseActor(pair.To)
+	p, _, err := findParked(ParkedID(pair.From, "", number), func(name string, into *pb.Stuck) (bool, error) {
+		return s.get(ownerOf(to).key(kindParked, nil, []byte(name)), into)
+	})
+	if err := s.checked(err); err != nil {
+		return err
+	} else if p == nil {
+		return errUnparked
+	}
+	if pair.Last, pair.Parked = max(pair.Last, number), nil; p.Record.GetResult() == nil {
+		pair.Parked = traced(pair, number, p.Record, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause))
+	}
+	return nil
+}
+
+func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64) *pb.Forgotten {
+	f := &pb.Forgotten{From: pair.From, To: pair.To, Message: r.Message, Pieces: 1, Number: number}
+	if !r.Erased {
+		f.Root, f.Likeness = root, likeness(pair.From, pair.To, r.Message, way, r.Body)
+	}
+	return f
+}
+
+// trace follows each pair's chain of records back to the number that its sender knows to be delivered.
+func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
+	a.Pairs = slices.Clone(pairs)
+	for read := 0; len(a.Pairs) > 0 && len(a.Forgotten) < scanItems && read < limits.EntryFull; {
+		pair := proto.CloneOf(a.Pairs[0])
+		to, _ := ident.ParseActor(pair.To)
+		if !s.desc.Range.Contains(to.Slice()) {
+			break
+		}
+		r, err := s.recordOf(ownerOf(to), pair)
+		if err != nil {
+			return err
+		} else if r == nil {
+			rest := &pb.Forgotten{From: pair.From, To: pair.To, Number: pair.Number}
+			if pair.Number/seriesNumbers == pair.Above/seriesNumbers {
+				rest.Pieces = pair.Number - pair.Above
+			}
+			a.Forgotten, a.Pairs = append(a.Forgotten, rest), a.Pairs[1:]
+			continue
+		}
+		a.Forgotten, read = append(a.Forgotten, traced(pair, r.Number, r, r.Root, r.Way)), read+len(r.Body)
+		pair.Number, pair.Position = r.Number-r.Between-1, r.Previous
+		if a.Pairs[0] = pair; pair.Number <= pair.Above {
+			a.Pairs = a.Pairs[1:]
+		}
+	}
+	return nil
+}
+
+// recordOf is nil unless the history has the turn at which a pair stands.
+func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
+	var erased pb.Erasure
+	_, err := s.get(to.key(kindErasure, nil, nil), &erased)
+	for _, k := range historyRing.live(s.proposedEras().current) {
+		r, found := new(pb.Record), false
+		if err == nil {
+			found, err = s.get(to.key(k, nil, be64(pair.Position)), r)
+		}
+		if found && r.From == pair.From && r.Number == pair.Number { // another recovery may have given the position to another turn
+			r.Erased = r.Erased || pair.Position <= erased.Position
+			return r, s.checked(err)
+		}
+	}
+	return nil, s.checked(err)
+}
+
+// sent says how far the mail for the asker is known to be delivered.
+func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	var senders []owner
+	a.Next, err = s.counts(kindSent, q, func(from owner, to string, _ *pb.Count) {
+		senders, a.Pairs = append(senders, from), append(a.Pairs, &pb.Pair{From: from.address, To: to})
+	})
+	for i, pair := range a.Pairs {
+		if err == nil {
+			pair.Number, err = s.delivered(senders[i], pair.To)
+		}
+	}
+	return err
+}
+
+// listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
+func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	const rootAt = sliceKeyLen + 1
+	if q.For == pb.ScanQuestion_ROOT {
+		key, err := s.firstKey(prefixed(forgottenKey(Cursor(q.Cursor).Slice(), tagPiece, q.Cursor[2:])))
+		if key != nil {
+			a.Roots = [][]byte{q.Cursor}
+		}
+		return err
+	}
+	a.Next, err = s.eachTagged(q.Cursor, []byte{tagPiece}, scanRows/4, func(it *disk.Iterator) ([]byte, error) {
+		key := it.Key()
+		if len(key) < rootAt+rootLen {
+			return nil, malformed(key)
+		}
+		a.Roots = append(a.Roots, slices.Concat(key[1:sliceKeyLen], key[rootAt:rootAt+rootLen]))
+		return key[:rootAt+rootLen], nil
+	})
+	return err
+}
+
+// review gives an operator a page of the list, or takes a page off it and says what that had. The copies of its roots go
+// when mail next finds that they are listed no more.
+func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	step := &pb.ScanStep{Releases: true}
+	tags := []byte{tagLost, tagPiece}
+	if q.For != pb.ScanQuestion_LIST {
+		if tags = []byte{tagDecided, tagLost, tagPiece, tagRoot}; s.scan().Stage != pb.Scan_DONE {
+			return ErrScanning
+		}
+	}
+	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {
+		key := it.Key()
+		tag := key[sliceKeyLen]
+		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
+			return key[:sliceKeyLen+1], nil // anyRoot sorts first
+		}
+		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag == tagDecided || tag == tagRoot {
+			return nil, nil
+		}
+		a.Forgotten = append(a.Forgotten, new(pb.Forgotten))
+		return nil, current(it, a.Forgotten[len(a.Forgotten)-1])
+	})
+	if err != nil || q.For == pb.ScanQuestion_LIST || s.desc.Epoch == 0 {
+		return err
+	}
+	return s.commitScan(step)
+}
