@@ -131,18 +131,24 @@ func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
 			break
 		}
 		r, err := s.recordOf(ownerOf(to), pair)
-		if err != nil {
+		var count pb.Count
+		if r == nil && err == nil {
+			_, err = s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count)
+		}
+		if err := s.checked(err); err != nil {
 			return err
+		} else if last := count.Last - count.Unrecorded; r == nil && last < pair.Number { // this shard has been recovered since it said so
+			pair.Number, pair.Position = last, count.Position
 		} else if r == nil {
 			rest := &pb.Forgotten{From: pair.From, To: pair.To, Number: pair.Number}
 			if pair.Number/seriesNumbers == pair.Above/seriesNumbers {
 				rest.Pieces = pair.Number - pair.Above
 			}
-			a.Forgotten, a.Pairs = append(a.Forgotten, rest), a.Pairs[1:]
-			continue
+			a.Forgotten, pair.Number = append(a.Forgotten, rest), 0
+		} else {
+			a.Forgotten, read = append(a.Forgotten, traced(pair, r.Number, r, r.Root, r.Way)), read+len(r.Body)
+			pair.Number, pair.Position = r.Number-r.Between-1, r.Previous
 		}
-		a.Forgotten, read = append(a.Forgotten, traced(pair, r.Number, r, r.Root, r.Way)), read+len(r.Body)
-		pair.Number, pair.Position = r.Number-r.Between-1, r.Previous
 		if a.Pairs[0] = pair; pair.Number <= pair.Above {
 			a.Pairs = a.Pairs[1:]
 		}

@@ -2,6 +2,9 @@ package api
 
 import "github.com/keelhaul/keelhaul/internal/base/ident"
 
+// ScansVersion is the first cluster version in which a recovered shard scans for the mail that it has forgotten.
+const ScansVersion = 11
+
 // MailHold is a recovered shard whose mail waits.
 type MailHold struct {
 	Shard  ident.Shard `json:"shard"`
