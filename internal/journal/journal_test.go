@@ -344,7 +344,9 @@ func TestMailIsTakenInOrderAndOnce(t *testing.T) {
 		want(a, 5, false, journal.Early)
 		turn := fee("after")
 		w.Must(<-w.begin(w.activate(recovered, box), turn))
-		want(a, turn.Mail[0].Number, true, journal.Next)
+		forgotten, err := journal.Scanner{Session: recovered, Peers: recovered.Answer, Waits: func(ident.Slice, error) {}}.List()
+		w.Must(err)
+		want(a, forgotten.Series(charges)+turn.Mail[0].Number, true, journal.Next)
 		if recovered.Token() < 1<<32 {
 			t.Errorf("token %d may have been used by a lost replica", recovered.Token())
 		}

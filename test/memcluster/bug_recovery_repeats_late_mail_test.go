@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -32,7 +33,7 @@ func TestBugRecoveryRepeatsLateMail(t *testing.T) {
 	}, shortRetention)
 }
 
-// As [TestBugRecoveryLosesKeptMail], but the recovery comes after the retention.
+// As [TestBugRecoveryLosesKeptMail], but the recovery comes after the retention. The lost charge can then not be traced, so the kept one waits for a release.
 func TestBugLateRecoveryLosesKeptMail(t *testing.T) {
 	withFeeLossOf(t, freight.Shipments, "shipment", func(f *feeLoss) {
 		f.cutOffHostWith("kept")
@@ -40,6 +41,12 @@ func TestBugLateRecoveryLosesKeptMail(t *testing.T) {
 		time.Sleep(pastRetention)
 		f.recover()
 		f.fee("kept")
+		if _, charges := f.books(); charges != 2 {
+			t.Errorf("before the release, %d fees were charged", charges)
+		}
+		if released := f.releaseMail(); len(released) != 1 || released[0].Kind != api.Untraced || released[0].Count != 1 {
+			t.Errorf("the release was of %+v", released)
+		}
 		if fees, charges := f.books(); fees != 2 {
 			t.Fatalf("the story failed: %d fees", fees)
 		} else if charges != 3 {

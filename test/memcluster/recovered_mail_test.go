@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -138,6 +139,38 @@ func TestRecoveredReceiverLosesOnlyTheMailOfItsLostTurns(t *testing.T) {
 		f.recover()
 		f.fee("after")
 		if fees, charges := f.books(); fees != 3 || charges != 2 {
+			t.Errorf("%d fees were charged %d times", fees, charges)
+		}
+	})
+}
+
+func (f *feeLoss) releaseMail() (released []api.Forgotten) {
+	for page := (api.ForgottenList{}); ; {
+		status, body := lastCopyAsk(f.Cluster, f.through, "POST", "/v1/mail/release", "", fmt.Sprintf(`{"after": %q}`, page.Next))
+		if page = (api.ForgottenList{}); status != http.StatusOK || json.Unmarshal([]byte(body), &page) != nil {
+			f.t.Fatalf("the release failed: %s", body)
+		} else if released = append(released, page.Mail...); page.Next == "" {
+			return released
+		}
+	}
+}
+
+// The list goes into the backup, and so into other shards. The restore itself casts no doubt on the new fee.
+func TestForgottenMailIsKnownAfterARestore(t *testing.T) {
+	withFeeLoss(t, "shipment", func(f *feeLoss) {
+		f.fee("first")
+		f.fee("second")
+		f.recover()
+		f.fee("first")
+		time.Sleep(time.Second)
+		store, err := backup.OpenStore(t.TempDir())
+		f.Must(err)
+		f.Nodes = slices.DeleteFunc(f.Nodes, func(n *memcluster.Node) bool { return slices.Contains(f.lost, n) })
+		f.ReplaceByBackup(store)
+		for _, id := range []string{"second", "new"} {
+			f.fee(id)
+		}
+		if fees, charges := f.books(); fees != 4 || charges != 4 {
 			t.Errorf("%d fees were charged %d times", fees, charges)
 		}
 	})
