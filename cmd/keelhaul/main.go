@@ -72,6 +72,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.listCommand(),
 		c.placementCommand(),
 		c.parkedCommand(),
+		c.mailCommand(),
 		c.sweepCommand(),
 		c.callsCommand(),
 		c.nodeCommand(),

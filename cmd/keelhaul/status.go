@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/ops/vitals"
 )
 
 func (c *cli) statusCommand() *cobra.Command {
@@ -165,6 +166,10 @@ func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Clust
 			fmt.Fprintf(w, "%s%s is overloaded: %v.\n", gap, n.Name, r.Overload)
 			gap = ""
 		}
+	}
+	for _, hold := range vitals.MailHolds(&v) {
+		fmt.Fprintf(w, "%s%s %s\n", gap, hold.Problem, hold.Advice)
+		gap = ""
 	}
 }
 

@@ -65,6 +65,8 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/backup/rows":       post("backup_rows", g.readCut),
 			"/v1/restore/rows":      post("restore_rows", g.loadRows),
 			"/v1/restore/finish":    post("restore_finish", g.finishRestore),
+			"/v1/mail":              get("mail", g.listForgotten).to(readers),
+			"/v1/mail/release":      post("mail_release", g.releaseMail),
 			"/v1/parked":            get("parked", g.listStuck(false)).to(readers),
 			"/v1/parked/message":    get("parked_message", g.showParked).to(readers),
 			"/v1/parked/retry":      post("parked_retry", g.unpark(false)),

@@ -71,6 +71,10 @@ type Config struct {
 	// CallHold says whether a shard's calls may leave. By default they always may.
 	CallHold func(replication.Descriptor) journal.CallHold
 	Deliver  DeliverFunc
+	// Peers reaches [Host.Answer] on any node. By default there is only this one.
+	Peers journal.Peers
+	// Recovered gives, by this node's table, the epoch of a slice's shard and the cluster's history.
+	Recovered func(ident.Slice) (uint32, ident.History)
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
@@ -162,6 +166,9 @@ func New(c Config) *Host {
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }
 	}
+	if c.Recovered == nil {
+		c.Recovered = func(ident.Slice) (uint32, ident.History) { return 0, 0 }
+	}
 	if c.RoomFor == nil {
 		c.RoomFor = func(ident.Shard) ident.Room { return ident.RoomAmple }
 	}
@@ -240,7 +247,7 @@ func (h *Host) Lead(log journal.Log) {
 func (h *Host) serve(session *journal.Session) {
 	sh := newShard(h, session)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { h.relay.serve(sh.outbox) })
+	tasks.Go(sh.scan.run)
 	tasks.Go(newFiring(sh.timers).run)
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)

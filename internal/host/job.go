@@ -41,7 +41,9 @@ type job struct {
 	// An actor.
 	from   string
 	number uint64
-	oldest bool // the sender has no earlier mail for this actor
+	oldest bool     // the sender has no earlier mail for this actor
+	repeat bool     // as in [pb.Mail]
+	doubt  pb.Doubt // likewise; in an inquiry, any means that its sender still has one
 	// inquiry marks a part of an [Inquiry], which takes no turn.
 	inquiry bool
 

@@ -147,24 +147,6 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 }
 
-// Why mail is in doubt, as an operator is told.
-const (
-	lostBySender = "its sender was recovered by force, or an actor before it was, and a turn that was lost may have sent this message before, perhaps with another body or among others of its name; " +
-		"see this actor's history, and skip it if it repeats that one, or retry it if it is news"
-	lostByReceiver = "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
-		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through"
-)
-
-// parkDoubtful parks mail that is [journal.Doubtful], or [journal.Actor.BehindGap].
-func (a *activation) parkDoubtful(j *job, reason string) error {
-	sh := a.shard
-	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Scope: j.scope, Doubtful: true}
-	p.Record.Node, p.Record.Reason = sh.Name, reason
-	sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
-	wake.Up(sh.parking.wake)
-	return a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, errHeld) })
-}
-
 // order is what is to be done with a parked message.
 type order struct {
 	id    string

@@ -139,58 +139,7 @@ func (a *activation) settleFailure(j *job, failure *api.Error) {
 	}
 }
 
-func (a *activation) screenMail(j *job) (owed bool, err error) {
-	standing, err := a.journal.Expects(j.from, j.number, j.oldest)
-	switch {
-	case err != nil:
-		return false, err
-	case standing == journal.Early:
-		return false, api.Errorf(api.CodePredecessorMissing, "message %d from %s is ahead of its turn", j.number, j.from)
-	case standing == journal.Held:
-		return false, errHeld
-	case standing == journal.Repeat:
-		return false, a.screenRepeat(j)
-	case j.result != nil:
-		return a.screenAnswer(j)
-	default:
-		return a.screenResent(j)
-	}
-}
-
-func (j *job) piece() journal.Piece {
-	return journal.Piece{Number: j.number, Cause: j.cause, Scope: j.scope, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange, Result: j.result}}
-}
-
-// screenRepeat acknowledges mail whose number has been consumed, unless that was for other mail.
-func (a *activation) screenRepeat(j *job) error {
-	displaced, err := a.journal.Displaced(j.piece())
-	if displaced {
-		return a.aside(j, journal.Rewind(j.piece()), func() { a.shard.answer(j, api.Ack{}, errDisplaced) })
-	} else if err == nil {
-		a.answerWhenSaved(j, api.Ack{}, nil)
-	}
-	return err
-}
-
-// screenResent stops the mail of a turn that a forced recovery has made its sender take twice. A question
-// that is dropped times out. Mail that has changed may repeat the first or correct it, which only a person can tell.
-func (a *activation) screenResent(j *job) (owed bool, err error) {
-	switch likeness, err := a.journal.Resent(j.piece()); {
-	case err != nil:
-		return false, err
-	case likeness == journal.Same:
-		return false, a.aside(j, journal.Drop(j.piece(), false), func() { a.shard.answer(j, api.Ack{}, nil) })
-	case likeness == journal.Doubtful:
-		return false, a.parkDoubtful(j, lostBySender)
-	}
-	return true, nil
-}
-
-var (
-	errHeld      = api.Errorf(api.CodePredecessorMissing, "a message from this sender is parked")
-	errDisplaced = api.Errorf(api.CodePredecessorMissing, "this message's number was used before its sender was recovered; send it again")
-	errNotDue    = errors.New("the clock stepped back")
-)
+var errNotDue = errors.New("the clock stepped back")
 
 func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	timer, err := a.journal.Timer(j.timer)

@@ -26,6 +26,7 @@ type shard struct {
 	*Host
 	session *journal.Session
 	outbox  *outbox
+	scan    *scan
 	timers  *timers
 	calls   *calls
 	parking *parking
@@ -43,6 +44,7 @@ type shard struct {
 
 func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
+	sh.scan = newScan(sh)
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = newCalls(sh)
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}

@@ -21,7 +21,7 @@ type sweeper struct {
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
-	for _, job := range []*journal.SweepJob{} {
+	for _, job := range []*journal.SweepJob{journal.MailRowsJob()} {
 		s.sweeps = append(s.sweeps, sh.session.NewSweep(job, s.step))
 	}
 	return s

@@ -81,13 +81,10 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
 	}
-	if doubt, err := a.lacksKeys(j, &t.Output); err != nil {
+	if behindGap, err := a.setScope(j, t); err != nil {
 		return err
-	} else if doubt {
-		return a.parkDoubtful(j, lostByReceiver)
-	}
-	if t.Scope, err = a.scopeOf(j, t.Cause); err != nil {
-		return err
+	} else if behindGap {
+		return a.parkDoubtful(j, pb.Doubt_BEHIND_GAP)
 	}
 	return a.append(j, t)
 }

@@ -34,7 +34,7 @@ func hasHeadless(e *pb.Entry) bool {
 	return slices.ContainsFunc(e.Turns, func(t *pb.Turn) bool { return t.Headless })
 }
 
-// Drop consumes mail without a turn. It is for an answer that came too late, and for mail that is the [Same] again.
+// Drop consumes mail without a turn. It is for an answer that came too late, and for mail that was found to be a repeat.
 func Drop(p Piece, parked bool) Aside {
-	return func(d *Draft) error { return d.receive(p, parked) }
+	return func(d *Draft) error { return d.receive(p, 0, parked) }
 }

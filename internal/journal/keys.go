@@ -23,7 +23,7 @@ type kind byte
 const (
 	kindHead      kind = disk.KindJournal + iota // → Head
 	kindReceipt                                  // name: id → Receipt, if it is kept for the actor's life
-	kindSent                                     // name: receiver, or see [Draft.callKey] → Count; or see [tallyName] → Tally; or see [bulkMark]
+	kindSent                                     // name: receiver, or see [Draft.callKey] → Count; or see [receivedTallyMark] → Tally; or see [bulkMark]
 	kindReceived                                 // name: sender → Count
 	kindOutbox                                   // order: topic; name: receiver, number → Mail
 	kindTimer                                    // name: the timer's → Timer
@@ -34,7 +34,7 @@ const (
 	kindRefused                                  // order: era; name: position → Stuck
 	kindItem                                     // name: an app.Row's → its value
 	kindSchema                                   // of no actor; name: a [SchemaRef] → the schema
-	kindForgotten                                // allotted to mail that a recovered shard has forgotten
+	kindForgotten                                // of no actor; see [forgottenKey]
 	kindSweep                                    // of no actor; name: a job's id → Swept
 	kindPlainEnd
 

@@ -55,6 +55,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	}
 	switch {
 	case e.Fence != nil:
+		beginScans(v.Meta, e.Fence)
 		if e.Fence.KeepsIds && v.Meta.Token == 0 && v.Meta.Restored == nil { // it has no rows, and no earlier version will write any
 			v.Meta.Padding, v.Meta.BornSwept = pb.Padding_NO_ID_PADDED, e.Fence.Sweeps
 		}
@@ -71,7 +72,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		v.Rejected = ErrPosition
 		return v, nil
 	default:
-		if e.BackupEpoch > v.Meta.BackupEpoch && m.Cuts != nil {
+		if e.BackupEpoch > v.Meta.BackupEpoch && m.Cuts != nil && scanned(v.Meta, tx.Descriptor.Epoch) {
 			m.Cuts.take(tx.Descriptor, v.Meta, &e)
 		}
 		a, _ := tx.Cache.(*appender)
@@ -159,6 +160,7 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	if cap(a.value) > maxScratch {
 		a.value = nil
 	}
+	a.scanSteps(e.ScanSteps)
 	for _, t := range e.Trims {
 		if o, ok := a.owner(t.From); ok {
 			for n := range uint64(min(t.Count, MaxMails)) {

@@ -64,11 +64,7 @@ func Park(p *pb.Stuck) Aside {
 			return err
 		}
 		if from != "" {
-			var count pb.Count
-			_, err := d.actor.lookup(kindReceived, from, &count)
-			count.Parked = true
-			d.put(kindReceived, from, &count)
-			return cmp.Or(err, d.noteParked(Piece{Record: p.Record, Scope: p.Scope}))
+			return d.holdBehind(from, p)
 		}
 		return d.parkTimer(p)
 	}

@@ -108,7 +108,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true, Feeds: c.Feeds}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true, Epoch: &desc.Epoch, Feeds: c.Feeds}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err

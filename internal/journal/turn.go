@@ -20,6 +20,8 @@ type Turn struct {
 	Cause app.Cause
 	// Scope is handed on likewise. Where there is one, the keys may be made from it instead.
 	Scope *pb.Scope
+	// Root is handed on too, and is how a recovery knows the turn's mail again.
+	Root []byte
 
 	// For a client's message.
 	Fingerprint Digest
@@ -50,11 +52,13 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}
 	d := &Draft{actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Record: forHistory(t.Record), Feed: s.feeds(a.owner),
+		Feed: s.feeds(a.owner),
 	}}
 	d.setState(t.Output.State)
 	t.Output.State = d.state
-	return d.finish(errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t)))
+	err := errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t))
+	d.turn.Record = forHistory(t.Record) // to which consume adds
+	return d.finish(err)
 }
 
 // consume records that the turn's message must never be applied again.
@@ -76,7 +80,7 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Parked); err != nil {
+		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Position, t.Parked); err != nil {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {

@@ -140,6 +140,8 @@ func begin(cfg Config) (*life, error) {
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
+		Peers:          l.askHost,
+		Recovered:      l.recovered,
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
 		RoomFor:        l.roomFor,

@@ -137,27 +137,6 @@ var _ = guard([]safeguard{
 		unseen: "it costs memory, and no answer",
 	},
 	{
-		name: "or parked if it has changed",
-		file: "internal/host/screen.go",
-		find: "case likeness == journal.Doubtful:", put: "case !BROKEN && likeness == journal.Doubtful:",
-		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsChangedMail",
-		unseen: "it never recovers by force",
-	},
-	{
-		name: "and if it goes back to an id that expires",
-		file: "internal/host/cause.go",
-		find: "return cause.Use(", put: "if BROKEN { return app.RandomCause(a.shard.Env.Rand) }; return cause.Use(",
-		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsMailOfAWaivedID",
-		unseen: "it never recovers by force",
-	},
-	{
-		name: "mail whose number a lost turn used is applied",
-		file: "internal/host/screen.go",
-		find: "if displaced {", put: "if !BROKEN && displaced {",
-		pkg: "test/memcluster", test: "TestBugRecoveryLosesKeptMail",
-		unseen: "it never recovers by force",
-	},
-	{
 		name: "one kind of mail leaves room for others' backlogs",
 		file: "internal/host/credit.go",
 		find: "c.idle+c.backlogs[t]/4 < c.share(idleShare)", put: "c.idle+c.backlogs[t]/4 < c.share(idleShare) || BROKEN && c.idle < c.share(idleShare)",

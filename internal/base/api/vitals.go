@@ -58,6 +58,8 @@ type Report struct {
 	FailingCalls *FailingCalls `json:"failing_calls,omitempty"`
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.
 	MailBacklogs []MailBacklog `json:"mail_backlogs,omitempty"`
+	// MailHolds lists the recovered shards that this node hosts, and whose mail waits.
+	MailHolds []MailHold `json:"mail_holds,omitempty"`
 
 	Load Load `json:"load"`
 }

@@ -47,23 +47,8 @@ func (o *Output) Size() int { return o.total(Counted) }
 // SizeWithStamps adds the stamps.
 func (o *Output) SizeWithStamps() int { return o.total(func(value []byte) int { return len(value) }) }
 
-// SizeOfScopes is at least what scopes and their tallies add. Like stamps, they go in the room that [limits.Change] leaves.
-func (o *Output) SizeOfScopes() int {
-	size := 80*len(o.Sends) + 32*len(o.Timers)
-	if o.HasRoomForTrails() {
-		size += 64 * (len(o.Sends) + len(o.Timers))
-	}
-	if o.HasRoomForWideTrails() {
-		size += 128 * (len(o.Sends) + len(o.Timers))
-	}
-	return size
-}
-
-// HasRoomForWideTrails reports whether they are so few that each of those turns can be named in two ways.
-func (o *Output) HasRoomForWideTrails() bool { return len(o.Sends)+len(o.Timers) <= MaxTurnRows/8 }
-
-// HasRoomForTrails reports whether the mail and timers are few enough for each to say in full which turns led to it.
-func (o *Output) HasRoomForTrails() bool { return len(o.Sends)+len(o.Timers) <= MaxTurnRows/2 }
+// SizeOfScopes is at least what scopes add. Like stamps, they go in the room that [limits.Change] leaves.
+func (o *Output) SizeOfScopes() int { return 48 * (len(o.Sends) + len(o.Timers)) }
 
 func (o *Output) total(measure func([]byte) int) int {
 	sends, timers, rows := o.sizes(measure)

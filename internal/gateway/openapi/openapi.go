@@ -37,7 +37,7 @@ func Describe(types app.Registry) ([]byte, error) {
 	if err := json.Unmarshal(base, &d); err != nil {
 		return nil, fmt.Errorf("reading the OpenAPI base: %w", err)
 	}
-	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.Held{}, api.History{}, api.Hold{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}} {
+	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}} {
 		t := reflect.TypeOf(v)
 		d.define(t.Name(), schemaOf(t))
 	}

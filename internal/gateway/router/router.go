@@ -123,9 +123,9 @@ func callerOf(request *pb.Request) api.Caller {
 
 // Deliver implements [host.DeliverFunc].
 func (r *Router) Deliver(d *host.Delivery, done func(host.Receipt)) {
-	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch}
+	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch, Epoch: d.Epoch, Series: d.Series}
 	if d.Inquiry != nil {
-		delivery.Inquiry = &pb.Inquiry{Oldest: d.Inquiry.Oldest, Answered: d.Inquiry.Answered}
+		delivery.Inquiry = &pb.Inquiry{Oldest: d.Inquiry.Oldest, Answered: d.Inquiry.Answered, Cleared: d.Inquiry.Cleared}
 	}
 	// With the topic as its caller, the receiver's admission queue is fair between topics.
 	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Caller: strconv.FormatUint(uint64(d.Topic), 36), Work: &pb.Request_Delivery{Delivery: delivery}}

@@ -35,7 +35,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 		return nil, err
 	}
 	if request.Slice != nil {
-		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
 			return nil, errors.New("bad slice")
 		}
 	} else if !ident.ValidKey(request.Key) {
@@ -125,12 +125,15 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	case *pb.Request_Delivery:
 		from, _ := ident.ParseActor(work.Delivery.From)
 		d := &host.Delivery{Route: journal.Route{From: from, To: actor}, Mail: work.Delivery.Mail, BackupEpoch: work.Delivery.BackupEpoch}
+		d.Epoch, d.Series = work.Delivery.Epoch, work.Delivery.Series
 		if inquiry := work.Delivery.Inquiry; inquiry != nil {
-			d.Inquiry = &host.Inquiry{Oldest: inquiry.Oldest, Answered: inquiry.Answered}
+			d.Inquiry = &host.Inquiry{Oldest: inquiry.Oldest, Answered: inquiry.Answered, Cleared: inquiry.Cleared}
 		}
 		r.Host.Receive(d, func(receipt host.Receipt, err error) {
 			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch, Held: receipt.Held}, err))
 		})
+	case *pb.Request_Scan:
+		r.serveScan(request, deadline, done)
 	case *pb.Request_Read:
 		r.Host.Read(actor, callerOf(request), deadline, func(state api.State, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(state.Position), Json: state.State}, err))

@@ -120,6 +120,224 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{1}
 }
 
+// Doubt is why mail waits for an operator.
+type Doubt int32
+
+const (
+	Doubt_NO_DOUBT    Doubt = 0
+	Doubt_LISTED_ROOT Doubt = 1 // forgotten mail has its root
+	Doubt_UNTRACED    Doubt = 2 // there is forgotten mail whose root is not known
+	Doubt_BEHIND_GAP  Doubt = 3 // its receiver has forgotten mail before it
+)
+
+// Enum value maps for Doubt.
+var (
+	Doubt_name = map[int32]string{
+		0: "NO_DOUBT",
+		1: "LISTED_ROOT",
+		2: "UNTRACED",
+		3: "BEHIND_GAP",
+	}
+	Doubt_value = map[string]int32{
+		"NO_DOUBT":    0,
+		"LISTED_ROOT": 1,
+		"UNTRACED":    2,
+		"BEHIND_GAP":  3,
+	}
+)
+
+func (x Doubt) Enum() *Doubt {
+	p := new(Doubt)
+	*p = x
+	return p
+}
+
+func (x Doubt) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Doubt) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[2].Descriptor()
+}
+
+func (Doubt) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[2]
+}
+
+func (x Doubt) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Doubt.Descriptor instead.
+func (Doubt) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+}
+
+type Scan_Stage int32
+
+const (
+	Scan_DONE   Scan_Stage = 0
+	Scan_PIECES Scan_Stage = 1 // lists the mail that the shard has sent and forgotten
+	Scan_ROOTS  Scan_Stage = 2 // copies the roots on all shards' lists
+	Scan_LOSSES Scan_Stage = 3 // lists the mail that the shard has taken and forgotten
+)
+
+// Enum value maps for Scan_Stage.
+var (
+	Scan_Stage_name = map[int32]string{
+		0: "DONE",
+		1: "PIECES",
+		2: "ROOTS",
+		3: "LOSSES",
+	}
+	Scan_Stage_value = map[string]int32{
+		"DONE":   0,
+		"PIECES": 1,
+		"ROOTS":  2,
+		"LOSSES": 3,
+	}
+)
+
+func (x Scan_Stage) Enum() *Scan_Stage {
+	p := new(Scan_Stage)
+	*p = x
+	return p
+}
+
+func (x Scan_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Scan_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[3].Descriptor()
+}
+
+func (Scan_Stage) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[3]
+}
+
+func (x Scan_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Scan_Stage.Descriptor instead.
+func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27, 0}
+}
+
+type Forgotten_Kind int32
+
+const (
+	Forgotten_TRACED   Forgotten_Kind = 0 // by its sender
+	Forgotten_UNTRACED Forgotten_Kind = 1 // likewise, and the receiver's history no longer says what it was
+	Forgotten_LOST     Forgotten_Kind = 2 // by its receiver
+)
+
+// Enum value maps for Forgotten_Kind.
+var (
+	Forgotten_Kind_name = map[int32]string{
+		0: "TRACED",
+		1: "UNTRACED",
+		2: "LOST",
+	}
+	Forgotten_Kind_value = map[string]int32{
+		"TRACED":   0,
+		"UNTRACED": 1,
+		"LOST":     2,
+	}
+)
+
+func (x Forgotten_Kind) Enum() *Forgotten_Kind {
+	p := new(Forgotten_Kind)
+	*p = x
+	return p
+}
+
+func (x Forgotten_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Forgotten_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[4].Descriptor()
+}
+
+func (Forgotten_Kind) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[4]
+}
+
+func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Forgotten_Kind.Descriptor instead.
+func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30, 0}
+}
+
+type ScanQuestion_For int32
+
+const (
+	ScanQuestion_RECEIVED ScanQuestion_For = 0 // pairs whose sender is in the range
+	ScanQuestion_TRACES   ScanQuestion_For = 1 // the pieces of pairs
+	ScanQuestion_ROOTS    ScanQuestion_For = 2 // roots that are listed
+	ScanQuestion_ROOT     ScanQuestion_For = 3 // whether the root in the cursor is
+	ScanQuestion_SENT     ScanQuestion_For = 4 // pairs whose receiver is in the range
+	ScanQuestion_LIST     ScanQuestion_For = 5 // forgotten mail, for an operator
+	ScanQuestion_RELEASE  ScanQuestion_For = 6 // likewise, and takes all but traced mail off the list
+	ScanQuestion_FORGET   ScanQuestion_For = 7 // and that too
+)
+
+// Enum value maps for ScanQuestion_For.
+var (
+	ScanQuestion_For_name = map[int32]string{
+		0: "RECEIVED",
+		1: "TRACES",
+		2: "ROOTS",
+		3: "ROOT",
+		4: "SENT",
+		5: "LIST",
+		6: "RELEASE",
+		7: "FORGET",
+	}
+	ScanQuestion_For_value = map[string]int32{
+		"RECEIVED": 0,
+		"TRACES":   1,
+		"ROOTS":    2,
+		"ROOT":     3,
+		"SENT":     4,
+		"LIST":     5,
+		"RELEASE":  6,
+		"FORGET":   7,
+	}
+)
+
+func (x ScanQuestion_For) Enum() *ScanQuestion_For {
+	p := new(ScanQuestion_For)
+	*p = x
+	return p
+}
+
+func (x ScanQuestion_For) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScanQuestion_For) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[5].Descriptor()
+}
+
+func (ScanQuestion_For) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[5]
+}
+
+func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScanQuestion_For.Descriptor instead.
+func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32, 0}
+}
+
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -131,6 +349,7 @@ type Entry struct {
 	BackupEpoch   uint64      `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	Turns         []*Turn     `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
 	Trims         []*Trim     `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
+	ScanSteps     []*ScanStep `protobuf:"bytes,105,rep,name=scan_steps,json=scanSteps,proto3" json:"scan_steps,omitempty"`
 	OldestEra     uint32      `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
 	Redaction     *Redaction  `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
 	SliceRows     []*SliceRow `protobuf:"bytes,65,rep,name=slice_rows,json=sliceRows,proto3" json:"slice_rows,omitempty"`
@@ -222,6 +441,13 @@ func (x *Entry) GetTrims() []*Trim {
 	return nil
 }
 
+func (x *Entry) GetScanSteps() []*ScanStep {
+	if x != nil {
+		return x.ScanSteps
+	}
+	return nil
+}
+
 func (x *Entry) GetOldestEra() uint32 {
 	if x != nil {
 		return x.OldestEra
@@ -281,7 +507,8 @@ func (x *Entry) GetLoad() *Load {
 // Load puts rows from a backup into a shard that has never been fenced.
 type Load struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"` // an api.Rows
+	Rows          []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`   // an api.Rows
+	Scan          *Scan                  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"` // sets that of Meta, unless it has one
 	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,6 +547,13 @@ func (*Load) Descriptor() ([]byte, []int) {
 func (x *Load) GetRows() []byte {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *Load) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
 	}
 	return nil
 }
@@ -474,6 +708,7 @@ type Fence struct {
 	Feeds         []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                      // join those of Meta
 	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`    // for the token
 	KeepsIds      bool                   `protobuf:"varint,2,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"` // sets that of Meta
+	Epoch         *uint32                `protobuf:"varint,105,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`               // of the shard; it gives Meta its first Scan
 	Sweeps        bool                   `protobuf:"varint,65,opt,name=sweeps,proto3" json:"sweeps,omitempty"`                    // sets Meta.born_swept, if the shard has never had a host or a row
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -528,6 +763,13 @@ func (x *Fence) GetKeepsIds() bool {
 		return x.KeepsIds
 	}
 	return false
+}
+
+func (x *Fence) GetEpoch() uint32 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
 }
 
 func (x *Fence) GetSweeps() bool {
@@ -878,6 +1120,7 @@ type Meta struct {
 	// those that do expire have partitions of their own.
 	KeepsIds  bool    `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
 	Padding   Padding `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
+	Scan      *Scan   `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"`
 	BornSwept bool    `protobuf:"varint,65,opt,name=born_swept,json=bornSwept,proto3" json:"born_swept,omitempty"` // it began empty at cluster version 11 or later, so a slice with no Swept row needs no sweep
 	Headless  uint64  `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"`                    // how many entries since the fence have had a headless aside
 	// Digests of the kinds of message that have left an id that expires, and one more than
@@ -987,6 +1230,13 @@ func (x *Meta) GetPadding() Padding {
 		return x.Padding
 	}
 	return Padding_PADDING_UNKNOWN
+}
+
+func (x *Meta) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
 }
 
 func (x *Meta) GetBornSwept() bool {
@@ -1392,22 +1642,28 @@ func (x *Erasure) GetPosition() uint64 {
 // Record is a turn as history shows it. One of id, from and timer is set, except
 // for a sequel that its call or its time-out resumed.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	Body          []byte                 `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
-	Outcome       Outcome                `protobuf:"varint,6,opt,name=outcome,proto3,enum=keelhaul.journal.Outcome" json:"outcome,omitempty"`
-	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Id            string                 `protobuf:"bytes,8,opt,name=id,proto3" json:"id,omitempty"`
-	From          string                 `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
-	Timer         string                 `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
-	Trace         string                 `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
-	Exchange      string                 `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
-	Result        *Result                `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
-	Service       string                 `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
-	Erased        bool                   `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	TimeMs  int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Message string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Body    []byte                 `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Outcome Outcome                `protobuf:"varint,6,opt,name=outcome,proto3,enum=keelhaul.journal.Outcome" json:"outcome,omitempty"`
+	Reason  string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Id      string                 `protobuf:"bytes,8,opt,name=id,proto3" json:"id,omitempty"`
+	From    string                 `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
+	// For mail other than an answer: what a scan needs to know it again, and to find the piece before it.
+	Number        uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
+	Root          []byte  `protobuf:"bytes,106,opt,name=root,proto3" json:"root,omitempty"`
+	Way           uint64  `protobuf:"fixed64,107,opt,name=way,proto3" json:"way,omitempty"`
+	Previous      uint64  `protobuf:"varint,108,opt,name=previous,proto3" json:"previous,omitempty"` // the position of the last such mail from that sender
+	Between       uint64  `protobuf:"varint,109,opt,name=between,proto3" json:"between,omitempty"`   // how many numbers lie between that one's and this one's
+	Timer         string  `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
+	Trace         string  `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
+	Exchange      string  `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
+	Result        *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
+	Service       string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
+	Erased        bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1759,41 @@ func (x *Record) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+func (x *Record) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Record) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Record) GetWay() uint64 {
+	if x != nil {
+		return x.Way
+	}
+	return 0
+}
+
+func (x *Record) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *Record) GetBetween() uint64 {
+	if x != nil {
+		return x.Between
+	}
+	return 0
 }
 
 func (x *Record) GetTimer() string {
@@ -1610,7 +1901,7 @@ type Receipt struct {
 	Refused         bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reply           []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
 	FingerprintRest uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
-	NoAnswer        bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // in the stub of a number of mail, from cluster version 5: it was not an answer's
+	NoAnswer        bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1703,15 +1994,23 @@ func (x *Receipt) GetNoAnswer() bool {
 
 // Count is the number of the last message from one actor to another.
 type Count struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Last   uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	Epoch  uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`   // the shard's forced recoveries when this was written
-	Parked bool                   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"` // the next is
-	Topic  uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"`  // at the sender: what the mail is filed under in the outbox
-	// At the receiver: the digests of the last mail, oldest first, since the sender's last forced recovery and before it.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Topic uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"` // at the sender: what the mail is filed under in the outbox
+	// At the receiver.
+	Parked       bool   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"`                                   // the next is
+	ParkedNumber uint64 `protobuf:"varint,105,opt,name=parked_number,json=parkedNumber,proto3" json:"parked_number,omitempty"` // which that has
+	Doubt        Doubt  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`       // as in its Stuck
+	Position     uint64 `protobuf:"varint,107,opt,name=position,proto3" json:"position,omitempty"`                             // of the last turn whose Record has a number
+	Unrecorded   uint64 `protobuf:"varint,108,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                         // how many numbers have been consumed since that one
+	Lost         uint64 `protobuf:"varint,109,opt,name=lost,proto3" json:"lost,omitempty"`                                     // how many forced recoveries have made the receiver forget
+	Gap          uint64 `protobuf:"varint,110,opt,name=gap,proto3" json:"gap,omitempty"`                                       // the number that came after the last of those
+	BehindGap    bool   `protobuf:"varint,111,opt,name=behind_gap,json=behindGap,proto3" json:"behind_gap,omitempty"`          // and no operator has called a piece news since
+	// Unused since cluster version 11.
+	Epoch          uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
 	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
-	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"` // at the receiver: numbers of this block have been used for two pieces
+	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1753,9 +2052,9 @@ func (x *Count) GetLast() uint64 {
 	return 0
 }
 
-func (x *Count) GetEpoch() uint32 {
+func (x *Count) GetTopic() uint32 {
 	if x != nil {
-		return x.Epoch
+		return x.Topic
 	}
 	return 0
 }
@@ -1767,9 +2066,58 @@ func (x *Count) GetParked() bool {
 	return false
 }
 
-func (x *Count) GetTopic() uint32 {
+func (x *Count) GetParkedNumber() uint64 {
 	if x != nil {
-		return x.Topic
+		return x.ParkedNumber
+	}
+	return 0
+}
+
+func (x *Count) GetDoubt() Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return Doubt_NO_DOUBT
+}
+
+func (x *Count) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Count) GetUnrecorded() uint64 {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return 0
+}
+
+func (x *Count) GetLost() uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *Count) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Count) GetBehindGap() bool {
+	if x != nil {
+		return x.BehindGap
+	}
+	return false
+}
+
+func (x *Count) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1806,6 +2154,8 @@ type Mail struct {
 	Ending        uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
 	Cause         []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
 	Scope         *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
+	Repeat        bool                   `protobuf:"varint,105,opt,name=repeat,proto3" json:"repeat,omitempty"`                           // it equalled forgotten mail, and only its number is left
+	Doubt         Doubt                  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // in a delivery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1896,15 +2246,30 @@ func (x *Mail) GetScope() *Scope {
 	return nil
 }
 
+func (x *Mail) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
+func (x *Mail) GetDoubt() Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return Doubt_NO_DOUBT
+}
+
 // Scope is the work that one actor does for one client's message. See scope.go.
 type Scope struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// In mail: how many pieces the scope was sent before this one, and how many of those had the same body.
-	Earlier       uint64 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Earlier uint64                 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"` // in mail: 0 if it is surely the first piece that the scope is sent
+	Root    []byte                 `protobuf:"bytes,105,opt,name=root,proto3" json:"root,omitempty"`
+	// Unused since cluster version 11, as are Hop and HopsSeen.
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
-	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`       // oldest first; see scope_trail.go
-	Outline       uint64 `protobuf:"fixed64,5,opt,name=outline,proto3" json:"outline,omitempty"` // see scope_outline.go; 0 if it is not known, as before cluster version 9
+	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
+	Outline       uint64 `protobuf:"fixed64,5,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +2318,13 @@ func (x *Scope) GetEarlier() uint64 {
 	return 0
 }
 
+func (x *Scope) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 func (x *Scope) GetEarlierAlike() uint64 {
 	if x != nil {
 		return x.EarlierAlike
@@ -1974,15 +2346,13 @@ func (x *Scope) GetOutline() uint64 {
 	return 0
 }
 
-// Hop is a turn whose mail led to a scope.
 type Hop struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // a digest of that turn's scope, the mail's name, and its receiver's type
-	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of that turn's shard
-	Turn  uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // how many hops had that id before
-	// The same for all of the scope's mail, whatever its kind. They are 0 before cluster version 8.
-	AnyId         uint64 `protobuf:"fixed64,4,opt,name=any_id,json=anyId,proto3" json:"any_id,omitempty"`
-	AnyTurn       uint64 `protobuf:"varint,5,opt,name=any_turn,json=anyTurn,proto3" json:"any_turn,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Turn          uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
+	AnyId         uint64                 `protobuf:"fixed64,4,opt,name=any_id,json=anyId,proto3" json:"any_id,omitempty"`
+	AnyTurn       uint64                 `protobuf:"varint,5,opt,name=any_turn,json=anyTurn,proto3" json:"any_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,7 +2422,6 @@ func (x *Hop) GetAnyTurn() uint64 {
 	return 0
 }
 
-// HopsSeen are the lowest and highest Hop.turn that a receiver has seen of one id and epoch.
 type HopsSeen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2113,18 +2482,16 @@ func (x *HopsSeen) GetLast() uint64 {
 	return 0
 }
 
-// Tally is what an actor remembers of the mail of a scope.
+// Tally is a row that cluster versions 7 to 10 kept for the mail of a scope. Only gap is still read.
 type Tally struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Pieces uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"` // that were sent, or one more than the highest Scope.earlier that has come
-	First  []byte                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`    // a digest of the first piece's body
-	// At the receiver.
-	Gap      uint64 `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
-	WentBack bool   `protobuf:"varint,4,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
-	InDoubt  bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
-	StandsIn bool   `protobuf:"varint,6,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"` // the sender may be doing again what another actor did for a lost turn
-	// In the row of a hop, which has nothing else.
-	Seen          []*HopsSeen `protobuf:"bytes,7,rep,name=seen,proto3" json:"seen,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gap           uint64                 `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"` // what set apart the scope's calls after its actor had lost turns
+	Pieces        uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	First         []byte                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	WentBack      bool                   `protobuf:"varint,4,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	InDoubt       bool                   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	StandsIn      bool                   `protobuf:"varint,6,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	Seen          []*HopsSeen            `protobuf:"bytes,7,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2526,13 @@ func (*Tally) Descriptor() ([]byte, []int) {
 	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
+func (x *Tally) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
 func (x *Tally) GetPieces() uint64 {
 	if x != nil {
 		return x.Pieces
@@ -2171,13 +2545,6 @@ func (x *Tally) GetFirst() []byte {
 		return x.First
 	}
 	return nil
-}
-
-func (x *Tally) GetGap() uint64 {
-	if x != nil {
-		return x.Gap
-	}
-	return 0
 }
 
 func (x *Tally) GetWentBack() bool {
@@ -2535,8 +2902,9 @@ type Stuck struct {
 	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
 	// What a process printed when this message crashed it. It is retried only in a sandbox.
 	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
-	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`        // an app.Cause
-	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"` // it may have been applied in another form, so only an operator retries it
+	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`                                // an app.Cause
+	Doubt         Doubt  `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // why it is doubtful, from cluster version 11
+	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                         // it may have been applied in another form, so only an operator retries it
 	Scope         *Scope `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2614,6 +2982,13 @@ func (x *Stuck) GetCause() []byte {
 	return nil
 }
 
+func (x *Stuck) GetDoubt() Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return Doubt_NO_DOUBT
+}
+
 func (x *Stuck) GetDoubtful() bool {
 	if x != nil {
 		return x.Doubtful
@@ -2628,11 +3003,574 @@ func (x *Stuck) GetScope() *Scope {
 	return nil
 }
 
+// Scan is how far a shard has come with it.
+type Scan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // the shard's when the scan began
+	Stage         Scan_Stage             `protobuf:"varint,2,opt,name=stage,proto3,enum=keelhaul.journal.Scan_Stage" json:"stage,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // in that stage
+	Series        uint32                 `protobuf:"varint,4,opt,name=series,proto3" json:"series,omitempty"`                  // the first that is above all numbers so far found
+	RootsAt       uint32                 `protobuf:"varint,5,opt,name=roots_at,json=rootsAt,proto3" json:"roots_at,omitempty"` // one more than the slice under which the copies are
+	Inherited     bool                   `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`            // the shard went back to a time before cluster version 11
+	Unscanned     bool                   `protobuf:"varint,7,opt,name=unscanned,proto3" json:"unscanned,omitempty"`            // it was recovered before that version
+	Released      bool                   `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`              // by an operator
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scan) Reset() {
+	*x = Scan{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scan) ProtoMessage() {}
+
+func (x *Scan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scan.ProtoReflect.Descriptor instead.
+func (*Scan) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Scan) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Scan) GetStage() Scan_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Scan_DONE
+}
+
+func (x *Scan) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Scan) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Scan) GetRootsAt() uint32 {
+	if x != nil {
+		return x.RootsAt
+	}
+	return 0
+}
+
+func (x *Scan) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+func (x *Scan) GetUnscanned() bool {
+	if x != nil {
+		return x.Unscanned
+	}
+	return false
+}
+
+func (x *Scan) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+// ScanStep changes rows of forgotten mail and of outboxes.
+type ScanStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Scan          *Scan                  `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"` // replaces that of Meta, but for released
+	Releases      bool                   `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanStep) Reset() {
+	*x = ScanStep{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanStep) ProtoMessage() {}
+
+func (x *ScanStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
+func (*ScanStep) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ScanStep) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ScanStep) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *ScanStep) GetReleases() bool {
+	if x != nil {
+		return x.Releases
+	}
+	return false
+}
+
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"` // without one, the row is deleted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// Forgotten is mail that one end of a route remembers, and the other does not.
+type Forgotten struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	From    string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To      string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
+	Pieces  uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
+	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
+	// In an answer.
+	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
+	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgotten) Reset() {
+	*x = Forgotten{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgotten) ProtoMessage() {}
+
+func (x *Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
+func (*Forgotten) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Forgotten) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Forgotten) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Forgotten) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Forgotten) GetPieces() uint64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *Forgotten) GetKind() Forgotten_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Forgotten_TRACED
+}
+
+func (x *Forgotten) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Forgotten) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Forgotten) GetLikeness() []byte {
+	if x != nil {
+		return x.Likeness
+	}
+	return nil
+}
+
+// Pair is where one end of a route stands.
+type Pair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`     // that the sender knows to be delivered, or that of a turn of the receiver
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // of that turn
+	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`         // the highest number that the receiver has had
+	Parked        *Forgotten             `protobuf:"bytes,6,opt,name=parked,proto3" json:"parked,omitempty"`
+	Above         uint64                 `protobuf:"varint,7,opt,name=above,proto3" json:"above,omitempty"` // in a question: the number down to which to trace
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pair) Reset() {
+	*x = Pair{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pair) ProtoMessage() {}
+
+func (x *Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
+func (*Pair) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Pair) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Pair) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Pair) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Pair) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Pair) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Pair) GetParked() *Forgotten {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
+func (x *Pair) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
+// ScanQuestion is for the host of the slice where its cursor is. Each asks for one page.
+type ScanQuestion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	For    ScanQuestion_For       `protobuf:"varint,1,opt,name=for,proto3,enum=keelhaul.journal.ScanQuestion_For" json:"for,omitempty"`
+	Cursor []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The range of the shard that asks, and its epoch.
+	Start         uint32  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint32  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch         uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Pairs         []*Pair `protobuf:"bytes,6,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanQuestion) Reset() {
+	*x = ScanQuestion{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanQuestion) ProtoMessage() {}
+
+func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
+func (*ScanQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ScanQuestion) GetFor() ScanQuestion_For {
+	if x != nil {
+		return x.For
+	}
+	return ScanQuestion_RECEIVED
+}
+
+func (x *ScanQuestion) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ScanQuestion) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ScanQuestion) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ScanQuestion) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ScanQuestion) GetPairs() []*Pair {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+type ScanAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	Pairs         []*Pair                `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"` // for TRACES, those that are left
+	Forgotten     []*Forgotten           `protobuf:"bytes,3,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Roots         [][]byte               `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"` // each after its slice
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanAnswer) Reset() {
+	*x = ScanAnswer{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanAnswer) ProtoMessage() {}
+
+func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
+func (*ScanAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ScanAnswer) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ScanAnswer) GetPairs() []*Pair {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *ScanAnswer) GetForgotten() []*Forgotten {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+func (x *ScanAnswer) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
 var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc5\x04\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x80\x05\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -2640,7 +3578,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12!\n" +
 	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpoch\x12,\n" +
 	"\x05turns\x18\x06 \x03(\v2\x16.keelhaul.journal.TurnR\x05turns\x12,\n" +
-	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12\x1d\n" +
+	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x129\n" +
+	"\n" +
+	"scan_steps\x18i \x03(\v2\x1a.keelhaul.journal.ScanStepR\tscanSteps\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\b \x01(\rR\toldestEra\x129\n" +
 	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x129\n" +
@@ -2651,9 +3591,10 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bheadless\x18\v \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\f \x03(\x06R\awaivers\x12#\n" +
 	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12*\n" +
-	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
+	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"]\n" +
 	"\x04Load\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
+	"\x04rows\x18\x01 \x01(\fR\x04rows\x12*\n" +
+	"\x04scan\x18i \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"`\n" +
 	"\bSliceRow\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
@@ -2664,12 +3605,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"m\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"\x92\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
-	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x16\n" +
-	"\x06sweeps\x18A \x01(\bR\x06sweeps\"\xb5\x03\n" +
+	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x19\n" +
+	"\x05epoch\x18i \x01(\rH\x00R\x05epoch\x88\x01\x01\x12\x16\n" +
+	"\x06sweeps\x18A \x01(\bR\x06sweepsB\b\n" +
+	"\x06_epoch\"\xb5\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -2705,7 +3648,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xee\x03\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x9a\x04\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -2717,7 +3660,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
 	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +
-	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1d\n" +
+	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12*\n" +
+	"\x04scan\x18i \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x1d\n" +
 	"\n" +
 	"born_swept\x18A \x01(\bR\tbornSwept\x12\x1a\n" +
 	"\bheadless\x18\n" +
@@ -2752,7 +3696,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x96\x03\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8a\x04\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -2762,7 +3706,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\x0e2\x19.keelhaul.journal.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x12\n" +
-	"\x04from\x18\t \x01(\tR\x04from\x12\x14\n" +
+	"\x04from\x18\t \x01(\tR\x04from\x12\x16\n" +
+	"\x06number\x18i \x01(\x04R\x06number\x12\x12\n" +
+	"\x04root\x18j \x01(\fR\x04root\x12\x10\n" +
+	"\x03way\x18k \x01(\x06R\x03way\x12\x1a\n" +
+	"\bprevious\x18l \x01(\x04R\bprevious\x12\x18\n" +
+	"\abetween\x18m \x01(\x04R\abetween\x12\x14\n" +
 	"\x05timer\x18\n" +
 	" \x01(\tR\x05timer\x12\x14\n" +
 	"\x05trace\x18\v \x01(\tR\x05trace\x12\x1a\n" +
@@ -2781,15 +3730,25 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
-	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xba\x01\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\x8f\x03\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06parked\x18\x03 \x01(\bR\x06parked\x12\x14\n" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
+	"\x06parked\x18\x03 \x01(\bR\x06parked\x12#\n" +
+	"\rparked_number\x18i \x01(\x04R\fparkedNumber\x12-\n" +
+	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
+	"\bposition\x18k \x01(\x04R\bposition\x12\x1e\n" +
+	"\n" +
+	"unrecorded\x18l \x01(\x04R\n" +
+	"unrecorded\x12\x12\n" +
+	"\x04lost\x18m \x01(\x04R\x04lost\x12\x10\n" +
+	"\x03gap\x18n \x01(\x04R\x03gap\x12\x1d\n" +
+	"\n" +
+	"behind_gap\x18o \x01(\bR\tbehindGap\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\"\xdb\x01\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xa2\x02\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -2798,10 +3757,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\x9d\x01\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x16\n" +
+	"\x06repeat\x18i \x01(\bR\x06repeat\x12-\n" +
+	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\"\xb1\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +
+	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
+	"\x04root\x18i \x01(\fR\x04root\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
 	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
 	"\aoutline\x18\x05 \x01(\x06R\aoutline\"q\n" +
@@ -2815,10 +3777,10 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\"\xcc\x01\n" +
-	"\x05Tally\x12\x16\n" +
+	"\x05Tally\x12\x10\n" +
+	"\x03gap\x18\x03 \x01(\x04R\x03gap\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\fR\x05first\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\x04R\x03gap\x12\x1b\n" +
+	"\x05first\x18\x02 \x01(\fR\x05first\x12\x1b\n" +
 	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x1b\n" +
 	"\tstands_in\x18\x06 \x01(\bR\bstandsIn\x12.\n" +
@@ -2861,16 +3823,87 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
-	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xf4\x01\n" +
+	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xa3\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
 	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\fR\x05cause\x12\x1a\n" +
+	"\x05cause\x18\x06 \x01(\fR\x05cause\x12-\n" +
+	"\x05doubt\x18i \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope*D\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\xa9\x02\n" +
+	"\x04Scan\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x122\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1c.keelhaul.journal.Scan.StageR\x05stage\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x16\n" +
+	"\x06series\x18\x04 \x01(\rR\x06series\x12\x19\n" +
+	"\broots_at\x18\x05 \x01(\rR\arootsAt\x12\x1c\n" +
+	"\tinherited\x18\x06 \x01(\bR\tinherited\x12\x1c\n" +
+	"\tunscanned\x18\a \x01(\bR\tunscanned\x12\x1a\n" +
+	"\breleased\x18\b \x01(\bR\breleased\"4\n" +
+	"\x05Stage\x12\b\n" +
+	"\x04DONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06PIECES\x10\x01\x12\t\n" +
+	"\x05ROOTS\x10\x02\x12\n" +
+	"\n" +
+	"\x06LOSSES\x10\x03\"}\n" +
+	"\bScanStep\x12)\n" +
+	"\x04rows\x18\x01 \x03(\v2\x15.keelhaul.journal.RowR\x04rows\x12*\n" +
+	"\x04scan\x18\x02 \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x1a\n" +
+	"\breleases\x18\x03 \x01(\bR\breleases\"<\n" +
+	"\x03Row\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x06_value\"\x8b\x02\n" +
+	"\tForgotten\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
+	"\x06pieces\x18\x04 \x01(\x04R\x06pieces\x124\n" +
+	"\x04kind\x18\x05 \x01(\x0e2 .keelhaul.journal.Forgotten.KindR\x04kind\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04root\x18\a \x01(\fR\x04root\x12\x1a\n" +
+	"\blikeness\x18\b \x01(\fR\blikeness\"*\n" +
+	"\x04Kind\x12\n" +
+	"\n" +
+	"\x06TRACED\x10\x00\x12\f\n" +
+	"\bUNTRACED\x10\x01\x12\b\n" +
+	"\x04LOST\x10\x02\"\xbd\x01\n" +
+	"\x04Pair\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x123\n" +
+	"\x06parked\x18\x06 \x01(\v2\x1b.keelhaul.journal.ForgottenR\x06parked\x12\x14\n" +
+	"\x05above\x18\a \x01(\x04R\x05above\"\xab\x02\n" +
+	"\fScanQuestion\x124\n" +
+	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\rR\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\rR\x03end\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
+	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\"a\n" +
+	"\x03For\x12\f\n" +
+	"\bRECEIVED\x10\x00\x12\n" +
+	"\n" +
+	"\x06TRACES\x10\x01\x12\t\n" +
+	"\x05ROOTS\x10\x02\x12\b\n" +
+	"\x04ROOT\x10\x03\x12\b\n" +
+	"\x04SENT\x10\x04\x12\b\n" +
+	"\x04LIST\x10\x05\x12\v\n" +
+	"\aRELEASE\x10\x06\x12\n" +
+	"\n" +
+	"\x06FORGET\x10\a\"\x9f\x01\n" +
+	"\n" +
+	"ScanAnswer\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x129\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1b.keelhaul.journal.ForgottenR\tforgotten\x12\x14\n" +
+	"\x05roots\x18\x04 \x03(\fR\x05roots*D\n" +
 	"\aPadding\x12\x13\n" +
 	"\x0fPADDING_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fNO_ID_PADDED\x10\x01\x12\x12\n" +
@@ -2878,7 +3911,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\aSKIPPED\x10\x02*D\n" +
+	"\x05Doubt\x12\f\n" +
+	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
+	"\vLISTED_ROOT\x10\x01\x12\f\n" +
+	"\bUNTRACED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"BEHIND_GAP\x10\x03B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once
@@ -2892,68 +3931,94 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 	return file_internal_journal_journalpb_journal_proto_rawDescData
 }
 
-var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
-	(Padding)(0),      // 0: keelhaul.journal.Padding
-	(Outcome)(0),      // 1: keelhaul.journal.Outcome
-	(*Entry)(nil),     // 2: keelhaul.journal.Entry
-	(*Load)(nil),      // 3: keelhaul.journal.Load
-	(*SliceRow)(nil),  // 4: keelhaul.journal.SliceRow
-	(*Redaction)(nil), // 5: keelhaul.journal.Redaction
-	(*Fence)(nil),     // 6: keelhaul.journal.Fence
-	(*Turn)(nil),      // 7: keelhaul.journal.Turn
-	(*Write)(nil),     // 8: keelhaul.journal.Write
-	(*Trim)(nil),      // 9: keelhaul.journal.Trim
-	(*Meta)(nil),      // 10: keelhaul.journal.Meta
-	(*FeedEra)(nil),   // 11: keelhaul.journal.FeedEra
-	(*Restored)(nil),  // 12: keelhaul.journal.Restored
-	(*Head)(nil),      // 13: keelhaul.journal.Head
-	(*Swept)(nil),     // 14: keelhaul.journal.Swept
-	(*Leftover)(nil),  // 15: keelhaul.journal.Leftover
-	(*Erasure)(nil),   // 16: keelhaul.journal.Erasure
-	(*Record)(nil),    // 17: keelhaul.journal.Record
-	(*Result)(nil),    // 18: keelhaul.journal.Result
-	(*Receipt)(nil),   // 19: keelhaul.journal.Receipt
-	(*Count)(nil),     // 20: keelhaul.journal.Count
-	(*Mail)(nil),      // 21: keelhaul.journal.Mail
-	(*Scope)(nil),     // 22: keelhaul.journal.Scope
-	(*Hop)(nil),       // 23: keelhaul.journal.Hop
-	(*HopsSeen)(nil),  // 24: keelhaul.journal.HopsSeen
-	(*Tally)(nil),     // 25: keelhaul.journal.Tally
-	(*Timer)(nil),     // 26: keelhaul.journal.Timer
-	(*Call)(nil),      // 27: keelhaul.journal.Call
-	(*Stuck)(nil),     // 28: keelhaul.journal.Stuck
+	(Padding)(0),          // 0: keelhaul.journal.Padding
+	(Outcome)(0),          // 1: keelhaul.journal.Outcome
+	(Doubt)(0),            // 2: keelhaul.journal.Doubt
+	(Scan_Stage)(0),       // 3: keelhaul.journal.Scan.Stage
+	(Forgotten_Kind)(0),   // 4: keelhaul.journal.Forgotten.Kind
+	(ScanQuestion_For)(0), // 5: keelhaul.journal.ScanQuestion.For
+	(*Entry)(nil),         // 6: keelhaul.journal.Entry
+	(*Load)(nil),          // 7: keelhaul.journal.Load
+	(*SliceRow)(nil),      // 8: keelhaul.journal.SliceRow
+	(*Redaction)(nil),     // 9: keelhaul.journal.Redaction
+	(*Fence)(nil),         // 10: keelhaul.journal.Fence
+	(*Turn)(nil),          // 11: keelhaul.journal.Turn
+	(*Write)(nil),         // 12: keelhaul.journal.Write
+	(*Trim)(nil),          // 13: keelhaul.journal.Trim
+	(*Meta)(nil),          // 14: keelhaul.journal.Meta
+	(*FeedEra)(nil),       // 15: keelhaul.journal.FeedEra
+	(*Restored)(nil),      // 16: keelhaul.journal.Restored
+	(*Head)(nil),          // 17: keelhaul.journal.Head
+	(*Swept)(nil),         // 18: keelhaul.journal.Swept
+	(*Leftover)(nil),      // 19: keelhaul.journal.Leftover
+	(*Erasure)(nil),       // 20: keelhaul.journal.Erasure
+	(*Record)(nil),        // 21: keelhaul.journal.Record
+	(*Result)(nil),        // 22: keelhaul.journal.Result
+	(*Receipt)(nil),       // 23: keelhaul.journal.Receipt
+	(*Count)(nil),         // 24: keelhaul.journal.Count
+	(*Mail)(nil),          // 25: keelhaul.journal.Mail
+	(*Scope)(nil),         // 26: keelhaul.journal.Scope
+	(*Hop)(nil),           // 27: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 28: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 29: keelhaul.journal.Tally
+	(*Timer)(nil),         // 30: keelhaul.journal.Timer
+	(*Call)(nil),          // 31: keelhaul.journal.Call
+	(*Stuck)(nil),         // 32: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 33: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 34: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 35: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 36: keelhaul.journal.Forgotten
+	(*Pair)(nil),          // 37: keelhaul.journal.Pair
+	(*ScanQuestion)(nil),  // 38: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 39: keelhaul.journal.ScanAnswer
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	6,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	7,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	9,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	5,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
-	4,  // 4: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
-	0,  // 5: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
-	3,  // 6: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	8,  // 7: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	11, // 8: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	0,  // 9: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	12, // 10: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	15, // 11: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	1,  // 12: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	18, // 13: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	22, // 14: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	23, // 15: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	24, // 16: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	22, // 17: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	18, // 18: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	27, // 19: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	18, // 20: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	17, // 21: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	22, // 22: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	11, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	13, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	34, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	9,  // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	8,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
+	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
+	7,  // 7: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	33, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	12, // 9: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	15, // 10: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 11: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	33, // 12: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	16, // 13: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	19, // 14: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	1,  // 15: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	22, // 16: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	2,  // 17: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	26, // 18: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 19: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	27, // 20: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	28, // 21: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	26, // 22: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	22, // 23: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	31, // 24: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	22, // 25: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	21, // 26: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 27: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	26, // 28: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	3,  // 29: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	35, // 30: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	33, // 31: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	4,  // 32: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	36, // 33: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	5,  // 34: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	37, // 35: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	37, // 36: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	36, // 37: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -2961,13 +4026,15 @@ func file_internal_journal_journalpb_journal_proto_init() {
 	if File_internal_journal_journalpb_journal_proto != nil {
 		return
 	}
+	file_internal_journal_journalpb_journal_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   27,
+			NumEnums:      6,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

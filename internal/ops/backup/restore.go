@@ -129,6 +129,9 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
 	}
 	recoveries := recoveriesAfter(highest, t.TokensAbove)
+	if m.ClusterVersion >= api.ScansVersion { // a remainder would say that a recovery has had no scan
+		recoveries += -recoveries % api.RecoveriesPerRestore
+	}
 	attempt := attemptOf(m, t.Shape, recoveries)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs

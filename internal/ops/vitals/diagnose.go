@@ -205,6 +205,7 @@ func (d *diagnosis) work() {
 	}
 	d.crashes()
 	d.mailBacklogs()
+	d.found = append(d.found, MailHolds(d.Vitals)...)
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")
 	if overloaded := d.reporting(func(r *api.Report) bool { return r.Overload != nil }); len(overloaded) > 0 {

@@ -40,6 +40,7 @@ func (m *Monitor) serve() {
 			}
 			m.Describe(&report.Report)
 			report.MailBacklogs, report.FailingCalls = m.Host.MailBacklogs(), m.Host.FailingCalls()
+			report.MailHolds = m.Host.MailHolds()
 			report.Hosting, report.NowMs = m.Host.Hosting(), m.Env.Now().UnixMilli()
 			data, _ := json.Marshal(report) // on an error, the asker takes this node for silent
 			reply(data)

@@ -39,6 +39,7 @@ const (
 type Host interface {
 	Hosting() []api.Hosted
 	MailBacklogs() []api.MailBacklog
+	MailHolds() []api.MailHold
 	FailingCalls() *api.FailingCalls
 	// Busiest returns the turns of the busiest actors since it was last called.
 	Busiest() map[ident.Actor]int

@@ -36,6 +36,8 @@ func (n *node) Hosting() []api.Hosted { return *n.hosting.Load() }
 
 func (*node) MailBacklogs() []api.MailBacklog { return nil }
 
+func (*node) MailHolds() []api.MailHold { return nil }
+
 func (n *node) Busiest() map[ident.Actor]int {
 	n.readings.Add(1)
 	return nil

@@ -133,6 +133,7 @@ type Request struct {
 	//
 	//	*Request_Send
 	//	*Request_Delivery
+	//	*Request_Scan
 	//	*Request_Read
 	//	*Request_History
 	//	*Request_Probe
@@ -227,6 +228,15 @@ func (x *Request) GetDelivery() *Delivery {
 	if x != nil {
 		if x, ok := x.Work.(*Request_Delivery); ok {
 			return x.Delivery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetScan() *journalpb.ScanQuestion {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Scan); ok {
+			return x.Scan
 		}
 	}
 	return nil
@@ -391,6 +401,10 @@ type Request_Delivery struct {
 	Delivery *Delivery `protobuf:"bytes,5,opt,name=delivery,proto3,oneof"`
 }
 
+type Request_Scan struct {
+	Scan *journalpb.ScanQuestion `protobuf:"bytes,105,opt,name=scan,proto3,oneof"`
+}
+
 type Request_Read struct {
 	Read *Read `protobuf:"bytes,6,opt,name=read,proto3,oneof"`
 }
@@ -450,6 +464,8 @@ type Request_FirstAnswer struct {
 func (*Request_Send) isRequest_Work() {}
 
 func (*Request_Delivery) isRequest_Work() {}
+
+func (*Request_Scan) isRequest_Work() {}
 
 func (*Request_Read) isRequest_Work() {}
 
@@ -625,7 +641,9 @@ type Delivery struct {
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	Mail          []*journalpb.Mail      `protobuf:"bytes,2,rep,name=mail,proto3" json:"mail,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	Inquiry       *Inquiry               `protobuf:"bytes,4,opt,name=inquiry,proto3" json:"inquiry,omitempty"` // in place of mail, from cluster version 7
+	Inquiry       *Inquiry               `protobuf:"bytes,4,opt,name=inquiry,proto3" json:"inquiry,omitempty"` // in place of mail
+	Epoch         uint32                 `protobuf:"varint,105,opt,name=epoch,proto3" json:"epoch,omitempty"`  // of the sender's shard
+	Series        uint64                 `protobuf:"varint,106,opt,name=series,proto3" json:"series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,11 +706,26 @@ func (x *Delivery) GetInquiry() *Inquiry {
 	return nil
 }
 
+func (x *Delivery) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Delivery) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
 // Inquiry is a host.Inquiry.
 type Inquiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Oldest        uint64                 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Answered      []string               `protobuf:"bytes,2,rep,name=answered,proto3" json:"answered,omitempty"`
+	Cleared       bool                   `protobuf:"varint,105,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +772,13 @@ func (x *Inquiry) GetAnswered() []string {
 		return x.Answered
 	}
 	return nil
+}
+
+func (x *Inquiry) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
 }
 
 type Read struct {
@@ -1737,8 +1777,9 @@ type Answer struct {
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
 	FeedPage      *FeedPage              `protobuf:"bytes,115,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
-	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`                             // the name of the node that answered, which the node that asked fills in
-	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`                      // see api.Error
+	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`        // the name of the node that answered, which the node that asked fills in
+	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"` // see api.Error
+	Scan          *journalpb.ScanAnswer  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"`
 	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`                            // to an Inquiry: the mail is parked
 	ActorOnly     bool                   `protobuf:"varint,15,opt,name=actor_only,json=actorOnly,proto3" json:"actor_only,omitempty"` // see api.Error
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                             // where the next page of a list begins
@@ -1881,6 +1922,13 @@ func (x *Answer) GetSettled() bool {
 	return false
 }
 
+func (x *Answer) GetScan() *journalpb.ScanAnswer {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 func (x *Answer) GetHeld() bool {
 	if x != nil {
 		return x.Held
@@ -1906,14 +1954,15 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xf8\a\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xae\b\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12+\n" +
 	"\x04send\x18\x04 \x01(\v2\x15.keelhaul.router.SendH\x00R\x04send\x127\n" +
-	"\bdelivery\x18\x05 \x01(\v2\x19.keelhaul.router.DeliveryH\x00R\bdelivery\x12+\n" +
+	"\bdelivery\x18\x05 \x01(\v2\x19.keelhaul.router.DeliveryH\x00R\bdelivery\x124\n" +
+	"\x04scan\x18i \x01(\v2\x1e.keelhaul.journal.ScanQuestionH\x00R\x04scan\x12+\n" +
 	"\x04read\x18\x06 \x01(\v2\x15.keelhaul.router.ReadH\x00R\x04read\x124\n" +
 	"\ahistory\x18\a \x01(\v2\x18.keelhaul.router.HistoryH\x00R\ahistory\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.keelhaul.router.ProbeH\x00R\x05probe\x12;\n" +
@@ -1952,15 +2001,18 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\tR\x06sender\x12\x18\n" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
-	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xa1\x01\n" +
+	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xcf\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
 	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x122\n" +
-	"\ainquiry\x18\x04 \x01(\v2\x18.keelhaul.router.InquiryR\ainquiry\"=\n" +
+	"\ainquiry\x18\x04 \x01(\v2\x18.keelhaul.router.InquiryR\ainquiry\x12\x14\n" +
+	"\x05epoch\x18i \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06series\x18j \x01(\x04R\x06series\"W\n" +
 	"\aInquiry\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\x04R\x06oldest\x12\x1a\n" +
-	"\banswered\x18\x02 \x03(\tR\banswered\"\x06\n" +
+	"\banswered\x18\x02 \x03(\tR\banswered\x12\x18\n" +
+	"\acleared\x18i \x01(\bR\acleared\"\x06\n" +
 	"\x04Read\"3\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -2035,7 +2087,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xbc\x04\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xee\x04\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2052,7 +2104,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x126\n" +
 	"\tfeed_page\x18s \x01(\v2\x19.keelhaul.router.FeedPageR\bfeedPage\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
-	"\asettled\x18\r \x01(\bR\asettled\x12\x12\n" +
+	"\asettled\x18\r \x01(\bR\asettled\x120\n" +
+	"\x04scan\x18i \x01(\v2\x1c.keelhaul.journal.ScanAnswerR\x04scan\x12\x12\n" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
 	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x12\n" +
@@ -2079,62 +2132,66 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
-	(Outcome)(0),           // 0: keelhaul.router.Outcome
-	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
-	(*Request)(nil),        // 2: keelhaul.router.Request
-	(*Send)(nil),           // 3: keelhaul.router.Send
-	(*Delivery)(nil),       // 4: keelhaul.router.Delivery
-	(*Inquiry)(nil),        // 5: keelhaul.router.Inquiry
-	(*Read)(nil),           // 6: keelhaul.router.Read
-	(*History)(nil),        // 7: keelhaul.router.History
-	(*Probe)(nil),          // 8: keelhaul.router.Probe
-	(*Hosted)(nil),         // 9: keelhaul.router.Hosted
-	(*ListStuck)(nil),      // 10: keelhaul.router.ListStuck
-	(*Parked)(nil),         // 11: keelhaul.router.Parked
-	(*ListCalls)(nil),      // 12: keelhaul.router.ListCalls
-	(*EndCall)(nil),        // 13: keelhaul.router.EndCall
-	(*Await)(nil),          // 14: keelhaul.router.Await
-	(*ListActors)(nil),     // 15: keelhaul.router.ListActors
-	(*Values)(nil),         // 16: keelhaul.router.Values
-	(*Pending)(nil),        // 17: keelhaul.router.Pending
-	(*Items)(nil),          // 18: keelhaul.router.Items
-	(*Feed)(nil),           // 19: keelhaul.router.Feed
-	(*FeedBounds)(nil),     // 20: keelhaul.router.FeedBounds
-	(*FeedPage)(nil),       // 21: keelhaul.router.FeedPage
-	(*Detour)(nil),         // 22: keelhaul.router.Detour
-	(*Answer)(nil),         // 23: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 24: keelhaul.journal.Mail
+	(Outcome)(0),                   // 0: keelhaul.router.Outcome
+	(Parked_Action)(0),             // 1: keelhaul.router.Parked.Action
+	(*Request)(nil),                // 2: keelhaul.router.Request
+	(*Send)(nil),                   // 3: keelhaul.router.Send
+	(*Delivery)(nil),               // 4: keelhaul.router.Delivery
+	(*Inquiry)(nil),                // 5: keelhaul.router.Inquiry
+	(*Read)(nil),                   // 6: keelhaul.router.Read
+	(*History)(nil),                // 7: keelhaul.router.History
+	(*Probe)(nil),                  // 8: keelhaul.router.Probe
+	(*Hosted)(nil),                 // 9: keelhaul.router.Hosted
+	(*ListStuck)(nil),              // 10: keelhaul.router.ListStuck
+	(*Parked)(nil),                 // 11: keelhaul.router.Parked
+	(*ListCalls)(nil),              // 12: keelhaul.router.ListCalls
+	(*EndCall)(nil),                // 13: keelhaul.router.EndCall
+	(*Await)(nil),                  // 14: keelhaul.router.Await
+	(*ListActors)(nil),             // 15: keelhaul.router.ListActors
+	(*Values)(nil),                 // 16: keelhaul.router.Values
+	(*Pending)(nil),                // 17: keelhaul.router.Pending
+	(*Items)(nil),                  // 18: keelhaul.router.Items
+	(*Feed)(nil),                   // 19: keelhaul.router.Feed
+	(*FeedBounds)(nil),             // 20: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),               // 21: keelhaul.router.FeedPage
+	(*Detour)(nil),                 // 22: keelhaul.router.Detour
+	(*Answer)(nil),                 // 23: keelhaul.router.Answer
+	(*journalpb.ScanQuestion)(nil), // 24: keelhaul.journal.ScanQuestion
+	(*journalpb.Mail)(nil),         // 25: keelhaul.journal.Mail
+	(*journalpb.ScanAnswer)(nil),   // 26: keelhaul.journal.ScanAnswer
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
 	4,  // 1: keelhaul.router.Request.delivery:type_name -> keelhaul.router.Delivery
-	6,  // 2: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
-	7,  // 3: keelhaul.router.Request.history:type_name -> keelhaul.router.History
-	8,  // 4: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
-	10, // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
-	11, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	12, // 7: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
-	13, // 8: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
-	14, // 9: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	15, // 10: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	17, // 11: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	18, // 12: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	19, // 13: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	16, // 14: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
-	3,  // 15: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	24, // 16: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 17: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 18: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	20, // 19: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	20, // 20: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 21: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 22: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	21, // 23: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 2: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
+	6,  // 3: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
+	7,  // 4: keelhaul.router.Request.history:type_name -> keelhaul.router.History
+	8,  // 5: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
+	10, // 6: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
+	11, // 7: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
+	12, // 8: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
+	13, // 9: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
+	14, // 10: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	15, // 11: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	17, // 12: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	18, // 13: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	19, // 14: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	16, // 15: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	3,  // 16: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	25, // 17: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 18: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 19: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	20, // 20: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	20, // 21: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 22: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 23: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	21, // 24: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	26, // 25: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -2145,6 +2202,7 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 	file_internal_gateway_router_routerpb_router_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Delivery)(nil),
+		(*Request_Scan)(nil),
 		(*Request_Read)(nil),
 		(*Request_History)(nil),
 		(*Request_Probe)(nil),
