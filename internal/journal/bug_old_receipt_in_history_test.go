@@ -11,24 +11,24 @@ import (
 // A receipt from before cluster version 3 has only the first half of its body's hash, which these two share.
 func TestBugOldReceiptIsCheckedAgainstTheHistory(t *testing.T) {
 	body := []byte(`{"Line":"aphoghcgjcgbengp"}`)
-	first, crafted := journal.Fingerprint("line", body), journal.Fingerprint("line", []byte(`{"Line":"dknbljnbclhpcpga"}`))
+	crafted := []byte(`{"Line":"dknbljnbclhpcpga"}`)
 	inWorld(t, 1, func(t *testing.T, w world) {
 		s, _ := w.host(w.Nodes[0], sevenEras)
 		a := w.activate(s, box)
 		for _, r := range []*pb.Record{{Id: "kept", Message: "line", Body: body}, {Id: "erased", Message: "line", Erased: true}} {
-			w.Must(<-w.begin(a, &journal.Turn{Record: r, Fingerprint: journal.Digest{first[0]}, KeepID: true}))
+			w.Must(<-w.begin(a, &journal.Turn{Record: r, Fingerprint: journal.Digest{journal.Fingerprint("line", body)[0]}, KeepID: true}))
 		}
-		want := func(id string, d journal.Digest, want bool) {
+		want := func(id string, body []byte, want bool) {
 			t.Helper()
 			r, err := a.Receipt(id)
 			w.Must(err)
-			if got, err := a.Repeats(d, r); got != want || err != nil {
-				t.Errorf("under %q, %x is a repeat: %v, %v", id, d, got, err)
+			if got, err := a.Repeats("line", body, r); got != want || err != nil {
+				t.Errorf("under %q, %s is a repeat: %v, %v", id, body, got, err)
 			}
 		}
-		want("kept", first, true)
+		want("kept", body, true)
 		want("kept", crafted, false)
-		want("erased", first, true)
+		want("erased", body, true)
 
 		go s.Maintain()
 		time.Sleep(sevenEras / 2)
@@ -37,6 +37,6 @@ func TestBugOldReceiptIsCheckedAgainstTheHistory(t *testing.T) {
 		if past, err := s.History(t.Context(), box, 1, 1); len(past) > 0 || err != nil {
 			t.Fatalf("the history still has %v, %v", past, err)
 		}
-		want("kept", first, true)
+		want("kept", body, true)
 	})
 }

@@ -1,4 +1,4 @@
-// Package upgrade_test takes real processes through a rolling upgrade, under load.
+// Package upgrade_test takes real processes through upgrades under load: rolling ones, and the planned stop from each release.
 package upgrade_test
 
 import (
@@ -217,9 +217,14 @@ func (r *run) version() uint32 {
 
 func (r *run) await(what string, done func() bool) {
 	r.t.Helper()
+	await(r.t, what, done)
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
 	for start := time.Now(); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Since(start) > patience {
-			r.t.Fatalf("waited %v for %s", patience, what)
+			t.Fatalf("waited %v for %s", patience, what)
 		}
 	}
 }

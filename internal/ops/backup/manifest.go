@@ -26,13 +26,28 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
 	manifestName     = "manifest.json"
 	maxManifestBytes = 1 << 30
-	format           = 2
 )
+
+// The formats of a backup. A command refuses one that is later than its own.
+const (
+	firstFormat = 1 // its rows go through [journal.FromFirstRelease]
+	// A backup of an earlier release's nodes has this one, so that their command can restore it.
+	earlierFormat = 2
+	format        = 3
+)
+
+func formatOf(o api.Origin) int {
+	if o.ClusterVersion < journal.Baseline {
+		return earlierFormat
+	}
+	return format
+}
 
 // ErrDamaged means that a backup is not as it was written, or was never finished.
 var ErrDamaged = errors.New("the backup is damaged or incomplete")
@@ -103,7 +118,7 @@ func decodeManifest(data []byte) (*Manifest, error) {
 		return nil, damaged("%s does not match its checksum", manifestName)
 	}
 	m := new(Manifest)
-	if err := json.Unmarshal(s.Backup, m); err != nil || m.Format != format {
+	if err := json.Unmarshal(s.Backup, m); err != nil || m.Format < firstFormat || m.Format > format {
 		return nil, fmt.Errorf("the backup is of format %d, which this command cannot read; use a newer one", m.Format)
 	}
 	if !validID.MatchString(m.ID) || !covers(m.Shards) {

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
@@ -70,6 +71,11 @@ func (m *Manifest) readPart(ctx context.Context, store Store, s *Shard, i int) (
 	rows, err := decompress(data)
 	if count, _, ok := survey(rows, s.Cut); err != nil || !ok || count != want.Rows {
 		return nil, damaged("%s does not hold the %d rows of its shard", name, want.Rows)
+	}
+	if m.Format == firstFormat {
+		if rows, err = journal.FromFirstRelease(rows); err != nil {
+			return nil, damaged("%s: %v", name, err)
+		}
 	}
 	return rows, nil
 }

@@ -26,7 +26,7 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	m := &Manifest{Format: format, Began: time.Now().UTC()}
+	m := &Manifest{Began: time.Now().UTC()}
 	if err := retry(ctx, func() error { return c.learnRoutes(ctx) }); err != nil {
 		return nil, err
 	}
@@ -57,6 +57,7 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	}); err != nil {
 		return nil, err
 	}
+	m.Format = formatOf(m.Origin)
 	// An epoch is not unique: two commands may take the same, and a forced recovery may set it back.
 	m.ID = fmt.Sprintf("%s-%d-%s", m.Cluster, h.epoch, h.name)
 

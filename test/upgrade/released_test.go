@@ -1,0 +1,210 @@
+package upgrade_test
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/released"
+	"github.com/keelhaul/keelhaul/test/upgrade/depot"
+)
+
+const depotDir = "test/upgrade/depot"
+
+// A site is a cluster of real processes that begins on a release.
+type site struct {
+	*cluster.Cluster
+	*books
+	release                released.Release
+	oldProgram, oldCommand string
+	program, command       string
+}
+
+func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
+	program, command := clustertest.Build(t, depotDir+"/serve"), clustertest.Build(t, "cmd/keelhaul")
+	for _, release := range released.All {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			s := &site{release: release, program: program, command: command,
+				oldProgram: release.Build(t, depotDir+"/serve", depotDir), oldCommand: release.Build(t, "cmd/keelhaul")}
+			s.found(t)
+			s.stock()
+			backup, inBackup := filepath.Join(t.TempDir(), "backup"), s.fees
+			s.run(s.oldCommand, "backup", backup)
+			s.send(http.StatusOK, "late", "pay", "pay", depot.Pay{})
+			s.await("a call after the backup", func() bool { return len(s.bank.keysOf("late")) > 0 })
+
+			if release.FolderFormat == 1 {
+				s.refuseFolder()
+			} else {
+				s.upgradeFolders()
+			}
+
+			s.fees = inBackup
+			s.restore(backup)
+			s.audit()
+			if release.ClusterVersion >= api.LineageVersion {
+				s.send(http.StatusOK, "late", "pay", "pay", depot.Pay{})
+				s.await("that call to be made again", func() bool { return s.state("late").Paid > 0 })
+				s.same("the number of keys of a call that a restore has lost", len(s.bank.keysOf("late")), 1)
+			}
+		})
+	}
+}
+
+func (s *site) found(t *testing.T) {
+	s.books = &books{t: t, mu: new(sync.Mutex), http: &http.Client{Timeout: 10 * time.Second}, bank: &bank{keys: map[string]map[string]bool{}}}
+	s.Cluster = clustertest.Start(t, cluster.Config{
+		Program: s.oldProgram, Shards: 4, Payments: s.bank, Env: []string{"DEPOT_BROKEN=true"}, Args: []string{"--memory", "256MiB"},
+	})
+	for _, n := range s.Nodes {
+		s.urls = append(s.urls, n.URL)
+	}
+}
+
+func (s *site) run(command string, args ...string) {
+	s.t.Helper()
+	if output, err := exec.Command(command, append([]string{"--url", s.urls[0]}, args...)...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%s: %v\n%s", args[0], err, output)
+	}
+}
+
+// start runs the old program, which is broken, or the new one, which is mended.
+func (s *site) start(program string, nodes ...*cluster.Node) {
+	for _, n := range nodes {
+		if n.Program, n.Env = program, nil; program == s.program {
+			n.Env = []string{"DEPOT_BROKEN="}
+		}
+		must(s.t, n.Start())
+	}
+}
+
+func (s *site) awaitWhole() {
+	s.t.Helper()
+	must(s.t, s.AwaitWhole(s.t.Context()))
+}
+
+// wantRefusal starts a program that must exit, say why, and leave the folder as it was.
+func (s *site) wantRefusal(program string, n *cluster.Node, words string) {
+	before := readFolder(s.t, n.Data())
+	s.start(program, n)
+	s.await(n.Name+" to exit", func() bool { return !n.Running() })
+	log, err := os.ReadFile(n.Log)
+	must(s.t, err)
+	if !strings.Contains(string(log), words) || n.ExitCode() == 0 || !maps.Equal(before, readFolder(s.t, n.Data())) {
+		s.t.Errorf("%s did not fail with %q, or has changed its folder", n.Name, words)
+	}
+}
+
+func (s *site) refuseFolder() {
+	s.Nodes[0].Kill()
+	s.wantRefusal(s.program, s.Nodes[0], "take a backup with its `keelhaul backup`")
+}
+
+func (s *site) upgradeFolders() {
+	t, last := s.t, s.Nodes[2]
+	stopCharging := s.keepCharging()
+	defer stopCharging()
+
+	// A rolling deploy stops at its first node, and is rolled back.
+	must(t, last.Terminate(t.Context()))
+	before := readFolder(t, last.Data())
+	s.start(s.program, last)
+	s.await("the new node to say why it waits", func() bool {
+		return strings.Contains(fmt.Sprint(last.Get(t.Context(), "/readyz", nil)), "The earlier release still runs on n1, n2")
+	})
+	if err := last.Post(t.Context(), "/v1/cluster/recover", api.Recover{}, nil); !api.HasCode(err, api.CodeConflict) {
+		t.Errorf("beside a working cluster, recover got %v", err)
+	}
+	must(t, last.Terminate(t.Context()))
+	if !maps.Equal(before, readFolder(t, last.Data())) {
+		t.Error("a node that waited has changed its folder")
+	}
+	s.start(s.oldProgram, last)
+	s.awaitWhole()
+
+	// One node stops cleanly, and misses the last entries. The others are killed at work, one before it has applied all.
+	must(t, last.Terminate(t.Context()))
+	fees := s.state(box(0)).Fees
+	s.await("more fees", func() bool { return s.state(box(0)).Fees > fees+5 })
+	var folders []map[string]string
+	for _, n := range s.Nodes[:2] {
+		n.Pause()
+	}
+	for _, n := range s.Nodes {
+		n.Kill()
+		folders = append(folders, readFolder(t, n.Data()))
+	}
+	atTheStop := s.copy()
+
+	s.bank.setOpen(true)
+	s.start(s.program, s.Nodes[1], last)
+	stopCharging()
+	s.audit()
+	var view api.Cluster
+	s.await("the version to rise", func() bool { s.get("/v1/cluster", &view); return view.Version == journal.Version })
+	s.wantRefusal(s.oldProgram, s.killed(last), "run the version that wrote it")
+	s.start(s.program, s.Nodes...)
+	s.awaitWhole()
+	s.audit()
+
+	t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders) })
+}
+
+func (s *site) killed(n *cluster.Node) *cluster.Node {
+	n.Kill()
+	return n
+}
+
+func (s *site) restore(backup string) {
+	for _, n := range s.Nodes {
+		must(s.t, s.killed(n).EmptyDisk())
+	}
+	s.bank.setOpen(true)
+	s.start(s.program, s.Nodes...)
+	s.run(s.command, "restore", backup, "--nodes", "3", "--shards", "2")
+	s.awaitWhole()
+	s.run(s.command, "calls", "release")
+}
+
+// readFolder returns the contents of each file, by its path.
+func readFolder(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(filepath.Join(dir, path))
+		files[path] = string(data)
+		return err
+	}))
+	return files
+}
+
+// The same program is told the same by today's nodes, whichever release's client it is built on.
+func TestProgramsOnReleasedGoClientsGoOnWorking(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, cluster.Config{Program: clustertest.Build(t, depotDir+"/serve"), Nodes: 1}).Nodes[0]
+	const label = `{"Text":"é\u003c","Bytes":"AP8=","At":"2001-09-09T01:46:40.000000005Z","Weight":0,"Missing":null,"Stops":{"a":[1]}}`
+	const want = "fee a 1\nfee b 2\nfee a 1\nrefused true\n" +
+		`state {"Fees":2,"Ticks":0,"Rung":0,"Paid":0,"Label":` + label + `,"Charged":0,"Jammed":null}` + "\n" +
+		"a " + label + "\nb " + label + "\nturn 1 fee applied\nturn 2 fee applied\nturn 3 fee refused\nwatched 2 b\n"
+	for _, release := range released.All {
+		told, err := exec.Command(release.Build(t, depotDir+"/call", depotDir), node.URL, release.Commit).CombinedOutput()
+		if got := strings.ReplaceAll(string(told), `"Jammed":[]`, `"Jammed":null`); err != nil || got != want {
+			t.Errorf("the client of %s ended with %v, and was told\n%s", release.Commit, err, told)
+		}
+	}
+}
