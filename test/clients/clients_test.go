@@ -5,7 +5,9 @@ package clients_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,8 +45,12 @@ func TestTypeScript(t *testing.T) {
 
 // pythonWorkspace returns a way to run Python in a copy of its client.
 func pythonWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
+	return pythonWorkspaceOf(t, "../../clients")
+}
+
+func pythonWorkspaceOf(t *testing.T, clients string) func(args ...string) *exec.Cmd {
 	clustertest.Need(t, "Python 3.10 or later", exec.Command("python3", "-c", "import ssl, sys; sys.exit(sys.version_info < (3, 10))").Run())
-	dir := workspace(t, "python", "src", "tests")
+	dir := workspace(t, clients, "python", "src", "tests")
 	return func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-u", "-X", "utf8"}, args...)...)
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "PYTHONPATH=src")
@@ -54,13 +60,17 @@ func pythonWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
 
 // typeScriptWorkspace returns a way to run any command in a copy of the TypeScript client.
 func typeScriptWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
+	return typeScriptWorkspaceOf(t, "../../clients")
+}
+
+func typeScriptWorkspaceOf(t *testing.T, clients string) func(args ...string) *exec.Cmd {
 	clustertest.Need(t, "Node.js 20 or later", exec.Command("node", "-e", "process.exit(parseInt(process.versions.node) < 20 ? 1 : 0)").Run())
 	modules, err := filepath.Abs("../../clients/typescript/node_modules")
 	must.Do(t, err)
 	_, err = os.Stat(filepath.Join(modules, "typescript"))
 	clustertest.Need(t, "the TypeScript compiler, which 'make clients' installs", err)
 
-	dir := workspace(t, "typescript", "src", "test", "package.json", "tsconfig.json")
+	dir := workspace(t, clients, "typescript", "src", "test", "package.json", "tsconfig.json")
 	must.Do(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
 	return func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
@@ -71,14 +81,14 @@ func typeScriptWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
 
 // workspace copies parts of a client to a folder where it may leave files. That
 // also tells Go's test cache what the test depends on.
-func workspace(t *testing.T, client string, parts ...string) string {
+func workspace(t *testing.T, clients, client string, parts ...string) string {
 	dir := filepath.Join(t.TempDir(), client)
 	must.Do(t, os.Mkdir(dir, 0o700))
 	for _, part := range append(parts, "../testdata") {
-		from, to := filepath.Join("../../clients", client, part), filepath.Join(dir, part)
+		from, to := filepath.Join(clients, client, part), filepath.Join(dir, part)
 		if data, err := os.ReadFile(from); err == nil {
 			must.Do(t, os.WriteFile(to, data, 0o600))
-		} else {
+		} else if !errors.Is(err, fs.ErrNotExist) { // the first release has no testdata
 			must.Do(t, os.CopyFS(to, os.DirFS(from)))
 		}
 	}

@@ -176,7 +176,7 @@ func (s *site) restore(backup string) {
 	s.start(s.program, s.Nodes...)
 	s.run(s.command, "restore", backup, "--nodes", "3", "--shards", "2")
 	s.awaitWhole()
-	s.run(s.command, "calls", "release")
+	s.run(s.command, "calls", "release", "--yes")
 }
 
 // readFolder returns the contents of each file, by its path.
