@@ -13,7 +13,7 @@ import (
 // if it has had none. It applies nothing, and this program need have neither the message nor the type.
 func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message string, body []byte, otherwise error) (api.Ack, error) {
 	receipt, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (*pb.Receipt, int, error) {
-		r, err := s.ReadReceipt(ctx, a, id, journal.Fingerprint(message, body))
+		r, err := s.ReadReceipt(ctx, a, id, message, body)
 		return r, len(r.GetReply()), err
 	})
 	if err != nil {

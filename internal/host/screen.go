@@ -97,7 +97,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 // a typed client may write it in other bytes, which only the first body can show.
 func (a *activation) repeats(j *job, receipt *pb.Receipt) (bool, error) {
 	handler := a.typ.Handlers[j.message]
-	if same, err := a.journal.Repeats(j.fingerprint(), receipt); same || err != nil || handler == nil || handler.Alike == nil {
+	if same, err := a.journal.Repeats(j.message, j.body, receipt); same || err != nil || handler == nil || handler.Alike == nil {
 		return same, err
 	}
 	first := a.unsavedTurn(j.id) // before the history, which it may reach meanwhile

@@ -7,9 +7,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// ReadReceipt returns the committed receipt of a client's id, if that was for the message with this
-// fingerprint, and otherwise nil. It is a read: it needs no activation, and so none of the program's code.
-func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id string, d Digest) (*pb.Receipt, error) {
+// ReadReceipt returns the committed receipt of a client's id, if that was for this
+// message, and otherwise nil. It is a read: it needs no activation, and so none of the program's code.
+func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message string, body []byte) (*pb.Receipt, error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -27,7 +27,7 @@ func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id string, d 
 	if r == nil || err != nil || r.Position > head.Position { // a later turn may not be committed
 		return nil, err
 	}
-	if repeats, err := a.Repeats(d, r); !repeats || err != nil {
+	if repeats, err := a.Repeats(message, body, r); !repeats || err != nil {
 		return nil, err
 	}
 	return r, nil

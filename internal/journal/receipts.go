@@ -68,14 +68,14 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	return r, nil
 }
 
-// Repeats reports whether the message with that fingerprint is the one that got a client's receipt. A receipt
+// Repeats reports whether a message is the one that got a client's receipt. A receipt
 // of cluster version 2 or less has half a fingerprint. The history gives the rest, for as long as it has the body.
-func (a *Actor) Repeats(d Digest, r *pb.Receipt) (bool, error) {
-	if matches := d.Matches(r); !matches || r.FingerprintRest != 0 {
+func (a *Actor) Repeats(message string, body []byte, r *pb.Receipt) (bool, error) {
+	if matches := givenFor(r, message, body); !matches || r.FingerprintRest != 0 {
 		return matches, nil
 	}
 	turn, err := a.TurnOf(r)
-	return turn == nil || Fingerprint(turn.Message, turn.Body) == d, err
+	return turn == nil || Fingerprint(turn.Message, turn.Body) == Fingerprint(message, body), err
 }
 
 // TurnOf returns the turn that gave a client's receipt. It is nil unless the history has it, saved and with its body.
@@ -84,7 +84,7 @@ func (a *Actor) TurnOf(r *pb.Receipt) (*pb.Record, error) {
 		turn := new(pb.Record)
 		if found, err := a.s.get(a.key(k, nil, be64(r.Position)), turn); err != nil {
 			return nil, a.s.checked(err)
-		} else if found && Fingerprint(turn.Message, turn.Body).Matches(r) { // a body that was erased does not
+		} else if found && givenFor(r, turn.Message, turn.Body) { // a body that was erased does not
 			return turn, a.s.checked(nil)
 		}
 	}

@@ -1893,17 +1893,18 @@ func (x *Result) GetData() []byte {
 
 // Receipt is the answer that a client's id got, and will get again.
 type Receipt struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Position        uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Token           uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	Fingerprint     uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the message's name and body
-	Request         uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`         // tells a gateway's own retry from a client's repeat
-	Refused         bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
-	Reply           []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
-	FingerprintRest uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
-	NoAnswer        bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Position         uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Token            uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Fingerprint      uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`                                    // of the message's name and body
+	FirstFingerprint uint64                 `protobuf:"fixed64,75,opt,name=first_fingerprint,json=firstFingerprint,proto3" json:"first_fingerprint,omitempty"` // in its place, from a backup of the first release; see first_release.go
+	Request          uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`                                            // tells a gateway's own retry from a client's repeat
+	Refused          bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	Reply            []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
+	FingerprintRest  uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
+	NoAnswer         bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1953,6 +1954,13 @@ func (x *Receipt) GetToken() uint64 {
 func (x *Receipt) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Receipt) GetFirstFingerprint() uint64 {
+	if x != nil {
+		return x.FirstFingerprint
 	}
 	return 0
 }
@@ -3721,11 +3729,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xef\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9c\x02\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x18\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12+\n" +
+	"\x11first_fingerprint\x18K \x01(\x06R\x10firstFingerprint\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +

@@ -1492,6 +1492,14 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstFingerprint))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.NoAnswer {
 		i--
 		if m.NoAnswer {
@@ -3573,6 +3581,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.NoAnswer {
 		n += 2
+	}
+	if m.FirstFingerprint != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8224,6 +8235,16 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoAnswer = bool(v != 0)
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFingerprint", wireType)
+			}
+			m.FirstFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16160,6 +16181,16 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoAnswer = bool(v != 0)
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFingerprint", wireType)
+			}
+			m.FirstFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
