@@ -69,6 +69,14 @@ func ending(err error) string {
 	return fmt.Sprint("failed: ", err)
 }
 
+// shown is a state as a reader gets it.
+func shown(t *testing.T, typ *app.Type, state app.State) string {
+	t.Helper()
+	view, err := typ.View(state)
+	wantNoError(t, "showing", err)
+	return string(view)
+}
+
 func TestOptions(t *testing.T) {
 	h := compile(t, gauges).Handlers
 	if !h["fill"].Open || !h["fill"].ForgetID || h["ping"].Open || h["ping"].ForgetID {
@@ -87,7 +95,15 @@ func TestEffects(t *testing.T) {
 		t.CancelTimer("b")
 		return nil
 	}
-	got, err := compile(t, gauges).Handlers["script"].Run(input(`{}`, app.State{}))
+	typ := compile(t, gauges)
+	got, err := typ.Handlers["script"].Run(input(`{}`, app.State{}))
+	got.State.Data = []byte(shown(t, typ, got.State))
+	for i := range got.Sends {
+		got.Sends[i].Body = app.Unstamped(got.Sends[i].Body)
+	}
+	for i := range got.Timers {
+		got.Timers[i].Body = app.Unstamped(got.Timers[i].Body)
+	}
 	want := app.Output{
 		State: app.State{Version: 1, Data: []byte(`{"Level":1}`)},
 		Sends: []app.Send{
@@ -167,6 +183,8 @@ func (c *Counter) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+func init() { actor.ByMethods[Counter]("varint") }
+
 type Tick struct{}
 
 func (Tick) Apply(t *actor.Turn[Counter]) error {
@@ -177,7 +195,7 @@ func (Tick) Apply(t *actor.Turn[Counter]) error {
 func TestBinaryState(t *testing.T) {
 	typ := compile(t, actor.Define("gauge", actor.On[Tick]("tick")))
 	out, err := typ.Handlers["tick"].Run(input(`{}`, app.State{Version: 1, Data: []byte{6}}))
-	if err != nil || !strings.HasPrefix(string(out.State.Data), "\x07") {
+	if v, _ := app.CutValue(out.State.Data); err != nil || !strings.HasSuffix(string(v.Fields), "\x07") {
 		t.Fatalf("got %+v, %v", out, err)
 	}
 	if view, err := typ.View(out.State); string(view) != `{"N":7}` {

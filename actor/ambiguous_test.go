@@ -61,7 +61,7 @@ func TestValueOfEitherFormIsNeverGuessed(t *testing.T) {
 	}
 	run := func(message, body string, stored bool) string {
 		out, err := types["barrier"].Handlers[message].Run(app.Input{Body: []byte(body), Stored: stored})
-		return fmt.Sprint(string(out.State.Data), " ", err)
+		return fmt.Sprint(shown(t, types["barrier"], out.State), " ", err)
 	}
 	for _, c := range [][2]string{
 		{run("permit", `{}`, true), "could be that of"},
@@ -71,10 +71,10 @@ func TestValueOfEitherFormIsNeverGuessed(t *testing.T) {
 		{run("permit", `{"Allowed":false}`, false), "[false]"},
 		{run("toll", `{}`, true), "<nil>"},
 		{run("toll", `{}`, false), "<nil>"},
-		// Nor is such a value saved, since nothing could read it.
-		{run("issue", `{"Allowed":false,"Place":"item"}`, false), "without omitempty"},
-		{run("issue", `{"Allowed":false,"Place":"mail"}`, false), "without omitempty"},
-		{run("issue", `{"Allowed":false,"Place":"timer"}`, false), "without omitempty"},
+		// Such a value may be saved now, since its schema says which it is.
+		{run("issue", `{"Allowed":false,"Place":"item"}`, false), "<nil>"},
+		{run("issue", `{"Allowed":false,"Place":"mail"}`, false), "<nil>"},
+		{run("issue", `{"Allowed":false,"Place":"timer"}`, false), "<nil>"},
 		{run("issue", `{"Allowed":true,"Place":"item"}`, false), "<nil>"},
 	} {
 		if !strings.Contains(c[0], c[1]) {

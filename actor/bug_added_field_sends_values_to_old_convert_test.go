@@ -46,7 +46,7 @@ func TestBugAddedFieldSendsValuesToOldConvert(t *testing.T) {
 // afterRetypeFrom has a first release with some Amount, a second with euros, and two third ones with changes that are free.
 func afterRetypeFrom[Amount ~int64](t *testing.T) {
 	type first = roadFee[Amount, int]
-	d := &depot{t: t, stamp: true}
+	d := &depot{t: t}
 	for _, save := range []func(){
 		func() { put(d, first{10, 2}) },
 		func() {
@@ -70,7 +70,7 @@ func afterRetypeFrom[Amount ~int64](t *testing.T) {
 }
 
 func TestStampStillChoosesAFormBesideMethods(t *testing.T) {
-	d := &depot{t: t, stamp: true}
+	d := &depot{t: t}
 	put(d, roadFee[euros, *int]{5, new(2)})
 	read, err := get[roadFee[euros, int]](d, actor.Convert(func(old roadFee[euros, *int]) (roadFee[euros, int], error) {
 		return roadFee[euros, int]{old.Amount, *old.Axles + 1}, nil

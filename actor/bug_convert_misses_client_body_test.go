@@ -19,6 +19,8 @@ type (
 	dutyV2 struct{ Fee dutySum }
 )
 
+func init() { actor.ByFields[dutySum]() }
+
 func (s dutySum) MarshalJSON() ([]byte, error) {
 	type plain dutySum
 	return json.Marshal(plain(s))
@@ -39,7 +41,7 @@ func TestBugConvertMissesClientBody(t *testing.T) {
 	}
 	for from, stored := range map[string]bool{"an actor": true, "a client": false} {
 		out, err := registry["owed"].Handlers["duty"].Run(app.Input{Body: []byte(`{"Fee":{"Cents":900}}`), Stored: stored})
-		if got := string(out.State.Data); err != nil || got != `{"Total":900}` {
+		if got := shown(t, registry["owed"], out.State); err != nil || got != `{"Total":900}` {
 			t.Errorf("a fee of 900 in the old form, from %s, is applied and leaves %s, %v", from, got, err)
 		}
 	}

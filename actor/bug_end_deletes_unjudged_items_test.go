@@ -25,13 +25,13 @@ func (*earlyGrade) UnmarshalText(text []byte) error {
 }
 
 func TestBugEndDeletesUnjudgedItems(t *testing.T) {
-	d := &depot{t: t}
+	d := &depot{t: t, old: true}
 	fill(d, bill{9})
 	wantNoError(t, "putting", d.turn(func(t *actor.Turn[Vault]) { paidBills.Put(t, "last", paidBill{9, 5}) }, actor.Holds(paidBills)))
 	if d.turn((*actor.Turn[Vault]).End, actor.Holds(bills)) == nil {
 		t.Error("an item with a later release's field was deleted unread")
 	}
-	d.stamp = true
+	d.old = false
 	fill(d, bill{9})
 	wantNewer(t, "the only item without a stamp", d.turn((*actor.Turn[Vault]).End, actor.Holds(bills)))
 
@@ -42,7 +42,5 @@ func TestBugEndDeletesUnjudgedItems(t *testing.T) {
 	type quotedBill struct {
 		Cents int `json:",string"`
 	}
-	if endAfterLast(t, bill{9}, quotedBill{9}) == nil {
-		t.Error("an item with a later release's quotes was deleted unread")
-	}
+	wantNoError(t, "quotes, which are only for clients", endAfterLast(t, bill{9}, quotedBill{9}))
 }

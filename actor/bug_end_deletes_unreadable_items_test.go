@@ -1,27 +1,25 @@
 package actor_test
 
 import (
-	"encoding/json"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
 )
 
-// union has one shape, whatever it holds.
-type union[T any] struct{ kind any }
+// Two releases of a union.
+type (
+	entry      any
+	laterEntry any
+)
 
-func (u union[T]) MarshalJSON() ([]byte, error) { return json.Marshal(u.kind) }
-
-func (u *union[T]) UnmarshalJSON(data []byte) error {
-	var kind T
-	err := json.Unmarshal(data, &kind)
-	u.kind = kind
-	return err
+func init() {
+	actor.Kinds(map[string]entry{"bill": bill{}})
+	actor.Kinds(map[string]laterEntry{"bill": paidBill{}})
 }
 
 // endAfterLast has one release put the last of many items, and the one that put the others end the actor.
 func endAfterLast[Old, New any](t *testing.T, others Old, last New) error {
-	d := &depot{t: t, stamp: true}
+	d := &depot{t: t}
 	fill(d, others)
 	newer := actor.Collection[Vault, string, New]("bills")
 	wantNoError(t, "putting", d.turn(func(t *actor.Turn[Vault]) { newer.Put(t, "last", last) }, actor.Holds(newer)))
@@ -29,8 +27,8 @@ func endAfterLast[Old, New any](t *testing.T, others Old, last New) error {
 }
 
 func TestBugEndDeletesUnreadableItems(t *testing.T) {
-	wantNewer(t, "a new field in a union", endAfterLast(t, union[bill]{bill{9}}, union[paidBill]{paidBill{9, 5}}))
-	wantNoError(t, "the same union", endAfterLast(t, union[bill]{bill{9}}, union[bill]{bill{9}}))
+	wantNewer(t, "a new field in a union", endAfterLast[entry, laterEntry](t, bill{9}, paidBill{9, 5}))
+	wantNoError(t, "the same union", endAfterLast[entry, entry](t, bill{9}, bill{9}))
 	if endAfterLast(t, int8(9), int64(900)) == nil {
 		t.Error("a number that does not fit was deleted")
 	}
@@ -42,7 +40,7 @@ func TestBugBulkDeleteOverruns(t *testing.T) {
 	for i := range long {
 		long[i] = &bill{i}
 	}
-	d := &depot{t: t, stamp: true}
+	d := &depot{t: t}
 	put(d, long)
 	saved := d.rows.Over(nil)
 	allocations := testing.AllocsPerRun(3, func() {

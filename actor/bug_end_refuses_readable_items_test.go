@@ -30,7 +30,7 @@ func TestBugEndRefusesReadableItems(t *testing.T) {
 	const notedBills actor.Collection[Vault, string, notedBill] = "bills"
 	end := (*actor.Turn[Vault]).End
 
-	d := &depot{t: t, stamp: true}
+	d := &depot{t: t}
 	fill(d, oldBill{9})
 	fill(d, bill{9}, actor.Convert(func(old oldBill) (bill, error) { return bill{old.Pence}, nil }))
 	wantNoError(t, "no old item is left", d.turn(end, actor.Holds(bills)))

@@ -18,7 +18,7 @@ func TestBugOldConvertTakesNewerMessage(t *testing.T) {
 		l.To.City = old.To["City"] + old.To["Zip"]
 		return l, nil
 	})
-	d := &depot{t: t}
+	d := &depot{t: t, old: true}
 	put(d, flatLabel{struct{ City, Flat string }{"Oslo", "4B"}})
 	_, err := get[label](d, kept)
 	wantNewer(t, "a new field", err)
@@ -40,7 +40,7 @@ func TestBugAddedFieldMakesConvertedItemsUnreadable(t *testing.T) {
 			Note   string
 		}
 	)
-	d := &depot{t: t}
+	d := &depot{t: t, old: true}
 	put(d, phones{}, actor.Convert(func(old onePhone) (phones, error) { return phones{[]string{old.Phone}}, nil }))
 	p, err := get[notedPhones](d, actor.Convert(func(old onePhone) (notedPhones, error) { return notedPhones{Phones: []string{old.Phone}}, nil }))
 	if err != nil || p.Phones != nil {

@@ -17,7 +17,7 @@ func TestBugOldHostEndsActorWithNewerItems(t *testing.T) {
 		others int
 		stamp  bool
 	}{{0, false}, {3, true}, {2 * actor.MaxScan, true}, {5000, true}} {
-		d := &depot{t: t, stamp: c.stamp}
+		d := &depot{t: t, old: !c.stamp}
 		wantNoError(t, "billing", d.turn(func(t *actor.Turn[Vault]) {
 			for i := range c.others {
 				bills.Put(t, fmt.Sprint(i), bill{9})

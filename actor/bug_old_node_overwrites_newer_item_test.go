@@ -8,7 +8,7 @@ import (
 )
 
 func TestBugOldNodeOverwritesNewerItem(t *testing.T) {
-	d := &depot{t: t}
+	d := &depot{t: t, old: true}
 	wantNoError(t, "paying", d.turn(func(t *actor.Turn[Vault]) { paidBills.Put(t, "b", paidBill{9, 5}) }, actor.Holds(paidBills)))
 	wantNewer(t, "Put", d.turn(func(t *actor.Turn[Vault]) { bills.Put(t, "b", bill{8}) }, actor.Holds(bills)))
 	wantNewer(t, "Delete", d.turn(func(t *actor.Turn[Vault]) { bills.Delete(t, "b") }, actor.Holds(bills)))

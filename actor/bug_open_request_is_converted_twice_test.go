@@ -2,11 +2,13 @@ package actor_test
 
 import (
 	"context"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 func TestBugOpenRequestIsConvertedTwice(t *testing.T) {
@@ -25,19 +27,20 @@ func TestBugOpenRequestIsConvertedTwice(t *testing.T) {
 		echo := func(_ context.Context, _ string, r third) (string, error) { return r.Status, nil }
 		services, err := actor.Services(actor.Service[third, string]("cards").Provide(echo, actor.Limits{}, earlier...))
 		wantNoError(t, "providing", err)
-		data, _ := schema.EncodeStamped(request)
+		codec, _ := values.ForUnknownReader(reflect.TypeOf(request).Elem())
+		data, _ := codec.Encode(nil, request)
 		result, err := services["cards"].Try(t.Context(), "key", data)
 		if err != nil {
 			return err.Error()
 		}
-		return string(result.Data)
+		return string(app.Unstamped(result.Data))
 	}
 	asItIs := actor.Convert(func(old second) (third, error) { return third{Status: old.Status}, nil })
 	for _, c := range [][2]string{
-		{try(second{"open"}, fold), "add a Convert from the type that wrote it"},
-		{try(second{"open"}, fold, asItIs), `"open"`},
-		{try(first{Status: "open"}, fold), `"closed"`},
-		{try(third{Status: "open"}, fold), `"open"`},
+		{try(&second{"open"}, fold), "add a Convert from the type that wrote it"},
+		{try(&second{"open"}, fold, asItIs), `"open"`},
+		{try(&first{Status: "open"}, fold), `"closed"`},
+		{try(&third{Status: "open"}, fold), `"open"`},
 	} {
 		if !strings.Contains(c[0], c[1]) {
 			t.Errorf("got %q, want %q", c[0], c[1])

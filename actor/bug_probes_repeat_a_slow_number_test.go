@@ -21,6 +21,8 @@ type (
 	}
 )
 
+func init() { actor.ByFields[summedInCents]() }
+
 func (m *summedInCents) UnmarshalJSON(data []byte) error {
 	type plain summedInCents
 	err := json.Unmarshal(data, (*plain)(m))
@@ -39,7 +41,7 @@ func TestBodyThatCannotBeCheckedIsNotTakenForAnOldForm(t *testing.T) {
 		t.Fatal(err)
 	}
 	out, err := registry["owed"].Handlers["duty"].Run(app.Input{Body: []byte(`{"Ref":"12e45678","Amount":900}`)})
-	if got := string(out.State.Data); err == nil && got != `{"Total":900}` {
+	if got := shown(t, registry["owed"], out.State); err == nil && got != `{"Total":900}` {
 		t.Errorf("a fee of 900 leaves %s", got)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // Limits on collections.
 const (
-	MaxValueBytes = limits.Item // as JSON
+	MaxValueBytes = limits.Item // as it is stored, or else as JSON
 	MaxScan       = 1000
 )
 
@@ -28,42 +28,40 @@ const (
 //	const Invoices actor.Collection[Account, string, Invoice] = "invoices"
 //
 // Changes are part of the turn: it sees them at once, they are saved with it, and
-// a refusal discards them. A key is 1 to 256 bytes of UTF-8. A value is stored as
-// JSON. Its type may gain fields; for other changes see [Convert].
+// a refusal discards them. A key is 1 to 256 bytes of UTF-8. The type of the
+// values may gain fields; for other changes see [Convert].
 type Collection[S any, K ~string, V any] string
-
-// collection is one that an actor type holds.
-type collection struct {
-	value       reflect.Type
-	conversions conversions
-}
-
-func (c *collection) decode(name string, data []byte, into any) error {
-	return c.conversions.decode(data, into, "a value of the collection "+name, "actor.Holds")
-}
 
 // viewItem renders a stored value for a reader, as a handler would get it.
 func (k *kind[S]) viewItem(name string, data []byte) ([]byte, error) {
 	c := k.collections[name]
-	value := reflect.New(c.value).Interface()
-	if err := c.decode(name, data, value); err != nil {
+	value := reflect.New(c.typ).Interface()
+	if err := c.decode(data, value); err != nil {
 		return nil, err
 	}
 	return schema.Show(value)
 }
 
+// rewriteItem is [app.Type.RewriteItem].
+func (k *kind[S]) rewriteItem(name string, data []byte) ([]byte, error) {
+	if c := k.collections[name]; c != nil {
+		return c.rewrite(data, false)
+	}
+	return nil, fmt.Errorf("this program does not hold the collection %q: to discard its items, give actor.Holds a collection of that name whose values are actor.Dropped", name)
+}
+
 // Holds registers a collection. Its name follows the rules of [Define].
 func Holds[S any, K ~string, V any](c Collection[S, K, V], earlier ...Conversion) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
-		held := &collection{reflect.TypeFor[V](), earlier}
-		err := errors.Join(checkName(string(c)), schema.Check(held.value), held.conversions.check(held.value))
+		held, err := newPlace(reflect.TypeFor[V](), earlier, "a value of the collection "+string(c), "actor.Holds")
+		err = errors.Join(checkName(string(c)), err, conversions(earlier).check(held.typ))
 		if k.collections[string(c)] != nil {
 			err = errors.New("two collections have this name: rename one")
 		}
 		if err != nil {
 			return fmt.Errorf("collection %q: %w", string(c), err)
 		}
-		k.collections[string(c)] = held
+		k.collections[string(c)], k.places = held, append(k.places, held.listed("collection/"+string(c)))
 		return nil
 	}}
 }
@@ -80,11 +78,14 @@ func (c Collection[S, K, V]) Get(t *Turn[S], key K) (value V, found bool) {
 // Put stores a value under a key. If the key is not valid, or the value is over
 // [MaxValueBytes], the turn's own message is refused.
 func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
-	var earlier conversions
-	if held := t.collections[string(c)]; held != nil {
-		earlier = held.conversions
+	if !c.held(t) {
+		return
 	}
-	data, err := earlier.encode(&value, t.stamp)
+	held := t.collections[string(c)]
+	data, err := encodeShown(held.codec, held.swell, &value, limits.Output)
+	if size := app.Counted(data); size > MaxValueBytes && size <= limits.Fields {
+		data = countedAsJSON(data, func() ([]byte, error) { return schema.Show(&value) })
+	}
 	switch {
 	case err != nil:
 		t.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", string(c), err)
@@ -147,7 +148,7 @@ const scanPage = 16 << 10
 
 // held reports whether the actor's type has this collection, and fails the turn if not.
 func (c Collection[S, K, V]) held(t *Turn[S]) bool {
-	if held := t.collections[string(c)]; held != nil && held.value == reflect.TypeFor[V]() {
+	if held := t.collections[string(c)]; held != nil && held.typ == reflect.TypeFor[V]() {
 		return true
 	}
 	t.misread(fmt.Errorf("the collection %q of %v is not registered: list it in its actor's actor.Define, with actor.Holds", string(c), reflect.TypeFor[V]()))
@@ -164,7 +165,7 @@ func (c Collection[S, K, V]) read(t *Turn[S], row string) []byte {
 }
 
 func (c Collection[S, K, V]) decode(t *Turn[S], data []byte) (value V) {
-	t.misread(t.collections[string(c)].decode(string(c), data, &value))
+	t.misread(t.collections[string(c)].decode(data, &value))
 	return value
 }
 
@@ -174,15 +175,12 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	old := c.read(t, row)
 	had, has := old != nil, data != nil
 	if had {
-		t.misread(t.collections[string(c)].judge(string(c), old))
-	}
-	if had && has {
-		data = schema.Replacing(old, data, reflect.TypeFor[V]())
+		t.misread(t.collections[string(c)].judge(old))
 	}
 	if had || has {
 		t.rows.Set(&app.Row{Name: row, Value: data})
 	}
-	if had == has && bytes.Equal(schema.ShapeIn(old), schema.ShapeIn(data)) {
+	if had == has && bytes.Equal(app.SchemaOf(old), app.SchemaOf(data)) {
 		return
 	}
 	length := &app.Row{Name: app.LengthRow(string(c))}
@@ -194,7 +192,7 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 		n--
 	}
 	if n > 0 {
-		length.Value = censusIn(stored).add(schema.ShapeIn(data), 1).add(schema.ShapeIn(old), -1).on(strconv.AppendInt(nil, int64(n), 10))
+		length.Value = censusIn(stored).add(app.SchemaOf(data), 1).add(app.SchemaOf(old), -1).on(strconv.AppendInt(nil, int64(n), 10))
 	}
 	t.rows.Set(length)
 }

@@ -41,7 +41,7 @@ func TestEarlierFormsOfAMessage(t *testing.T) {
 			in := input(c.body, app.State{})
 			in.Stored = stored
 			out, err := fill.Run(in)
-			if string(out.Reply) != want && !strings.HasPrefix(ending(err), want) {
+			if string(app.Unstamped(out.Reply)) != want && !strings.HasPrefix(ending(err), want) {
 				t.Errorf("%s, stored %v: got %s, %s; want %s", c.body, stored, out.Reply, ending(err), want)
 			}
 		}

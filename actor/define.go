@@ -10,7 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Definition is an actor type, as [Define] describes it.
@@ -21,9 +21,12 @@ type Definition struct {
 // program is what a turn must know of all the actor types. It is complete before any turn runs.
 type program struct {
 	names app.Names
-	// sent has the conversions that a message is read with, by the Go types of its receiver's state
-	// and of itself. Those of replies have no receiver, since the writer does not know the asker.
-	sent map[[2]reflect.Type]conversions
+	// sent has the place of each message, by the Go types of its receiver's state and of itself.
+	sent map[[2]reflect.Type]*place
+	// replies has that of each question's reply, by its Go type. The writer does not know the asker, and so
+	// lists the conversions that any sequel has for it, which are gathered in converted.
+	replies   map[reflect.Type]*place
+	converted conversions
 	// sequels says, by the same two types, whether a message's turn runs its Resume.
 	sequels map[[2]reflect.Type]bool
 }
@@ -36,8 +39,9 @@ type Part[S any] struct {
 // kind is an actor type on its way to an [app.Type].
 type kind[S any] struct {
 	handlers    map[string]*app.Handler
-	collections map[string]*collection
+	collections map[string]*place
 	state       stateCodec[S]
+	places      []app.Place
 	program     *program
 	feed        bool
 }
@@ -50,26 +54,30 @@ type kind[S any] struct {
 // Mistakes in a definition are reported, all together, when the program starts.
 func Define[S any](name string, parts ...Part[S]) Definition {
 	return Definition{func(whole *program) (*app.Type, error) {
-		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*collection{}, program: whole}
+		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*place{}, program: whole}
 		errs := []error{checkName(name)}
 		for _, p := range parts {
 			errs = append(errs, p.add(k))
 		}
-		errs = append(errs, schema.CheckState(reflect.TypeFor[S]()))
+		var err error
+		k.state.present, err = newVersion[S](reflect.TypeFor[S](), nil)
+		errs = append(errs, err)
 		for i, err := range errs {
 			if err != nil {
 				errs[i] = fmt.Errorf("actor type %q: %w", name, err)
 			}
 		}
 		t := &app.Type{
-			Name: name, Feed: k.feed, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem,
+			Name: name, Feed: k.feed, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
 		}
-		_, t.Binary = any(new(S)).(schema.Binary)
 		for name, c := range k.collections {
-			t.Collections[name] = c.value
+			t.Collections[name] = c.typ
 		}
-		return t, errors.Join(errs...)
+		if err = errors.Join(errs...); err == nil {
+			t.Places = append(k.state.places(), k.places...)
+		}
+		return t, err
 	}}
 }
 
@@ -111,12 +119,12 @@ const (
 // On registers the message M under a name. A type that has several of Apply, Answer and Resume
 // is registered once for an actor, and that decides which of them runs.
 func On[M Message[S], S any](name string, options ...Option) Part[S] {
-	return handle(name, collect(options), signature{}, func(m M, t *Turn[S]) (any, error) { return nil, m.Apply(t) })
+	return handle(name, collect(options), signature{}, func(m M, t *Turn[S], _ *place) (any, error) { return nil, m.Apply(t) })
 }
 
 // OnQuestion registers the question M under a name.
 func OnQuestion[M Question[S, R], S, R any](name string, options ...Option) Part[S] {
-	return handle(name, collect(options), signature{gives: reflect.TypeFor[R]()}, func(m M, t *Turn[S]) (any, error) {
+	return handle(name, collect(options), signature{gives: reflect.TypeFor[R]()}, func(m M, t *Turn[S], _ *place) (any, error) {
 		reply, err := m.Answer(t)
 		return &reply, err // a pointer, so that it is encoded as an R even if that is an interface
 	})
@@ -125,38 +133,54 @@ func OnQuestion[M Question[S, R], S, R any](name string, options ...Option) Part
 // signature has the type of the reply that a question gives, or that a sequel takes.
 type signature struct{ gives, takes reflect.Type }
 
-func handle[M, S any](name string, o options, sig signature, handler func(M, *Turn[S]) (any, error)) Part[S] {
+// handle registers a handler. That of a sequel is also given the place of its reply.
+func handle[M, S any](name string, o options, sig signature, handler func(M, *Turn[S], *place) (any, error)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
 		if o.flags&KeepID != 0 && o.flags&ForgetID != 0 {
 			return fmt.Errorf("message %q: it has both KeepID and ForgetID; give it one", name)
 		}
 		h := &app.Handler{Open: o.flags&Internal == 0, ForgetID: o.flags&ForgetID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
-		h.Decoded = func(body []byte) int { return o.conversions.decodedSize(h.Message, body) }
-		h.Alike = func(a, b []byte) bool { return schema.Alike(o.conversions.forms(h.Message), a, b) }
-		if forms := o.conversions.forms(h.Message); slices.ContainsFunc(forms, schema.HasUnmarshalers) {
-			h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), o.conversions) }
-			if slices.ContainsFunc(forms, schema.HasBigNumbers) {
-				h.Vast = schema.HasVastExponents
-			}
+		if err := k.checkHandler(name, h); err != nil {
+			return fmt.Errorf("message %q: %w", name, err)
 		}
+		message, err := newPlace(h.Message, o.conversions, "the stored message", "its actor.On, OnQuestion or OnAnswer")
+		var reply, result *place
+		if err == nil && sig.gives != nil {
+			reply, err = newPlace(sig.gives, nil, "", "")
+		} else if err == nil && sig.takes != nil {
+			result, err = newPlace(sig.takes, o.conversions, "the sequel's reply", "actor.OnAnswer")
+		}
+		if err := cmp.Or(err, o.conversions.check(h.Message, sig.takes), checkOpen(h, message)); err != nil {
+			return fmt.Errorf("message %q: %w", name, err)
+		}
+		readsBodies[M](h, message)
+		h.Schema, h.RewriteBody = message.codec.Schema(), message.rewriteMessage
 		h.Run = func(in app.Input) (app.Output, error) {
-			m, err := decodeMessage[M](in, o.conversions)
+			m, err := decodeMessage[M](in, message)
 			if err != nil {
 				return app.Output{}, err
 			}
-			return run(k, m, handler, in)
+			return run(k, m, func(m M, t *Turn[S]) (any, error) { return handler(m, t, result) }, in)
 		}
-		if err := cmp.Or(k.checkHandler(name, h), checkTypes(h.Message, sig.gives, sig.takes), o.conversions.check(h.Message, sig.takes)); err != nil {
-			return fmt.Errorf("message %q: %w", name, err)
-		}
-		k.handlers[name] = h
-		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = o.conversions
-		k.program.sequels[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = sig.takes != nil
-		if reply := [2]reflect.Type{nil, sig.takes}; sig.takes != nil {
-			k.program.sent[reply] = append(k.program.sent[reply], o.conversions...)
+		k.handlers[name], k.places = h, append(k.places, message.listed("message/"+name))
+		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = message
+		k.program.sequels[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = result != nil
+		if reply != nil {
+			k.program.replies[sig.gives], k.places = reply, append(k.places, reply.listed("reply/"+name))
+		} else if result != nil {
+			h.RewriteResult, k.places = result.rewriteMessage, append(k.places, result.listed("result/"+name))
+			k.program.noteConverted(result)
 		}
 		return nil
 	}}
+}
+
+func (p *program) noteConverted(result *place) {
+	for _, c := range result.earlier {
+		if !slices.ContainsFunc(p.converted.to(c.To), func(other values.Conversion) bool { return other.From == c.From }) {
+			p.converted = append(p.converted, Conversion{c})
+		}
+	}
 }
 
 func (k *kind[S]) checkHandler(name string, h *app.Handler) error {
@@ -177,16 +201,6 @@ func (k *kind[S]) checkHandler(name string, h *app.Handler) error {
 	return nil
 }
 
-// checkTypes reports the first that could not be stored. It passes over nil.
-func checkTypes(types ...reflect.Type) error {
-	for _, t := range types {
-		if t != nil && schema.Check(t) != nil {
-			return schema.Check(t)
-		}
-	}
-	return nil
-}
-
 var validName = regexp.MustCompile(`^[a-z][a-z0-9_.-]*$`)
 
 func checkName(name string) error {
@@ -202,7 +216,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 	var (
 		registry = app.Registry{}
 		states   = map[reflect.Type]string{}
-		whole    = &program{sent: map[[2]reflect.Type]conversions{}, sequels: map[[2]reflect.Type]bool{}}
+		whole    = &program{sent: map[[2]reflect.Type]*place{}, replies: map[reflect.Type]*place{}, sequels: map[[2]reflect.Type]bool{}}
 		errs     []error
 	)
 	for _, d := range definitions {
@@ -218,6 +232,13 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 			errs = append(errs, fmt.Errorf("actor types %q and %q both have the state %v, so a key cannot tell them apart: give each a Go type of its own", other, t.Name, t.State))
 		}
 		registry[t.Name], states[t.State] = t, t.Name
+	}
+	for t := range whole.replies {
+		if len(whole.converted.to(t)) > 0 {
+			var err error
+			whole.replies[t], err = newPlace(t, whole.converted, "", "")
+			errs = append(errs, err)
+		}
 	}
 	if err := errors.Join(errs...); err != nil {
 		return nil, err

@@ -103,6 +103,8 @@ func (f *Flags) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+func init() { actor.ByMethods[Flags]("bits") }
+
 type Raise struct{}
 
 func (Raise) Apply(t *actor.Turn[Flags]) error {
@@ -113,9 +115,15 @@ func (Raise) Apply(t *actor.Turn[Flags]) error {
 // The journal compares the state before a turn with the state after it, and writes
 // none if they are equal. So a handler that could change the first would lose its turn.
 func TestBinaryStateIsTheHandlersOwnCopy(t *testing.T) {
-	before := app.State{Version: 1, Data: []byte{0}}
-	out, err := compile(t, actor.Define("gauge", actor.On[Raise]("raise"))).Handlers["raise"].Run(input(`{}`, before))
-	if err != nil || before.Data[0] != 0 || out.State.Data[0] != 1 {
-		t.Errorf("the state before is now %v, and the state after %v, %v", before.Data, out.State.Data, err)
+	typ := compile(t, actor.Define("gauge", actor.On[Raise]("raise")))
+	old := app.State{Version: 1, Data: []byte{0}}
+	swept, err := typ.RewriteState(old)
+	wantNoError(t, "sweeping", err)
+	for _, before := range []app.State{old, swept} {
+		was := string(before.Data)
+		out, err := typ.Handlers["raise"].Run(input(`{}`, before))
+		if after, _ := app.CutValue(out.State.Data); err != nil || string(before.Data) != was || after.Fields[len(after.Fields)-1] != 1 {
+			t.Errorf("the state before is now %v, and the state after %v, %v", before.Data, out.State.Data, err)
+		}
 	}
 }

@@ -7,18 +7,9 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // To replace or delete an item counts as reading it. It may hold what a later release has added, and this handler knows nothing of.
-
-// judge fails for a stored value that this release could not read.
-func (c *collection) judge(name string, data []byte) error {
-	if schema.SurelyFits(data, c.value) {
-		return nil
-	}
-	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
-}
 
 // These bound a page of the items that End judges. Each page has the time limit to itself, so that a collection may be of any size.
 const (
@@ -44,15 +35,15 @@ func (e *effects) judgeEnd(renew func() error) error {
 	}
 }
 
-// judgeCollection reads every item, but for those whose shape proves that they can be read.
+// judgeCollection reads every item, but for those whose schema proves that they can be read.
 func (e *effects) judgeCollection(name string, length []byte, renew func() error) error {
 	c := e.collections[name]
 	if c == nil {
 		return fmt.Errorf("it has items in the collection %q, which this program does not hold; to discard them, give actor.Holds a collection of that name whose values are actor.Dropped, or if a later release added it, %w", name, app.ErrNewer)
 	}
-	proven := slices.DeleteFunc(censusIn(length), func(g group) bool { return !c.covers(g.shape) })
+	proven := slices.DeleteFunc(censusIn(length), func(g group) bool { return !c.codec.ReadsAll(g.schema) })
 	items, err := app.Length(length)
-	if err != nil || proven.items() == items || c.value == reflect.TypeFor[Dropped]() {
+	if err != nil || proven.items() == items || c.typ == reflect.TypeFor[Dropped]() {
 		return err
 	}
 	for next := app.ItemRow(name, ""); ; {
@@ -69,17 +60,10 @@ func (e *effects) judgeCollection(name string, length []byte, renew func() error
 			return err
 		}
 		for _, r := range page {
-			if proven.find(schema.ShapeIn(r.Value)) >= 0 {
-				continue
-			} else if err := c.judge(name, r.Value); err != nil {
+			if err := c.judge(r.Value); err != nil {
 				return err
 			}
 		}
 		next = page[len(page)-1].Name + "\x00"
 	}
-}
-
-// covers reports whether some form of the collection's values reads all that a shape can have written.
-func (c *collection) covers(shape []byte) bool {
-	return schema.Covers(c.value, shape) || slices.ContainsFunc(c.conversions, func(c Conversion) bool { return schema.Covers(c.from, shape) })
 }

@@ -2,6 +2,7 @@ package actor_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -10,9 +11,9 @@ import (
 
 // depot is an actor whose collections outlast its releases.
 type depot struct {
-	t     *testing.T
-	rows  app.Overlay
-	stamp bool // the cluster is at version 7 or later
+	t    *testing.T
+	rows app.Overlay
+	old  bool // its items are plain JSON, as they were before cluster version 7
 }
 
 // errand runs whatever the test has put in onErrand.
@@ -27,9 +28,15 @@ func (d *depot) turn(do func(*actor.Turn[Vault]), holds ...actor.Part[Vault]) er
 	d.t.Helper()
 	onErrand = do
 	in := input("{}", app.State{})
-	in.Rows, in.Stamp, in.FullStamps, in.DigestStamps, in.DetailStamps = &d.rows, d.stamp, d.stamp, d.stamp, d.stamp
-	out, err := compile(d.t, actor.Define("gauge", append(holds, actor.On[errand]("errand"))...)).Handlers["errand"].Run(in)
+	in.Rows = &d.rows
+	typ := compile(d.t, actor.Define("gauge", append(holds, actor.On[errand]("errand"))...))
+	out, err := typ.Handlers["errand"].Run(in)
 	for _, r := range out.Rows {
+		if name, _, item := strings.Cut(r.Name, "/"); d.old && item && r.Value != nil {
+			r.Value, _ = typ.ViewItem(name, r.Value)
+		} else if d.old {
+			r.Value = app.Unstamped(r.Value)
+		}
 		d.rows.Set(r)
 	}
 	return err

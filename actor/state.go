@@ -1,11 +1,13 @@
 package actor
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
@@ -17,137 +19,140 @@ import (
 // An actor is migrated when it is next used. Old must hold all that was stored, or
 // the turn fails and the state is left alone. So it is when a node meets state newer
 // than its code, which lets old and new nodes run side by side.
-//
-// A Migrate may come late. The actors that were begun in the new type meanwhile are known by their stamps, and need none.
 func Migrate[Old, S any](from uint32, upgrade func(Old) (S, error)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
 		if next := k.state.version(); from != next {
 			return fmt.Errorf("expected Migrate(%d, ...), not Migrate(%d, ...): list one for each earlier version, in order from 1", next, from)
 		}
-		if err := schema.CheckState(reflect.TypeFor[Old]()); err != nil {
+		old, err := newVersion(reflect.TypeFor[Old](), func(old any) (S, error) { return upgrade(*old.(*Old)) })
+		if k.state.earlier = append(k.state.earlier, old); err != nil {
 			return fmt.Errorf("the old type of Migrate(%d, ...): %w", from, err)
 		}
-		k.state.migrations = append(k.state.migrations, migration[S]{reflect.TypeFor[Old](), func(data []byte) (state S, misfit, err error) {
-			var old Old
-			if misfit = schema.DecodeState(data, &old); misfit == nil {
-				state, err = upgrade(old)
-			}
-			return state, misfit, err
-		}})
 		return nil
 	}}
 }
 
 // stateCodec moves state between its Go and stored forms.
 type stateCodec[S any] struct {
-	migrations []migration[S] // [i] reads version i+1
+	earlier []version[S] // [i] is version i+1
+	present version[S]
 }
 
-type migration[S any] struct {
-	old   reflect.Type
-	apply func(data []byte) (state S, misfit, err error) // misfit is from decoding, and err from the program
+// version is one of the types that a state has had.
+type version[S any] struct {
+	typ     reflect.Type
+	codec   *values.Codec
+	swell   int
+	upgrade func(old any) (S, error) // takes a pointer; nil for the present one
 }
 
-// version is the one that this code writes. Version 0 is an actor with no state.
-func (c *stateCodec[S]) version() uint32 { return uint32(len(c.migrations)) + 1 }
+func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S], error) {
+	codec, err := values.ForState(t)
+	if err = cmp.Or(schema.CheckState(t), err); err != nil {
+		return version[S]{}, err
+	}
+	return version[S]{t, codec, codec.Swell(), upgrade}, nil
+}
 
-func (c *stateCodec[S]) load(stored app.State, state *S) error {
-	switch {
-	case stored.Version == 0:
-		return nil
-	case stored.Version > c.version():
-		return fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w", stored.Version, c.version(), app.ErrNewer)
-	case stored.Version < c.version():
-		return c.migrate(stored, state)
+func (v version[S]) decode(data []byte, into any) error {
+	if !app.IsOld(data) && len(data) > 0 {
+		return v.codec.Decode(data, 0, into)
+	} else if err := schema.DecodeState(data, into); err != nil {
+		return err
 	}
-	if err := schema.DecodeState(stored.Data, state); err != nil {
-		t := reflect.TypeFor[S]()
-		return fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
-			t, stored.Version, t.Name(), orDropFrom[S](), perhapsNewer(err))
-	}
+	v.codec.Loaded(into)
 	return nil
 }
 
-func (c *stateCodec[S]) migrate(stored app.State, state *S) error {
-	m := c.migrations[stored.Version-1]
-	migrated, misfit, err := m.apply(stored.Data)
-	if err != nil {
-		return fmt.Errorf("cannot migrate state of version %d to %v: %w", stored.Version, reflect.TypeFor[S](), err)
-	} else if misfit == nil {
-		*state = migrated
-		return nil
-	} else if later := c.versionThatWrote(stored, misfit); later != 0 {
-		return c.load(app.State{Version: later, Data: stored.Data}, state)
+// version is the one that this code writes. Version 0 is an actor with no state.
+func (c *stateCodec[S]) version() uint32 { return uint32(len(c.earlier)) + 1 }
+
+func (c *stateCodec[S]) at(number uint32) version[S] {
+	if number == c.version() {
+		return c.present
 	}
-	return fmt.Errorf("cannot read state of version %d as %v; give that actor.Migrate the type as it was stored, with the fields of both if the version has had two, %s: %w",
-		stored.Version, m.old, orDropFrom[S](), misfit)
+	return c.earlier[number-1]
 }
 
-// versionThatWrote returns the next version whose type has the very shape of a state's writer, or 0. A release that
-// has forgotten its Migrate saves its new actors in the new type, but under the old version.
-//
-// That must have been a change which takes a Migrate. A field may be added, or a number widened, within a version, and such a state is still owed its own.
-func (c *stateCodec[S]) versionThatWrote(stored app.State, misfit error) uint32 {
-	if _, lacks := errors.AsType[*schema.UnknownField](misfit); lacks || schema.HasShapeOf(stored.Data, c.typeAt(stored.Version)) {
-		return 0
+func (c *stateCodec[S]) places() (places []app.Place) {
+	for n := uint32(1); n <= c.version(); n++ {
+		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version()})
 	}
-	for later := stored.Version + 1; later <= c.version(); later++ {
-		if t := c.typeAt(later); schema.HasShapeOf(stored.Data, t) && schema.Distinct(c.typeAt(stored.Version), t) {
-			return later
+	return places
+}
+
+func (c *stateCodec[S]) load(stored app.State, state *S) error {
+	if stored.Version == 0 {
+		c.present.codec.Loaded(state)
+		return nil
+	}
+	number, value, err := c.read(stored, state)
+	if err != nil || number == c.version() {
+		return err
+	} else if *state, err = c.at(number).upgrade(value); err != nil {
+		return fmt.Errorf("cannot migrate state of version %d to %v: %w", number, c.present.typ, err)
+	}
+	c.present.codec.Loaded(state)
+	return nil
+}
+
+// read returns the version that a state has, and a pointer to it in the type of that. For the present version it uses the pointer that it is given.
+func (c *stateCodec[S]) read(stored app.State, state *S) (uint32, any, error) {
+	if stored.Version > c.version() {
+		return 0, nil, fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w", stored.Version, c.version(), app.ErrNewer)
+	} else if stored.Version == c.version() {
+		if err := c.present.decode(stored.Data, state); err != nil {
+			return 0, nil, fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
+				c.present.typ, stored.Version, c.present.typ.Name(), orDropFrom[S](stored), perhapsNewer(err))
+		}
+		return stored.Version, state, nil
+	}
+	v := c.at(stored.Version)
+	old := reflect.New(v.typ).Interface()
+	misfit := v.decode(stored.Data, old)
+	if misfit == nil {
+		return stored.Version, old, nil
+	} else if app.IsOld(stored.Data) {
+		var types []reflect.Type
+		for n := stored.Version; n <= c.version(); n++ {
+			types = append(types, c.at(n).typ)
+		}
+		if later := schema.LateVersion(stored.Data, types, misfit); later > 0 {
+			return c.read(app.State{Version: stored.Version + uint32(later), Data: stored.Data}, state)
 		}
 	}
-	return 0
+	return 0, nil, fmt.Errorf("cannot read state of version %d as %v; give that actor.Migrate the type as it was stored, with the fields of both if the version has had two, %s: %w",
+		stored.Version, v.typ, orDropFrom[S](stored), misfit)
 }
 
-func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {
-	if version == c.version() {
-		return reflect.TypeFor[S]()
+// rewrite is [app.Type.RewriteState].
+func (c *stateCodec[S]) rewrite(stored app.State) (app.State, error) {
+	if stored.Version == 0 || len(stored.Data) > 0 && !app.IsOld(stored.Data) {
+		return stored, nil
 	}
-	return c.migrations[version-1].old
+	number, value, err := c.read(stored, new(S))
+	if err != nil {
+		return app.State{}, err
+	}
+	data, err := c.at(number).codec.Encode(nil, value)
+	return app.State{Version: number, Data: data}, err
 }
 
-// largeForm is a size at which the stamps of a state begin to take a part of a turn's time.
-const largeForm = 64 << 10
+// largeOldState is a size at which the checks of an old state begin to take a part of a turn's time.
+const largeOldState = 64 << 10
 
-// renewFor starts the turn's time again, if the state is large. Its stamp may take several
-// readings to make and to check. That is the runtime's work, and must not use up the handler's time.
+// renewFor starts the turn's time again, if it has read a large old state. That may take several
+// readings, which are the runtime's work, and must not use up the handler's time.
 func renewFor(data []byte, in app.Input) {
-	if len(data) > largeForm && in.Renew != nil {
+	if len(data) > largeOldState && app.IsOld(data) && in.Renew != nil {
 		_ = in.Renew() // an overrun is seen when the turn returns
 	}
 }
 
-// stampVersion is the cluster version whose full stamps a turn writes.
-func stampVersion(in app.Input) int {
-	switch {
-	case in.DetailStamps:
-		return 10
-	case in.DigestStamps:
-		return 9
-	}
-	return 8
-}
-
-func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
-	encode := schema.EncodeState
-	if in.Stamp {
-		encode = schema.EncodeStateStamped
-	}
-	data, err := encode(state)
+func (c *stateCodec[S]) store(state *S) (app.State, error) {
+	data, err := encodeShown(c.present.codec, c.present.swell, state, limits.Answer)
 	if err != nil {
-		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
-	}
-	renew := func() { renewFor(data, in) }
-	renew()
-	if in.FullStamps {
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, stampVersion(in), renew)
-	}
-	if in.DetailStamps {
-		data = schema.WithKinds(data, state)
-		renew()
-	}
-	if in.State.Version == c.version() {
-		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())
+		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", c.present.typ, err)
 	}
 	return app.State{Version: c.version(), Data: data}, nil
 }
@@ -161,8 +166,8 @@ func (c *stateCodec[S]) view(stored app.State) ([]byte, error) {
 }
 
 // orDropFrom is [orDrop] for a state.
-func orDropFrom[S any]() string {
-	if _, binary := any(new(S)).(schema.Binary); binary {
+func orDropFrom[S any](stored app.State) string {
+	if _, binary := any(new(S)).(schema.Binary); binary && app.IsOld(stored.Data) {
 		return orDrop + " (for gob also give it a new Go name, and keep the old one in its json tag)"
 	}
 	return orDrop

@@ -12,6 +12,8 @@ import (
 // millis keeps less of a time than a node's clock has.
 type millis struct{ At time.Time }
 
+func init() { actor.ByMethods[millis]("millis") }
+
 func (m millis) MarshalBinary() ([]byte, error) {
 	return binary.AppendVarint(nil, m.At.UnixMilli()), nil
 }

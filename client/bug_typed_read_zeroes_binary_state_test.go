@@ -13,6 +13,8 @@ import (
 // purse is saved in a binary form, and shown as JSON that it cannot read.
 type purse struct{ cents int }
 
+func init() { actor.ByMethods[purse]("cents") }
+
 func (p purse) MarshalBinary() ([]byte, error) { return []byte(strconv.Itoa(p.cents)), nil }
 func (p purse) MarshalJSON() ([]byte, error) {
 	if p.cents == 0 {

@@ -28,6 +28,8 @@ var showing struct {
 	now, most int
 }
 
+func init() { actor.ByMethods[packed]("one byte") }
+
 func (packed) MarshalBinary() ([]byte, error) { return []byte{1}, nil }
 func (*packed) UnmarshalBinary([]byte) error  { return nil }
 func (*packed) UnmarshalJSON([]byte) error    { return nil }

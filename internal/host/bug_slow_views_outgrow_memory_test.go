@@ -30,6 +30,8 @@ var (
 	swollenText   = sync.OnceValue(func() []byte { return []byte(strconv.Quote(strings.Repeat("x", swollenJSON))) })
 )
 
+func init() { actor.ByMethods[swollen]("one byte") }
+
 func (swollen) MarshalBinary() ([]byte, error) { return []byte{1}, nil }
 func (*swollen) UnmarshalBinary([]byte) error  { return nil }
 func (*swollen) UnmarshalJSON([]byte) error    { return nil }

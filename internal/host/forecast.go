@@ -13,8 +13,8 @@ import (
 const (
 	// forecastTurns is about how many turns a forecast remembers a large one for.
 	forecastTurns = 256
-	// workspacePerRun sets how many runs of a handler may be under way. It is the most that one writes.
-	workspacePerRun = limits.Change
+	// workspacePerRun sets how many runs of a handler may be under way. It is about the most that one writes.
+	workspacePerRun = limits.Output * 3 / 2
 	// quickRun is the longest that a handler takes if it only computes, on little data.
 	quickRun = time.Millisecond
 	// slowRun is too long, for a run that writes little, to be the scheduler's doing.

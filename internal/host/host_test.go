@@ -125,7 +125,8 @@ func (w *world) moveTo(n *rig.Node) {
 		for _, h := range types["diary"].Handlers {
 			run := h.Run
 			h.Run = func(in app.Input) (app.Output, error) {
-				in.Body = bytes.ReplaceAll(in.Body, []byte(`"Panic":true`), []byte(`"Panic":false`))
+				// A stored message is given its JSON alone, as an old one has.
+				in.Body = bytes.ReplaceAll(app.Unstamped(in.Body), []byte(`"Panic":true`), []byte(`"Panic":false`))
 				return run(in)
 			}
 		}

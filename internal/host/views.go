@@ -11,11 +11,9 @@ import (
 // viewSlack is added to a state's size, so that the JSON of an empty one is no great multiple of it.
 const viewSlack = 1 << 10
 
-// views is how much larger a type's binary states are as JSON, which is known only once that is made.
+// views is how much larger a type's states are as JSON, which is known only once that is made.
 // As with a handler's [forecast], a read reserves for the most that was lately seen, and only a
 // few make JSON at once, so that the rest learn of a surprise before they repeat it.
-//
-// A nil *views is for a type that is stored as JSON.
 type views struct {
 	growth atomic.Int64 // bytes of JSON for each viewSlack that is stored
 	places chan struct{}
@@ -31,17 +29,11 @@ func newViews(places int) *views {
 
 // size is what a read must reserve for a state of so many bytes.
 func (v *views) size(stored int) int {
-	if v == nil {
-		return stored
-	}
 	return max(stored, int(min(v.growth.Load()*int64(stored+viewSlack)/viewSlack, limits.Answer)))
 }
 
 // begin waits for a place. A view may hang, so once there is a forecast to go by it does not wait long.
 func (v *views) begin() (placed bool) {
-	if v == nil {
-		return false
-	}
 	select {
 	case v.places <- struct{}{}:
 		return true
@@ -58,7 +50,7 @@ func (v *views) begin() (placed bool) {
 
 // note is for a view that has made its JSON. It must come before end, so that the next sees it.
 func (v *views) note(stored, shown int) {
-	for v != nil {
+	for {
 		old := v.growth.Load()
 		if v.growth.CompareAndSwap(old, max(int64(shown)*viewSlack/int64(stored+viewSlack), old-old/forecastTurns)) {
 			return

@@ -76,9 +76,9 @@ func (f form) address(pointer any) unsafe.Pointer {
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 // encode lends the fields of a value to use.
-func (c *Codec) encode(pointer any, use func(fields []byte)) (err error) {
+func (c *Codec) encode(pointer any, whole bool, use func(fields []byte)) (err error) {
 	e := encoders.Get().(*encoder)
-	*e = encoder{b: e.b[:0]}
+	*e = encoder{b: e.b[:0], whole: whole}
 	defer encoders.Put(e)
 	defer catch(&err)
 	e.value(c.forms[0].node, c.forms[0].address(pointer), 0)
@@ -88,12 +88,12 @@ func (c *Codec) encode(pointer any, use func(fields []byte)) (err error) {
 
 // Encode returns the stored form of what a pointer points to, with some JSON to be kept beside that, which may be nil.
 func (c *Codec) Encode(json []byte, pointer any) (data []byte, err error) {
-	err = c.encode(pointer, func(fields []byte) { data = app.Value{JSON: json, Fields: fields, Schema: c.stored}.Bytes() })
+	err = c.encode(pointer, false, func(fields []byte) { data = frame(json, fields, c.stored) })
 	return data, err
 }
 
 // Forms returns the form that is to read a stored value. It looks only at the schema. If it returns a second, the schema
-// does not say which of the two is meant, and they must come to the same. The result must not be changed.
+// does not say which of the two is meant. If both can read the value, they must come to the same. The result must not be changed.
 func (c *Codec) Forms(data []byte) ([]int, error) {
 	r, _, err := c.readingOf(data)
 	if err != nil {
@@ -104,12 +104,12 @@ func (c *Codec) Forms(data []byte) ([]int, error) {
 
 // Decode reads a stored value as one of the forms, into the zero that a pointer points to. If that would lose something, the error is a [Misfit].
 func (c *Codec) Decode(data []byte, form int, pointer any) (err error) {
-	r, fields, err := c.readingOf(data)
+	r, v, err := c.readingOf(data)
 	if err != nil {
 		return err
 	}
 	defer catch(&err)
-	d, p := &decoder{b: fields}, c.forms[form].address(pointer)
+	d, p := &decoder{b: fieldsOf(v)}, c.forms[form].address(pointer)
 	r.forms[form].read(d, p)
 	d.end()
 	c.forms[form].load(p)
@@ -129,13 +129,13 @@ func (c *Codec) ReadsAll(stored []byte) bool {
 	return err == nil && r.total
 }
 
-func (c *Codec) readingOf(data []byte) (*reading, []byte, error) {
+func (c *Codec) readingOf(data []byte) (*reading, app.Value, error) {
 	v, whole := app.CutValue(data)
 	if !whole {
-		return nil, nil, fmt.Errorf("%w, or lacks its schema", errDamaged)
+		return nil, v, fmt.Errorf("%w, or lacks its schema", errDamaged)
 	}
 	r, err := c.readingFor(v.Schema)
-	return r, v.Fields, err
+	return r, v, err
 }
 
 func (c *Codec) readingFor(stored []byte) (*reading, error) {
@@ -194,27 +194,38 @@ func (s schema) reading(writer schema) *reading {
 // the writer itself converted from. If several lose nothing, the writer had only the fields that they share, and so came
 // before the earliest. If all lose something, it came later, and the present one is nearest.
 func (s schema) choose(writer schema, reads []resolution) []int {
-	if i := slices.IndexFunc(s.forms, func(f form) bool { return bytes.Equal(f.stored, writer.forms[0].stored) }); i >= 0 {
-		return []int{i}
-	}
+	superseded := s.supersededBy(writer, reads)
+	isWriter := func(i int) bool { return bytes.Equal(s.forms[i].stored, writer.forms[0].stored) }
 	best := 0
-	for i := 1; i < len(s.forms); i++ {
+	for i := 1; i < len(s.forms) && (best == 0 || !isWriter(best)); i++ {
 		distance := reads[i].distance()
-		// An earlier form changes too, when a type within it gains a field. So it is known by being nearer, and not by being the same.
-		if slices.ContainsFunc(writer.forms[1:], func(from form) bool {
-			return slices.Compare(resolve(from.node, s.forms[i].node, "").distance(), distance) < 0
-		}) {
-			continue
-		}
 		order := slices.Compare(distance[:2], reads[best].distance()[:2])
-		if order < 0 || order == 0 && best == 0 && distance[0] == 0 {
+		if !superseded[i] && (isWriter(i) || !isWriter(best) && (order < 0 || order == 0 && best == 0 && distance[0] == 0)) {
 			best = i
 		}
 	}
-	if writer.blind && best != 0 && reads[0].distance()[0] == 0 { // it may have come after the conversion
+	// A writer that did not know of the conversion may have come after it. So may one whose schema fits both, if they differ only in a word's type.
+	if best != 0 && reads[0].distance()[0] == 0 && (writer.blind && !isWriter(best) || resolve(s.forms[best].node, s.forms[0].node, "").retypesWord) {
 		return []int{best, 0}
 	}
 	return []int{best}
+}
+
+// supersededBy finds the forms that a writer converted from. An earlier form changes too, when a type within it gains a
+// field. So each is known by being the nearest, and at least as near as the writer itself.
+func (s schema) supersededBy(writer schema, reads []resolution) []bool {
+	superseded := make([]bool, len(s.forms))
+	for _, from := range writer.forms[1:] {
+		nearest, least := 0, []int(nil)
+		for i := 1; i < len(s.forms); i++ {
+			distance := resolve(from.node, s.forms[i].node, "").distance()
+			if !superseded[i] && slices.Compare(distance, reads[i].distance()) <= 0 && (least == nil || slices.Compare(distance, least) < 0) {
+				nearest, least = i, distance
+			}
+		}
+		superseded[nearest] = nearest > 0
+	}
+	return superseded
 }
 
 // distance is the number of refusals, of warnings and of new fields.
@@ -226,4 +237,10 @@ func (r resolution) distance() []int {
 		}
 	}
 	return []int{refusals, len(r.misfits) - refusals, r.gained}
+}
+
+// Conversion makes a value of one type from one of an earlier type.
+type Conversion struct {
+	From, To reflect.Type
+	Apply    func(old, into any) error // takes pointers
 }

@@ -122,19 +122,29 @@ func (d *describer) node(t placed, path string) *node {
 			n.size = 1
 		}
 	case hasMethods:
-		d.refuse("%s is a %v, which has marshalers, so say how it is stored. In an init function, call actor.ByFields[%s]() if they are only for clients "+
-			"(a stored value then gets no defaults from its unmarshaler), or actor.ByMethods[%[3]s](\"form-1\") if they encrypt it, or must run for another reason",
-			path, t.Type, shortName(t.Type))
+		d.refuse("%s has marshalers, so say how it is stored. In an init function, call actor.ByFields[%s]() if they are only for clients "+
+			"(a stored value then gets no defaults from its unmarshaler), or actor.ByMethods[%[2]s](\"form-1\") if they encrypt it, or must run for another reason",
+			subject(path, t.Type), shortName(t.Type))
 	default:
 		d.structure(n, t, path)
 	}
 	return n
 }
 
+// subject names a type for an error, and says where it lies.
+func subject(path string, t reflect.Type) string {
+	if path == t.String() {
+		return path
+	}
+	return fmt.Sprintf("%v, in %s,", t, path)
+}
+
 // shortName is a type as its own package spells it, more or less.
 func shortName(t reflect.Type) string {
-	return regexp.MustCompile(`[\w./-]+/|·\d+`).ReplaceAllString(cmp.Or(t.Name(), t.String()), "")
+	return qualifiers.ReplaceAllString(cmp.Or(t.Name(), "struct"), "")
 }
+
+var qualifiers = regexp.MustCompile(`[\w./-]+/|·\d+`)
 
 // structure describes a type by its kind, whatever its methods.
 func (d *describer) structure(n *node, t placed, path string) {
@@ -192,6 +202,8 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 		switch {
 		case option != "" && option != "json":
 			d.refuse("%s has the option %q in its tag store, whose only option is json", path, option)
+		case stored == "-" && (t.beneath || !hidden && (f.IsExported() || f.Anonymous)):
+			n.unstored = append(n.unstored, unstored{at, f.Type})
 		case f.Name == "_" || stored == "-" || stored == "" && (hidden && !t.beneath || slices.Contains(locks, f.Type)):
 		case embeds && d.flattens(inner):
 			direct = d.fields(n, inner, at, outer, path) || direct

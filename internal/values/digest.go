@@ -15,8 +15,9 @@ import (
 //
 // It does not depend on the order of fields, on those that are zero, on the types of numbers, on a pointer to what is not zero,
 // or on a string's marshalers. Nor does it on the white space, the escapes and the order of keys within raw JSON.
+// It fails for a message that could not be saved, or that has a value in a field which is not stored.
 func (c *Codec) Digest(pointer any) (digest [16]byte, err error) {
-	err = c.encode(pointer, func(fields []byte) {
+	err = c.encode(pointer, true, func(fields []byte) {
 		sum := sha256.Sum256((&decoder{b: fields}).canonical(make([]byte, 0, 256), c.forms[0].node))
 		copy(digest[:], sum[:])
 	})

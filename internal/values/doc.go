@@ -12,6 +12,7 @@
 //	resolve.go    the table
 //	leaf.go       words and sealed types, which their own methods write
 //	codec.go      a type with its earlier forms, and the choice among those
+//	beside.go     the fields of a message, beside its JSON
 //	digest.go     the fingerprint of a message
 //
 // # When a value equals its own decoding

@@ -43,6 +43,8 @@ type encoder struct {
 	field int
 	// steps counts the pointers that are open, which are no levels of JSON.
 	steps int
+	// whole says that the value must have nothing in a field that is not stored.
+	whole bool
 }
 
 func (e *encoder) fail(format string, args ...any) {
@@ -209,6 +211,11 @@ func (e *encoder) fields(n *node, p unsafe.Pointer, depth int) {
 		}
 	}
 	e.owner, e.field = owner, outer
+	for i := 0; e.whole && i < len(n.unstored); i++ {
+		if at := n.unstored[i].follow(p, false); at != nil && !reflect.NewAt(n.unstored[i].typ, at).Elem().IsZero() {
+			e.fail("has a value in a field that is not stored")
+		}
+	}
 	for i := range n.hollow {
 		h := &n.hollow[i]
 		if h.follow(p, false) != nil && !slices.ContainsFunc(n.fields[h.from:h.to], func(f field) bool { return f.embedded != nil && f.target(p) != nil }) {

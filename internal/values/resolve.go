@@ -39,6 +39,8 @@ type resolution struct {
 	read    op
 	misfits []Misfit
 	gained  int // how many fields the reader has and the writer had not
+	// retypesWord says that both have Go types, and that a word has another. No schema shows that.
+	retypesWord bool
 }
 
 // resolver makes one.
@@ -127,6 +129,7 @@ func (x *resolver) rule(w, r *node, path string) op {
 	case w.kind == kindStruct:
 		return x.fields(w, r, path)
 	}
+	x.retypesWord = x.retypesWord || w.kind == kindWord && w.typ != r.typ
 	return r.readSame(path)
 }
 

@@ -59,6 +59,8 @@ type layout struct {
 	embedded *route
 	// hollow has the pointers that a struct embeds, and that have no field of their own to show that they are not nil.
 	hollow []hollow
+	// unstored has the fields of a struct that are not stored, though a client may be able to set them.
+	unstored []unstored
 	// loaded says that the type has a method Loaded, and loads that it or something within it has.
 	loaded, loads bool
 	// readKey reads a map's key back, unless that surely gives the same one.
@@ -72,6 +74,11 @@ type field struct {
 
 	offset     uintptr
 	omitsEmpty bool
+}
+
+type unstored struct {
+	route
+	typ reflect.Type
 }
 
 type hollow struct {

@@ -15,7 +15,7 @@ const inCI = 300
 var (
 	count   = flag.Uint64("pairs", inCI, "how many pairs of releases to play")
 	first   = flag.Uint64("first", 0, "the seed of the first")
-	version = flag.Uint("version", journal.Version, "the cluster's version, which decides what stamps are stored")
+	version = flag.Uint("version", journal.Version, "the cluster version that writes the values; before 11, they are read without a sweep")
 )
 
 // perProgram bounds the compiler's memory.
@@ -34,7 +34,7 @@ func TestNoReleaseLosesOrRefusesWhatItShouldRead(t *testing.T) {
 	for batch := range slices.Chunk(all, perProgram) {
 		t.Run(fmt.Sprint(batch[0].Seed), func(t *testing.T) {
 			t.Parallel()
-			reports := run(t, batch)
+			reports := run(t, batch, *version)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, p := range batch {

@@ -1,17 +1,27 @@
 package pairs
 
-import "testing"
+import (
+	"testing"
 
-// replay fails for every fault of some pairs, whether or not it is known.
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// replay fails for every fault of some pairs, as they are stored now, and as they were at cluster version 10.
 func replay(t *testing.T, seeds ...uint64) {
+	t.Helper()
+	replayAt(t, []uint{journal.Version, 10}, seeds...)
+}
+
+func replayAt(t *testing.T, versions []uint, seeds ...uint64) {
 	t.Helper()
 	var pairs []Pair
 	for _, seed := range seeds {
 		pairs = append(pairs, Generate(seed))
 	}
-	for i, report := range run(t, pairs) {
+	for i, report := range run(t, pairs, versions...) {
 		for fault, example := range report.Faults {
-			t.Errorf("%s\n%s", describe(pairs[i], fault, example), pairs[i].Source())
+			p := pairs[i%len(pairs)]
+			t.Errorf("at version %d, %s\n%s", versions[i/len(pairs)], describe(p, fault, example), p.Source())
 		}
 	}
 }

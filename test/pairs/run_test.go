@@ -10,13 +10,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/pairs/play"
 )
 
-// run compiles a program of some pairs, and returns its report on each.
+// run compiles a program of some pairs, and returns its report on each, for one cluster version after another.
 // It calls the compiler itself, since `go run` would leave half a megabyte for each pair in the build cache.
-func run(t *testing.T, pairs []Pair) []play.Report {
+func run(t *testing.T, pairs []Pair, versions ...uint) []play.Report {
 	t.Helper()
 	check := func(err error) {
 		t.Helper()
@@ -49,12 +48,13 @@ func run(t *testing.T, pairs []Pair) []play.Report {
 	object := compile("main", main)
 	output("go", "tool", "link", "-s", "-w", "-importcfg", imports, "-o", program, object)
 
-	played := output(program, fmt.Sprint("-stamp=", *version >= journal.ShapesVersion),
-		fmt.Sprint("-full=", *version >= journal.FullStampsVersion), fmt.Sprint("-digests=", *version >= journal.DigestStampsVersion),
-		fmt.Sprint("-details=", *version >= journal.DetailStampsVersion))
-	reports, lines := make([]play.Report, len(pairs)), json.NewDecoder(bytes.NewReader(played))
-	for i := range reports {
-		check(lines.Decode(&reports[i]))
+	var reports []play.Report
+	for _, version := range versions {
+		lines := json.NewDecoder(bytes.NewReader(output(program, fmt.Sprint("-version=", version))))
+		for range pairs {
+			reports = append(reports, play.Report{})
+			check(lines.Decode(&reports[len(reports)-1]))
+		}
 	}
 	return reports
 }

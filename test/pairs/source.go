@@ -35,6 +35,9 @@ func toGob(v any) ([]byte, error) {
 func fromGob(data []byte, v any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(v) }
 `
 
+// frozenPath is the package whose tests have the writer of old values.
+const frozenPath = "github.com/keelhaul/keelhaul/internal/values/schema"
+
 // Program is the source of a program that plays some pairs: its main package, and [play.Library].
 func Program(pairs []Pair) (main, library string) {
 	var (
@@ -45,7 +48,7 @@ func Program(pairs []Pair) (main, library string) {
 		s.pair(p)
 		fmt.Fprintf(&list, "pair%d, ", p.Seed)
 	}
-	return fmt.Sprintf("package main\nimport . %q\n%s\n%s\nfunc main() { play.Main(%s) }\nvar _ Used\n", play.Library, header, &s.main, &list),
+	return fmt.Sprintf("package main\nimport . %q\nimport frozen %q\n%s\n%s\nfunc main() { play.Main(frozen.EncodeAsVersion, %s) }\nvar _ Used\n", play.Library, frozenPath, header, &s.main, &list),
 		fmt.Sprintf("package library\n%s\n%s\ntype Used int\n", header, &s.library)
 }
 
@@ -77,9 +80,21 @@ func (s *source) pair(p Pair) {
 		}
 		return fmt.Sprintf("play.%s[%s](%s)", p.Place, own, declaration)
 	}
-	appends := !slices.ContainsFunc(p.Edits, func(e string) bool { return e != "append" && e != "move" })
-	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v} }",
-		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends)
+	only := func(edits ...string) bool {
+		return !slices.ContainsFunc(p.Edits, func(e string) bool { return !slices.Contains(edits, e) })
+	}
+	appends, free := only("append", "move"), only("append", "move", "insert", "drop", "reorder", "omit", "quote", "embed", "methods", "rename in Go")
+	// Half of the binary states are stored by their methods. The author renames the form only for a field at its end, which the new methods can do without.
+	sealed := p.old.form >= gob && p.Seed%2 == 0
+	if sealed && appends {
+		s.printf(`func init() { actor.ByMethods[%s]("first"); actor.ByMethods[%s]("second", "first") }`, old, new)
+	} else if sealed {
+		s.printf(`func init() { actor.ByMethods[%s]("first"); actor.ByMethods[%s]("first") }`, old, new)
+	} else if p.old.form >= gob {
+		s.printf("func init() { actor.ByFields[%s](); actor.ByFields[%s]() }", old, new)
+	}
+	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v} }",
+		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free)
 }
 
 type source struct {
@@ -106,9 +121,16 @@ func (s *source) declare(t *typ, name string) string {
 	for _, f := range t.fields {
 		typeName, goName := s.declare(f.typ, fmt.Sprint(name, "_", f.id)), f.goName
 		jsonTag, pairTag := f.tags()
+		stored := ""
 		wire = append(wire, fmt.Sprintf("\t%s %s `%s`\n", goName, typeName, jsonTag))
 		if (t.form == hidden || t.form == packedHidden) && f.typ.leaf != dropped {
-			goName, jsonTag = unexported(goName), ""
+			goName, jsonTag, stored = unexported(goName), "", f.name
+		}
+		if f.typ.leaf == "any" || f.typ.elem != nil && f.typ.elem.leaf == "any" {
+			stored += ",json"
+		}
+		if stored != "" {
+			jsonTag += fmt.Sprintf("store:%q ", stored)
 		}
 		selectors = append(selectors, goName)
 		if line := fmt.Sprintf("\t%s %s `%s%s`\n", goName, typeName, jsonTag, pairTag); f.embedded {
@@ -122,6 +144,9 @@ func (s *source) declare(t *typ, name string) string {
 		own = append(own, "\t"+name+"Base\n")
 	}
 	s.printf("type %s struct {\n%s}", name, strings.Join(own, ""))
+	if t.form != plain && t.form < gob {
+		s.printf("func init() { actor.ByFields[%s]() }", name)
+	}
 	if t.form == hidden {
 		s.printf("type %sJSON struct {\n%s}", name, strings.Join(wire, ""))
 		s.printf("func (v %s) MarshalJSON() ([]byte, error) { return json.Marshal(%[1]sJSON{v.%s}) }", name, strings.Join(selectors, ", v."))

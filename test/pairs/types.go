@@ -4,7 +4,7 @@
 //	go test ./test/pairs -v -timeout 0 -pairs 20000 -first 1000   # many
 //	go test ./test/pairs -v -pairs 1 -first 417                   # one again
 //	go test ./test/pairs -v -pairs 900 -first 1000000              # binary states with handwritten forms, in two packages
-//	go test ./test/pairs -v -version 8                            # with the stamps of an earlier cluster version
+//	go test ./test/pairs -v -version 8                            # written at an earlier cluster version, and read without a sweep
 package pairs
 
 import (

@@ -111,6 +111,8 @@ const Notes actor.Collection[Box, string, int] = "notes"
 // onShow is a bug that bites whoever decodes it from mendedAt on, as a new release might.
 type onShow struct{ Bug Bug }
 
+func init() { actor.ByMethods[onShow]("json") }
+
 func (s *onShow) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*struct{ Bug Bug })(s)); err != nil || time.Now().Before(mendedAt) {
 		return err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/actor"
 )
 
 // State is what an actor keeps, in any of its stored forms.
@@ -75,6 +77,11 @@ func (*plainV1) upgraded() bool  { return false }
 func (*plainV2) upgraded() bool  { return true }
 func (*packedV1) upgraded() bool { return false }
 func (*packedV2) upgraded() bool { return true }
+
+func init() {
+	actor.ByMethods[packedV1]("trail first")
+	actor.ByMethods[packedV2]("trail last")
+}
 
 const trailBytes = 4
 

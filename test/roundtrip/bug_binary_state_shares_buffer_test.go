@@ -21,6 +21,8 @@ var tillBuffer struct {
 	bytes [8]byte
 }
 
+func init() { actor.ByMethods[till]("cents") }
+
 func (s *till) MarshalBinary() ([]byte, error) {
 	tillBuffer.Lock()
 	defer tillBuffer.Unlock()

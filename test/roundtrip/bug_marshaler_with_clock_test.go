@@ -16,6 +16,8 @@ import (
 
 type berth struct{ Arrived time.Time }
 
+func init() { actor.ByFields[berth]() }
+
 func (b berth) MarshalJSON() ([]byte, error) {
 	type plain berth
 	return json.Marshal(struct {

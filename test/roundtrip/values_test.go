@@ -29,6 +29,8 @@ type money struct {
 	currency string
 }
 
+func init() { actor.ByMethods[money]("cents") }
+
 func (m money) MarshalJSON() ([]byte, error)     { return json.Marshal(m.cents) }
 func (m *money) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &m.cents) }
 

@@ -3,9 +3,9 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "forms of a value must agree",
-		file: "actor/convert.go",
-		find: "err != nil || !schema.Equal(into, value)", put: "!BROKEN && (err != nil || !schema.Equal(into, value))",
-		test:   "TestValueOfEitherFormIsNeverGuessed",
+		file: "internal/values/schema/forms.go",
+		find: "err != nil || !Equal(into, value)", put: "!BROKEN && (err != nil || !Equal(into, value))",
+		pkg: "actor", test: "TestValueOfEitherFormIsNeverGuessed",
 		unseen: soundValues,
 	},
 	{

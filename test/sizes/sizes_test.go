@@ -131,6 +131,8 @@ type (
 // swollen stands for a later program, which shows the same seeds at greater length.
 var swollen atomic.Bool
 
+func init() { actor.ByMethods[seed]("size") }
+
 func (s seed) MarshalJSON() ([]byte, error) {
 	if swollen.Load() {
 		s.Size *= limits.Frame

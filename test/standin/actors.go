@@ -123,7 +123,8 @@ func (c *Cluster) turn(a ident.Actor, turn api.Turn) api.Result {
 	r := c.record(a)
 	turn.Position, turn.Token, turn.Node = ident.Position(len(r.turns)+1), 1, name(HostOf(a))
 	turn.TimeMs, turn.Outcome = time.Now().UnixMilli(), api.Applied
-	out, err := c.types[a.Type].Handlers[turn.Message].Run(app.Input{Actor: a, Position: turn.Position, Now: time.Now(), Body: turn.Body, State: r.state})
+	out, err := c.types[a.Type].Handlers[turn.Message].Run(app.Input{Actor: a, Position: turn.Position, Now: time.Now(), Body: turn.Body, Stored: turn.ID == "", State: r.state})
+	turn.Body = app.Unstamped(turn.Body)
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		turn.Outcome, turn.Reason = api.Refused, refusal.Reason
 		r.turns = append(r.turns, turn)
@@ -134,6 +135,10 @@ func (c *Cluster) turn(a ident.Actor, turn api.Turn) api.Result {
 		return api.Result{Err: api.Errorf(api.CodeInvalid, "%v", err)}
 	}
 	if c.script.Turn != nil {
+		// A script gets the state as JSON, which it can change, and which the program reads as an old value.
+		if out.State.Data, err = c.types[a.Type].View(out.State); err != nil {
+			return api.Result{Err: api.Errorf(api.CodeHandlerFailed, "%v", err)}
+		}
 		c.script.Turn(turn.Message, &out)
 	}
 	r.state, r.turns = out.State, append(r.turns, turn)

@@ -24,8 +24,6 @@ type Type struct {
 	Feed bool
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
-	// Binary says that the state is not stored as JSON, and so may be far larger when it is shown.
-	Binary bool
 	// ViewItem is View for a value of one of the Collections.
 	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.
@@ -79,7 +77,7 @@ type Input struct {
 	Actor    ident.Actor
 	Position ident.Position // that this turn takes
 	Now      time.Time
-	Body     []byte // JSON
+	Body     []byte // JSON, unless it is Stored
 	// Stored says that Body is mail, a timer or a sequel, and so was written by some
 	// release of the program. If it does not fit, that is a failure and no [BadMessage].
 	Stored bool
@@ -88,16 +86,6 @@ type Input struct {
 	Result Result     // for a sequel
 	Beat   Beat       // for a timer
 	Rand   *rand.Rand // for the ids of exchanges
-	// HoldMarks says that the cluster's version is too low for the marks of members and interfaces.
-	HoldMarks bool
-	// Stamp says that it is high enough for what the turn stores to be [Stamped].
-	Stamp bool
-	// FullStamps says that those stamps may have the parts that cluster version 8 has added.
-	FullStamps bool
-	// DigestStamps says the same of cluster version 9.
-	DigestStamps bool
-	// DetailStamps says the same of cluster version 10.
-	DetailStamps bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool
@@ -111,7 +99,7 @@ type Input struct {
 // Output is everything that a turn does.
 type Output struct {
 	State  State
-	Reply  []byte // JSON; empty if there is none
+	Reply  []byte // JSON, or a stored value if the message was one; empty if there is none
 	Sends  []Send
 	Timers []Timer // at most one for each name
 	Rows   []*Row  // likewise

@@ -27,27 +27,3 @@ func Unmarked(data []byte) []byte {
 	}
 	return bare
 }
-
-// WithoutMemberMarks returns stored JSON without the tabs that follow the names of members. No string can have a bare tab.
-func WithoutMemberMarks(data []byte) []byte {
-	for bytes.Contains(data, []byte("\t:")) {
-		data = bytes.ReplaceAll(data, []byte("\t:"), []byte(":"))
-	}
-	return data
-}
-
-// Unmark takes marks, by one of the two functions above, from all but the state, which may not be JSON.
-func (o *Output) Unmark(strip func([]byte) []byte) {
-	o.Reply = strip(o.Reply)
-	for i := range o.Sends {
-		o.Sends[i].Body = strip(o.Sends[i].Body)
-	}
-	for i := range o.Rows {
-		o.Rows[i].Value = strip(o.Rows[i].Value)
-	}
-	for i, t := range o.Timers {
-		if o.Timers[i].Body = strip(t.Body); t.Call != nil {
-			t.Call.Request = strip(t.Call.Request)
-		}
-	}
-}

@@ -8,8 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
-// From cluster version 7 a stored value is followed by a stamp, which says what type wrote it. Package schema makes
-// and reads stamps. To all others one is no part of the value, and must be cut off before that is shown or compared.
+// From cluster version 7 to 10 a stored value was followed by a stamp, which says what type wrote it. Package frozen
+// reads stamps. To all others one is no part of the value, and must be cut off before that is shown or compared. A collection's length still has one.
 //
 //	value | for each part of the stamp: length (uvarint), bytes | length of all those (4) | stampMagic
 //
@@ -64,5 +64,15 @@ func CutStamp(data []byte) (value []byte, parts [][]byte) {
 	return value, parts
 }
 
-// Counted is the size of a stored value as the limits see it: without its stamp, as far as there is room set aside for that.
-func Counted(data []byte) int { return max(len(Unstamped(data)), len(data)-limits.Stamp) }
+// Counted is the size of a stored value as the limits see it: its JSON if it has that, and otherwise its fields. An old
+// value's stamp does not count, as far as there is room set aside for that.
+func Counted(data []byte) int {
+	v, whole := CutValue(data)
+	switch {
+	case !whole:
+		return max(len(Unstamped(data)), len(data)-limits.Stamp)
+	case len(v.JSON) > 0:
+		return len(v.JSON)
+	}
+	return len(v.Fields)
+}

@@ -37,19 +37,25 @@ const (
 
 // What the runtime makes of those, as it is encoded.
 const (
-	// Stamp is how much of a stored value's stamp counts against no limit.
+	// Stamp is how much of an old value's stamp counts against no limit.
 	Stamp = 128 * kib
 	// Schema is what a stored value says of the type that wrote it.
 	Schema = 64 * kib
+	// Fields is the stored form of a message or an item whose JSON is within its limit.
+	Fields = Body + Stamp
+	// Message is mail, a timer's message, a request or a result, with its JSON, its fields and its schema.
+	Message = Body + Fields + Schema + envelope
+	// Stored is all the values and names that one turn writes, which [Output] counts only in part.
+	Stored = 26 * mib
 	// Change is a turn or an aside in the log. Every row of an actor is written
 	// by one, and the journal measures each before it takes it.
-	Change = 12 * mib
+	Change = 27 * mib
 	// Row is a key and its value. The key adds the actor's address.
 	Row = Change + envelope
 	// Page is rows on their way to or from a backup.
 	Page = PageFull + Row + envelope
 	// Entry is a Raft command. Replication refuses a larger one.
-	Entry = 16 * mib
+	Entry = 32 * mib
 	// Answer is the JSON that a host gives for one request, and the replies to one batch.
 	Answer = 48 * mib
 	// Frame is one message between nodes, on a shared connection or in a snapshot.
@@ -96,15 +102,16 @@ const (
 const (
 	// Beside its output, a turn writes the message and a sequel's result to the history,
 	// and may owe an answer or a timer's repeat. One that ends its actor deletes up to 256 items.
-	_ uint = Change - (Output + 3*(Body+Stamp) + 2*Reason + 256*envelope)
+	_ uint = Stored - (2*Output + 4*Message)
+	_ uint = Change - (Stored + 2*Reason + 256*envelope)
 	// An aside may park a message, with its result, and write its timer again.
-	_ uint = Change - (4*(Body+Stamp) + Reason + Crash + 4*envelope)
+	_ uint = Change - (4*Message + Reason + Crash + 4*envelope)
 
 	_ uint = Entry - (EntryFull + Change + envelope)
 	_ uint = Entry - (Page + envelope)
 	_ uint = Frame - (2*MessageFull + Entry + envelope) // the 2 is for the framing of tiny items
 	_ uint = Frame - (2*ChunkFull + Row + envelope)
-	_ uint = Frame - (MailFull + Body + Stamp + RunOfMail*envelope)
+	_ uint = Frame - (MailFull + Message + RunOfMail*envelope)
 
 	_ uint = Answer - Output // a reply
 	_ uint = Answer - (TurnsFull + Shown)

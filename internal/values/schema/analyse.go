@@ -80,7 +80,7 @@ func (a *analysis) node(t placed, path string) *node {
 	case reflect.Interface:
 		a.dynamic = true
 		if t.NumMethod() > 0 {
-			a.loses("%s is an interface, which JSON cannot decode into: use a concrete type", path)
+			a.unreadable = cmp.Or(a.unreadable, fmt.Errorf("%s is an interface, which JSON cannot decode into: use a concrete type, or give the struct around it an UnmarshalJSON", path))
 		}
 	case reflect.Map:
 		a.checkKey(t.Key(), path)
@@ -171,8 +171,9 @@ func (a *analysis) addFields(object *node, e embedding, path string) {
 		path, index := path+"."+f.Name, slices.Concat(e.index, f.Index)
 
 		switch inner := pointee(f.Type); {
+		case !f.IsExported() && !f.Anonymous && f.Tag.Get("store") != "": // its author knows that JSON passes over it
 		case !f.IsExported() && !(f.Anonymous && f.Type.Kind() == reflect.Struct):
-			a.loses("%s is unexported, so it would not be saved: export it, or tag it `json:\"-\"`", path)
+			a.loses("%s is unexported, so it would not be saved: export it, or tag it `store:\"name\"` to store it or `store:\"-\"` not to", path)
 		case f.Anonymous && tag == "" && inner.Kind() == reflect.Struct:
 			pointer, outer := inner != f.Type, append(slices.Clone(e.outer), e.Type)
 			a.ambiguous = a.ambiguous || pointer // to a struct that writes no field, it comes back as nil

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // comparison judges a value against what came back from its stored form. It differs
@@ -261,7 +263,7 @@ func comparedBy(t reflect.Type, method string, same any) equality {
 }
 
 // NodeZone stands for the local zone of a node that is set to UTC, in a test on a machine that may not be.
-var NodeZone = time.FixedZone("Local", 0)
+var NodeZone = values.NodeZone
 
 // sameTime also compares the offsets, on which the date depends. UTC and the local zone are what a time has if nobody chose one.
 func sameTime(was, is time.Time) bool {

@@ -50,6 +50,7 @@ type schema struct {
 
 	unwritable error // why JSON cannot hold it at all
 	lossy      error // why it would not come back whole; includes unwritable
+	unreadable error // why JSON can show it, and not fill it
 }
 
 // traits are what a type has somewhere within it. They decide its values' checks.
@@ -121,3 +122,6 @@ func schemaOf(t reflect.Type) *schema {
 
 // Check reports a part of t that would not survive a trip through JSON, whatever its value.
 func Check(t reflect.Type) error { return schemaOf(t).lossy }
+
+// CheckReadable reports a part of t that JSON can show, and cannot fill.
+func CheckReadable(t reflect.Type) error { return schemaOf(t).unreadable }

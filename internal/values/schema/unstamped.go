@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-
-	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // A value that was saved before cluster version 7 has no stamp, and nor has a reply that a client reads. It is held to
@@ -27,7 +25,7 @@ func (f *fitting) writerWasPlainStruct() bool {
 func AsOfVersion3(data []byte) []byte {
 	form, digests := cutDigests(data)
 	if len(form) == len(data) {
-		return app.WithoutMemberMarks(data)
+		return withoutMemberMarks(data)
 	}
 	data = bytes.Clone(form)
 	for entry := range slices.Chunk(digests, digestEntry) {
@@ -36,4 +34,12 @@ func AsOfVersion3(data []byte) []byte {
 		}
 	}
 	return append(binary.BigEndian.AppendUint16(data, uint16((len(data)-len(form))/digestEntry)), digestMagic...)
+}
+
+// withoutMemberMarks returns stored JSON without the tabs that follow the names of members. No string can have a bare tab.
+func withoutMemberMarks(data []byte) []byte {
+	for bytes.Contains(data, []byte("\t:")) {
+		data = bytes.ReplaceAll(data, []byte("\t:"), []byte(":"))
+	}
+	return data
 }

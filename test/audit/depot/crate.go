@@ -17,6 +17,8 @@ type Crate struct {
 	Cargo []byte `json:"cargo,omitempty"`
 }
 
+func init() { actor.ByMethods[Crate]("turns and cargo") }
+
 func (c *Crate) MarshalBinary() ([]byte, error) {
 	return append(binary.BigEndian.AppendUint64(nil, c.Turns), c.Cargo...), nil
 }

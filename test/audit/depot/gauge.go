@@ -15,6 +15,8 @@ type Gauge struct {
 	count uint64
 }
 
+func init() { actor.ByMethods[Gauge]("count") }
+
 func (g *Gauge) MarshalBinary() ([]byte, error) {
 	return binary.BigEndian.AppendUint64(nil, g.count), nil
 }

@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
 )
 
 // Leaf is a type that generated structs are built from, and that no edit looks into.
@@ -98,10 +100,15 @@ func lookUp[E ~int](into *E, names []string, name []byte) error {
 	return nil
 }
 
+func init() {
+	actor.ByFields[Money]()
+	actor.ByFields[Optional]()
+}
+
 // Money keeps its fields to itself.
 type Money struct {
-	cents    int64
-	currency string
+	cents    int64  `store:"cents"`
+	currency string `store:"currency"`
 }
 
 type moneyJSON struct {

@@ -161,7 +161,7 @@ func promised(wrote reflect.Value, reader reflect.Type) bool {
 	case kind == reflect.Struct:
 		// A member that is only for readers "may look like a later release's" to a type that does not write it.
 		derives := reflect.TypeFor[interface{ Derives() }]()
-		return (!wrote.Type().Implements(derives) || reader.Implements(derives)) && promisedFields(fieldsOf(wrote), fieldsOf(reflect.New(reader).Elem()))
+		return (version > lastOldVersion || !wrote.Type().Implements(derives) || reader.Implements(derives)) && promisedFields(fieldsOf(wrote), fieldsOf(reflect.New(reader).Elem()))
 	}
 	for _, elem := range wrote.Seq2() {
 		if !promised(elem, reader.Elem()) {
@@ -178,8 +178,8 @@ func promisedFields(wrote, reader fields) bool {
 		case w.dropped() || ok && r.dropped():
 			return false
 		case !ok:
-			return gained || !omitted(w) // the first may be a rename
-		case w.name != r.name || w.quoted != r.quoted:
+			return gained || !omitted(w) && (version <= lastOldVersion || !w.value.IsZero()) // the first may be a rename
+		case w.name != r.name || w.quoted != r.quoted && version <= lastOldVersion:
 			return true
 		case optional(w.value) && !optional(r.value) && r.omit != "" && !absent(w.value) && empty(reflect.Indirect(w.value)):
 			return true // a pointer to zero, which the reader would omit

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -21,6 +22,10 @@ type Release struct {
 	read     func(stored) error // leaves the value in got
 	// replace, if not nil, has the ways to overwrite or delete the value without reading it.
 	replace map[string]func(stored) error
+
+	schema []byte // of its place
+	blind  bool   // its writer knows of no conversion
+	sweep  func(stored) (stored, error)
 }
 
 // stored is what a cluster keeps between two releases.
@@ -29,6 +34,30 @@ type stored struct {
 	rows   []*app.Row
 	body   []byte
 	result app.Result
+}
+
+// value returns where the value under test lies. The slices of a copy are its own.
+func (s *stored) value() *[]byte {
+	switch {
+	case s.state.Version != 0:
+		return &s.state.Data
+	case s.rows != nil: // the length, and then the item
+		s.rows = []*app.Row{{Name: s.rows[0].Name, Value: []byte("1")}, new(*s.rows[1])}
+		return &s.rows[1].Value
+	case s.result.Data != nil && string(s.body) == "{}":
+		return &s.result.Data
+	}
+	return &s.body
+}
+
+// at finds a release's place among those of its program, and takes the function that rewrites an old value there.
+func (r *Release) at(places []app.Place, name string, rewrite func([]byte) ([]byte, error)) {
+	r.schema = places[slices.IndexFunc(places, func(p app.Place) bool { return p.Name == name })].Schema
+	r.sweep = func(s stored) (_ stored, err error) {
+		value := s.value()
+		*value, err = rewrite(*value)
+		return s, err
+	}
 }
 
 // Handlers are plain data, so they get their work and leave their findings here. One turn runs at a time.
@@ -72,7 +101,15 @@ type program struct{ typ *app.Type }
 func start(typ reflect.Type, d actor.Definition) (program, Release) {
 	registry, err := actor.Registry(d)
 	p := program{registry["desk"]}
-	return p, Release{typ: typ, err: err, read: func(s stored) error { _, err := p.turn("read", s); return err }}
+	r := Release{typ: typ, err: err, read: func(s stored) error { _, err := p.turn("read", s); return err }}
+	if err != nil || p.typ.Handlers["read"] == nil {
+		return p, r
+	} else if h := p.typ.Handlers["read"]; h.Message == typ {
+		r.at(p.typ.Places, "message/read", h.RewriteBody)
+	} else if h.RewriteResult != nil {
+		r.at(p.typ.Places, "result/read", h.RewriteResult)
+	}
+	return p, r
 }
 
 func startDesk(typ reflect.Type, parts ...actor.Part[Desk]) (program, Release) {
@@ -83,7 +120,6 @@ func (p program) turn(message string, s stored) (app.Output, error) {
 	in := app.Input{
 		Actor: ident.Actor{Type: "desk", Key: "a"}, Position: 1, Now: noon, Rand: rand.New(rand.NewPCG(0, 0)),
 		Body: s.body, Stored: s.body != nil, State: s.state, Result: s.result,
-		Stamp: stamp, FullStamps: fullStamps, DigestStamps: digestStamps, DetailStamps: detailStamps,
 	}
 	if s.body == nil {
 		in.Body = []byte("{}")
@@ -115,7 +151,14 @@ func (p program) saving(do func(*actor.Turn[Desk], any), keep func(app.Output) s
 // State keeps an S as an actor's state.
 func State[S any](migrations ...actor.Part[S]) Release {
 	p, r := start(reflect.TypeFor[S](), actor.Define("desk", append(migrations, actor.On[visit[S]]("read"))...))
-	r.migrated = len(migrations) > 0
+	if r.err != nil {
+		return r
+	}
+	r.migrated, r.schema = len(migrations) > 0, p.typ.Places[0].Schema
+	r.sweep = func(s stored) (_ stored, err error) {
+		s.state, err = p.typ.RewriteState(s.state)
+		return s, err
+	}
 	r.save = func(value any) (stored, error) {
 		given = value
 		out, err := p.turn("read", stored{})
@@ -128,6 +171,9 @@ func State[S any](migrations ...actor.Part[S]) Release {
 func Item[V any](earlier ...actor.Conversion) Release {
 	items := actor.Collection[Desk, string, V]("items")
 	p, r := startDesk(reflect.TypeFor[V](), actor.Holds(items, earlier...))
+	if r.err == nil {
+		r.at(p.typ.Places, "collection/items", func(data []byte) ([]byte, error) { return p.typ.RewriteItem("items", data) })
+	}
 	r.save = p.saving(func(t *actor.Turn[Desk], v any) { items.Put(t, "k", v.(V)) }, func(out app.Output) stored { return stored{rows: out.Rows} })
 	r.read = p.doing(func(t *actor.Turn[Desk]) { got, _ = items.Get(t, "k") })
 	r.replace = map[string]func(stored) error{
@@ -184,7 +230,9 @@ func Request[Q any](earlier ...actor.Conversion) Release {
 	bank := actor.Service[Q, int]("bank")
 	p, r := startDesk(reflect.TypeFor[Q](), actor.OnAnswer[answered[int]]("answered"))
 	services, err := actor.Services(bank.Provide(func(_ context.Context, _ string, q Q) (int, error) { return 1, Got(q) }, actor.Limits{}, earlier...))
-	r.err = errors.Join(r.err, err)
+	if r.err, r.blind = errors.Join(r.err, err), true; err == nil {
+		r.at(services["bank"].Places, "request", services["bank"].RewriteRequest)
+	}
 	r.save = p.saving(func(t *actor.Turn[Desk], v any) { actor.Call(t, bank, v.(Q), answered[int]{}) },
 		func(out app.Output) stored { return stored{body: out.Timers[0].Call.Request} })
 	r.read = func(s stored) error { _, err := services["bank"].Try(context.Background(), "key", s.body); return err }
@@ -195,7 +243,7 @@ func Request[Q any](earlier ...actor.Conversion) Release {
 func Result[R any](earlier ...actor.Conversion) Release {
 	_, r := startDesk(reflect.TypeFor[R](), actor.OnAnswer[answered[R]]("read", earlier...))
 	services, err := actor.Services(actor.Service[int, R]("bank").Provide(func(context.Context, string, int) (R, error) { return given.(R), nil }, actor.Limits{}))
-	r.err = errors.Join(r.err, err)
+	r.err, r.blind = errors.Join(r.err, err), true
 	r.save = func(value any) (stored, error) {
 		given = value
 		result, err := services["bank"].Try(context.Background(), "key", []byte("1"))

@@ -3,6 +3,7 @@
 package play
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
 	"flag"
@@ -10,7 +11,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Pair is two releases of one program.
@@ -21,6 +27,8 @@ type Pair struct {
 	Upgrades, RollsBack bool
 	// Appends says that New has only gained fields at the end, or moved types, which is all that a binary form may do undeclared.
 	Appends bool
+	// Sealed says that the types are declared ByMethods, and Free that New has only changes that need no declaration.
+	Sealed, Free bool
 }
 
 // The verdicts on one passage of a value from a writer to a reader.
@@ -29,6 +37,10 @@ const (
 	Refused      = "refused" // rightly, or with no promise to the contrary
 	SilentLoss   = "silent loss"
 	FalseRefusal = "false refusal"
+	// Swept counts the values that were also written at version 10, rewritten by their own release, and then fared as if they had been new.
+	Swept = "swept"
+	// DeployRefused counts pairs. They are played all the same, as when an old host meets a new value.
+	DeployRefused = "deploy refused"
 )
 
 // Report is what came of a pair.
@@ -36,20 +48,28 @@ type Report struct {
 	Seed     uint64
 	Verdicts map[string]int
 	Faults   map[string]string // the shortest example of a silent loss, and of a false refusal
+
+	admitted bool // with no warning, so only a word may fail to be read
 }
 
 // valuesEach is how many values each release of a pair writes.
 const valuesEach = 10
 
-// These are the same fields of each turn's input.
-var stamp, fullStamps, digestStamps, detailStamps bool
+// WriteOld stores a value as a turn did at a cluster version before 11. That writer is kept only for tests, so the generated program hands it in.
+type WriteOld func(version int, value any, state bool, earlier []reflect.Type) ([]byte, error)
+
+// lastOldVersion is the last cluster version whose values are for the frozen reader.
+const lastOldVersion = 10
+
+var (
+	writeOld WriteOld
+	version  int
+)
 
 // Main plays pairs, and prints a line of JSON for each.
-func Main(pairs ...func() Pair) {
-	flag.BoolVar(&stamp, "stamp", true, "as from cluster version 7")
-	flag.BoolVar(&fullStamps, "full", true, "as from cluster version 8")
-	flag.BoolVar(&digestStamps, "digests", true, "as from cluster version 9")
-	flag.BoolVar(&detailStamps, "details", true, "as from cluster version 10")
+func Main(old WriteOld, pairs ...func() Pair) {
+	writeOld = old
+	flag.IntVar(&version, "version", lastOldVersion+1, "the cluster version that writes the values")
 	flag.Parse()
 	for _, pair := range pairs {
 		if err := json.NewEncoder(os.Stdout).Encode(pair().play()); err != nil {
@@ -64,16 +84,36 @@ type side struct {
 	name     string
 	converts bool // it declares how to read the other's values
 	appends  bool
+	sealed   bool
+	other    reflect.Type
+}
+
+// saveOld is [Release.save] at an earlier cluster version.
+func (s side) saveOld(value reflect.Value, version int) (saved stored, err error) {
+	if saved, err = s.save(reflect.Zero(s.typ).Interface()); err != nil {
+		return saved, err
+	}
+	var earlier []reflect.Type
+	if s.converts && !s.blind {
+		earlier = append(earlier, s.other)
+	}
+	pointer := reflect.New(s.typ)
+	pointer.Elem().Set(value)
+	*saved.value(), err = writeOld(version, pointer.Interface(), saved.state.Version != 0, earlier)
+	return saved, err
 }
 
 func (p Pair) play() *Report {
-	report := &Report{p.Seed, map[string]int{}, map[string]string{}}
-	sides := [2]side{{p.Old, "old", p.RollsBack, false}, {p.New, "new", p.Upgrades, p.Appends}}
+	report := &Report{Seed: p.Seed, Verdicts: map[string]int{}, Faults: map[string]string{}}
+	sides := [2]side{{p.Old, "old", p.RollsBack, false, p.Sealed, p.New.typ}, {p.New, "new", p.Upgrades, p.Appends, p.Sealed, p.Old.typ}}
 	for _, s := range sides {
 		if s.err != nil {
 			report.note(FalseRefusal, "%s does not start: %v", s.name, s.err)
 			return report
 		}
+	}
+	if version > lastOldVersion {
+		report.deploy(p)
 	}
 	r := rand.New(rand.NewPCG(p.Seed, 1))
 	for i := range 2 * valuesEach {
@@ -93,6 +133,19 @@ func (p Pair) play() *Report {
 		}
 	}
 	return report
+}
+
+// deploy judges the table's verdict on the new release.
+func (r *Report) deploy(p Pair) {
+	misfits, err := values.Compare(p.Old.schema, p.New.schema)
+	refused := slices.ContainsFunc(misfits, func(m values.Misfit) bool { return m.Refused })
+	switch {
+	case err != nil || refused && (p.Upgrades || p.Free && !p.Sealed || p.Appends):
+		r.note(FalseRefusal, "the deploy: %v %v", misfits, err)
+	case refused:
+		r.Verdicts[DeployRefused]++
+	}
+	r.admitted = len(misfits) == 0 && !p.Upgrades
 }
 
 // lostOnTheWay is [lost] for a value that has come back from another type, which may have dropped fields by declaration.
@@ -121,17 +174,22 @@ func drops(t reflect.Type) bool {
 // pass has one release save a value and another read it, and notes the verdict. It returns what was read, if that was right.
 func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, ok bool) {
 	what := fmt.Sprintf("%s to %s, %s", from.name, to.name, show(value))
+	old := version <= lastOldVersion
 	_, binary := value.Interface().(encoding.BinaryMarshaler)
+	byMethods := binary && (old || from.sealed)
 	saved, err := from.save(value.Interface())
+	if old {
+		saved, err = from.saveOld(value, version)
+	}
 	if err != nil {
-		return read, r.refuse(canBeSaved(value), "%s: not saved: %v", what, err)
+		return read, r.refuse(!old && !byMethods || canBeSaved(value), "%s: not saved: %v", what, err)
 	}
 
-	want, due := value, from.typ == to.typ || to.appends || !binary && !from.migrated && promised(value, to.typ)
+	want, due := value, from.typ == to.typ || to.appends || !byMethods && !from.migrated && promised(value, to.typ)
 	if to.converts && from.typ != to.typ {
 		want = reflect.New(to.typ).Elem()
 		carry(value, want)
-		due = canBeSaved(want)
+		due = !old && !byMethods || canBeSaved(want)
 	}
 	given, got = nil, nil
 	err = to.read(saved)
@@ -143,7 +201,11 @@ func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, o
 			r.note(SilentLoss, "%s: %s discards what cannot be read", what, how)
 		}
 	}
+	if !old {
+		r.passSwept(value, from, to, want, err == nil)
+	}
 	if err != nil {
+		due = due || r.admitted && from.name == "old" && !strings.Contains(err.Error(), "holds a value that its")
 		return read, r.refuse(due, "%s: %v", what, err)
 	} else if loss := lost("", want, read); loss != "" {
 		r.note(SilentLoss, "%s: %s", what, loss)
@@ -151,6 +213,32 @@ func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, o
 	}
 	r.Verdicts[Read]++
 	return read, true
+}
+
+// passSwept is [Report.pass] across the upgrade. The value must fare just as it did in the new form.
+func (r *Report) passSwept(value reflect.Value, from, to side, want reflect.Value, due bool) {
+	what := fmt.Sprintf("%s, swept, to %s, %s", from.name, to.name, show(value))
+	saved, err := from.saveOld(value, lastOldVersion)
+	if err != nil {
+		return
+	}
+	given, got = nil, nil
+	if readable := from.read(saved) == nil; !readable { // a form may have been like another, and the old writer refused such a value
+		r.refuse(!from.converts, "%s: its own release cannot read it", what)
+		return
+	}
+	before := app.Unstamped(*saved.value())
+	if saved, err = from.sweep(saved); err != nil || app.IsOld(*saved.value()) {
+		r.note(FalseRefusal, "%s: not rewritten: %v", what, err)
+	} else if after := app.Unstamped(*saved.value()); saved.body != nil && !bytes.Equal(before, after) {
+		r.note(SilentLoss, "%s: its JSON was %s, and is %s", what, before, after)
+	} else if err := to.read(saved); err != nil {
+		r.refuse(due, "%s: %v", what, err)
+	} else if loss := lost("", want, reflect.ValueOf(got)); loss != "" {
+		r.note(SilentLoss, "%s: %s", what, loss)
+	} else {
+		r.Verdicts[Swept]++
+	}
 }
 
 // fitsIn reports whether a type has room for all of a value, so that to delete it unread takes nothing unknown away.

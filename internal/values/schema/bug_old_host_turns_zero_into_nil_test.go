@@ -1,4 +1,4 @@
-package actor_test
+package schema_test
 
 import (
 	"testing"
@@ -8,17 +8,6 @@ import (
 
 type allowance[T any] struct {
 	Limit T `json:",omitempty"`
-}
-
-// change has a release read the depot's only value, and put it back.
-func change[V any](d *depot, edit func(*V)) {
-	d.t.Helper()
-	c := actor.Collection[Vault, string, V]("things")
-	wantNoError(d.t, "changing", d.turn(func(t *actor.Turn[Vault]) {
-		value, _ := c.Get(t, "k")
-		edit(&value)
-		c.Put(t, "k", value)
-	}, actor.Holds(c)))
 }
 
 func TestBugOldHostTurnsZeroIntoNil(t *testing.T) {

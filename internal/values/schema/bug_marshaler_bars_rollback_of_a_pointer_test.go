@@ -1,4 +1,4 @@
-package actor_test
+package schema_test
 
 import (
 	"encoding/json"

@@ -1,0 +1,81 @@
+package actor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
+)
+
+// checkOpen reports a message that clients may send, and that JSON cannot fill.
+func checkOpen(h *app.Handler, message *place) error {
+	for _, form := range message.forms() {
+		if err := schema.CheckReadable(form); err != nil && h.Open {
+			return err
+		}
+	}
+	return nil
+}
+
+// readsBodies gives a handler what the host needs to know of a client's body before the turn.
+func readsBodies[M any](h *app.Handler, message *place) {
+	forms := message.forms()
+	h.Decoded = func(body []byte) (size int) {
+		for _, form := range forms {
+			size += schema.DecodedSize(form, body)
+		}
+		return size
+	}
+	h.Alike = func(a, b []byte) bool { return schema.Alike(forms, a, b) }
+	h.Digest = func(body []byte) ([16]byte, error) {
+		var m M
+		if err := decodeRequest(body, &m, message.earlier); err != nil {
+			return [16]byte{}, &app.BadMessage{Err: err}
+		}
+		return message.codec.Digest(&m)
+	}
+	if slices.ContainsFunc(forms, schema.HasUnmarshalers) {
+		h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), message.earlier) }
+		if slices.ContainsFunc(forms, schema.HasBigNumbers) {
+			h.Vast = schema.HasVastExponents
+		}
+	}
+}
+
+func decodeMessage[M any](in app.Input, message *place) (m M, err error) {
+	if in.BodyRead != nil {
+		defer in.BodyRead()
+	}
+	if in.Stored {
+		err = message.decode(in.Body, &m)
+	} else if err = decodeRequest(in.Body, &m, message.earlier); err != nil {
+		err = &app.BadMessage{Err: err}
+	} else {
+		message.codec.Loaded(&m)
+	}
+	return m, err
+}
+
+// decodeRequest reads a client's body. A field that the message does not have is an error:
+// it may be a misspelling, and the field that was meant would be applied as zero.
+func decodeRequest[M any](body []byte, m *M, earlier []values.Conversion) error {
+	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
+		return errors.New("the message is null: send an object")
+	}
+	_, err := schema.Forms{Type: reflect.TypeFor[M](), Earlier: earlier, FromClient: true}.Read(body, m)
+	// The sender knows the JSON, and has no use for the names of Go types.
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if mismatch.Field == "" {
+			return fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
+		}
+		return fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
+	} else if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
+		return fmt.Errorf("the message has no place for the field %.64q: see /openapi.json, and upgrade all nodes before you send a new field", unknown.Name)
+	}
+	return err
+}

@@ -1,0 +1,42 @@
+package actor
+
+import (
+	"reflect"
+
+	"github.com/keelhaul/keelhaul/internal/values"
+)
+
+// ByFields declares that the marshalers of T are only for clients, and that T is stored by its fields as a plain struct is.
+// A struct, a slice or a map that has marshalers needs this or [ByMethods], unless it has both MarshalText and UnmarshalText. So does a state with a binary form.
+// Call it from an init function. One call holds for all instances of a generic type.
+//
+// Within T, a field that is unexported or tagged `json:"-"` must be tagged `store:"name"` or `store:"-"`, and an interface needs [Kinds].
+//
+// A stored T does not pass through its unmarshaler. To fill in what is not stored, give *T a method Loaded(). It is called
+// on each T that a handler or a reader is given, also within the zero state. It may be called twice, and must change no stored field.
+func ByFields[T any]() { values.ByFields(reflect.TypeFor[T]()) }
+
+// ByMethods declares that T is stored as what its marshaler writes, as a cipher or a protocol buffer must be. Call it from an init function.
+//
+// The runtime cannot see into those bytes, so form is a name for their meaning. They are given only to a type with the same form and the same Go fields,
+// or to one that lists that form as earlier. Whenever the fields change, or what the methods write or how they read it, choose a new name:
+//
+//	actor.ByMethods[Card]("card-2", "card-1") // Card's unmarshaler still reads card-1
+//
+// A state's binary methods come before its JSON methods. Of any other type's, those for JSON come first.
+func ByMethods[T any](form string, earlier ...string) {
+	values.ByMethods(reflect.TypeFor[T](), form, earlier...)
+}
+
+// Kinds lists what the interface I may hold, by the names under which that is stored. Call it from an init function:
+//
+//	actor.Kinds(map[string]Event{"scan": Scan{}, "hold": &Hold{}})
+//
+// A kind may be added at any time. To remove or rename one takes a [Migrate] or a [Convert].
+func Kinds[I any](kinds map[string]I) {
+	types := map[string]reflect.Type{}
+	for name, kind := range kinds {
+		types[name] = reflect.TypeOf(kind)
+	}
+	values.Kinds(reflect.TypeFor[I](), types)
+}
