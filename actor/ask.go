@@ -31,7 +31,7 @@ var ErrTimeout = errors.New("no answer came in time")
 // conversions may be to M or to its reply.
 func OnAnswer[M Sequel[S, R], S, R any](name string, earlier ...Conversion) Part[S] {
 	o := options{flags: Internal, conversions: earlier}
-	return handle(name, o, signature{takes: reflect.TypeFor[R]()}, func(m M, t *Turn[S]) (any, error) {
+	return handle(name, o, signature{takes: reflect.TypeFor[R]()}, func(m M, t *Turn[S], result *place) (any, error) {
 		var reply R
 		switch {
 		// An earlier runtime let a handler with no reply take a question. No reply will come, and a refusal
@@ -43,7 +43,7 @@ func OnAnswer[M Sequel[S, R], S, R any](name string, earlier ...Conversion) Part
 		case t.result.Ending == app.Refused:
 			return nil, m.Resume(t, reply, &Refusal{string(t.result.Data)})
 		}
-		if err := o.conversions.decode(t.result.Data, &reply, "the sequel's reply", "actor.OnAnswer"); err != nil {
+		if err := result.decode(t.result.Data, &reply); err != nil {
 			t.failure = err
 			return nil, nil
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // Service names an operation outside the cluster, which takes a Q and gives an R:
@@ -35,7 +34,7 @@ type Service[Q, R any] string
 func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R], options ...CallOption) {
 	if call := t.newCall(string(service), options); call != nil {
 		var ok bool
-		if call.Request, ok = t.marshal(&request, nil); ok {
+		if call.Request, ok = t.marshal(&request, encodeForAnyReader); ok {
 			t.await(app.NewExchange(t.rand), t.now, call, then)
 		}
 	}
@@ -78,6 +77,7 @@ type Provider struct {
 	name    string
 	service *app.Service
 	err     error
+	types   *serviceTypes
 }
 
 // Provide says how to make one attempt at a call. try must pass the key on, as an
@@ -92,13 +92,14 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 	p := Provider{name: string(s), service: &app.Service{
 		Concurrency: cmp.Or(limits.Concurrency, 64), Timeout: min(cmp.Or(limits.Timeout, 10*time.Second), app.LongestTimeout),
 	}}
-	p.err = errors.Join(checkName(p.name), checkTypes(reflect.TypeFor[Q](), reflect.TypeFor[R]()), conversions(earlier).check(reflect.TypeFor[Q]()))
+	p.err = checkName(p.name)
+	p.types = &serviceTypes{request: reflect.TypeFor[Q](), reply: reflect.TypeFor[R](), earlier: earlier}
 	if limits.Concurrency < 0 || limits.Timeout < 0 {
 		p.err = errors.Join(p.err, errors.New("its limits cannot be negative"))
 	}
 	p.service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 		var request Q
-		if err := conversions(earlier).decodeUnchecked(body, &request); err != nil {
+		if err := p.types.requests.decode(body, &request); err != nil {
 			return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
 		}
 		return resultOf(try(ctx, key, request))
@@ -119,7 +120,7 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 		result = app.Result{Ending: app.Refused, Data: []byte(limits.Cut(refusal.Reason, limits.Reason))}
 	} else if err != nil {
 		return app.Result{}, err
-	} else if result.Data, err = schema.EncodeStamped(&reply); err != nil {
+	} else if result.Data, err = encodeForAnyReader(&reply); err != nil {
 		return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, fmt.Errorf("cannot encode the reply %T: %w", reply, err))
 	}
 	if size := app.Counted(result.Data); size > api.MaxBodyBytes {
@@ -133,6 +134,9 @@ func Services(providers ...Provider) (app.Services, error) {
 	services := app.Services{}
 	var errs []error
 	for _, p := range providers {
+		if p.service != nil {
+			p.err = errors.Join(p.err, p.types.compile(p.service))
+		}
 		switch {
 		case p.service == nil:
 			errs = append(errs, errors.New("empty actor.Provider: make it with a service's Provide"))

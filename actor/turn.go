@@ -1,8 +1,6 @@
 package actor
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -40,10 +38,9 @@ type effects struct {
 	sends       []app.Send
 	timers      []app.Timer
 	timerAt     map[string]int // by name, without the sequels
-	collections map[string]*collection
+	collections map[string]*place
 	rows        app.Overlay
 	ends        bool
-	stamp       stamping
 
 	refusal error // an effect that data made impossible
 	failure error // an effect that code made impossible
@@ -160,12 +157,12 @@ func (e *effects) encode(to reflect.Type, m any, sequel bool) (name string, body
 		e.failure = err
 		return "", nil, false
 	}
-	body, ok = e.marshal(m, e.program.sent[[2]reflect.Type{to, app.TypeOf(m)}])
+	body, ok = e.marshal(m, e.program.sent[[2]reflect.Type{to, app.TypeOf(m)}].encodeMessage)
 	return name, body, ok
 }
 
-func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
-	body, err := earlier.encode(m, e.stamp)
+func (e *effects) marshal(m any, encode func(any) ([]byte, error)) (body []byte, ok bool) {
+	body, err := encode(m)
 	switch {
 	case err != nil:
 		e.failure = fmt.Errorf("cannot encode the message %T: %w", m, err)
@@ -182,7 +179,7 @@ func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result, beat: in.Beat,
-		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: stamping{in.Stamp, in.FullStamps, in.DetailStamps}},
+		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
@@ -207,14 +204,14 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if t.ends {
 		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
-		out.State, err = k.state.store(&t.State, in)
+		out.State, err = k.state.store(&t.State)
 	}
 	if err != nil {
 		return app.Output{}, err
 	}
 	if reply != nil {
 		if in.Stored { // an actor asked, whose sequel will read the reply back
-			out.Reply, err = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode(reply, t.stamp)
+			out.Reply, err = k.program.replies[app.TypeOf(reply)].encodeMessage(reply)
 		} else {
 			out.Reply, err = schema.Show(reply)
 		}
@@ -222,44 +219,8 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
-	if in.HoldMarks {
-		out.Unmark(app.WithoutMemberMarks)
-		out.State.Data = schema.AsOfVersion3(out.State.Data)
-	}
-	_, binary := any(&t.State).(schema.Binary)
-	if err := makeRoom(&out, &in, binary); err != nil {
+	if err := k.makeRoom(&out, &in); err != nil {
 		return app.Output{}, err
 	}
 	return out, nil
-}
-
-func decodeMessage[M any](in app.Input, earlier conversions) (m M, err error) {
-	if in.BodyRead != nil {
-		defer in.BodyRead()
-	}
-	if in.Stored {
-		err = earlier.decode(in.Body, &m, "the stored message", "its actor.On, OnQuestion or OnAnswer")
-	} else if err = decodeRequest(in.Body, &m, earlier); err != nil {
-		err = &app.BadMessage{Err: err}
-	}
-	return m, err
-}
-
-// decodeRequest reads a client's body. A field that the message does not have is an error:
-// it may be a misspelling, and the field that was meant would be applied as zero.
-func decodeRequest[M any](body []byte, m *M, earlier conversions) error {
-	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
-		return errors.New("the message is null: send an object")
-	}
-	_, err := earlier.read(body, m, true)
-	// The sender knows the JSON, and has no use for the names of Go types.
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if mismatch.Field == "" {
-			return fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
-		}
-		return fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
-	} else if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
-		return fmt.Errorf("the message has no place for the field %.64q: see /openapi.json, and upgrade all nodes before you send a new field", unknown.Name)
-	}
-	return err
 }

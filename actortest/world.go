@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
@@ -202,7 +203,7 @@ func (w *World) run(d alarm) (out app.Output, err error) {
 	a := w.actors[d.to]
 	in := app.Input{
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
-		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true, FullStamps: true, DigestStamps: true, DetailStamps: true,
+		Rows: &a.rows, Result: d.result, Rand: w.rand,
 	}
 	if d.timer != "" && d.exchange == "" {
 		in.Beat = d.set.Beat(w.now.UnixMilli())
@@ -231,7 +232,7 @@ func (w *World) run(d alarm) (out app.Output, err error) {
 // just as easy to save. A node's is in the local zone and has nanoseconds, which a value may fail to keep.
 // The zone here is that of a node whose machine is set to UTC, so that no test depends on its own machine.
 func tryWithNodeClock(handler *app.Handler, in app.Input) error {
-	in.Now, in.Rand = in.Now.Add(1_001_001).In(schema.NodeZone), rand.New(rand.NewPCG(0, 1))
+	in.Now, in.Rand = in.Now.Add(1_001_001).In(values.NodeZone), rand.New(rand.NewPCG(0, 1))
 	if _, err := handler.Run(in); failed(err) {
 		return fmt.Errorf("with a clock like a node's, which is in the local zone and has nanoseconds: %w", err)
 	}

@@ -230,11 +230,7 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
 		found.unsent = sandbox.Is(found.err, sandbox.NotSent)
-		if found.result = r.Result; r.Result.Ending == app.Replied && sh.holdsMarks() {
-			found.result.Data = app.WithoutMemberMarks(app.Unstamped(r.Result.Data))
-		} else if !sh.stampsValues() {
-			found.result.Data = app.Unstamped(r.Result.Data)
-		}
+		found.result = r.Result
 	}
 	endSpan(found)
 	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()

@@ -182,9 +182,7 @@ func New(c Config) *Host {
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for _, typ := range c.Types {
-		if typ.Binary {
-			h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
-		}
+		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
 		for _, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 		}

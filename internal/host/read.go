@@ -93,7 +93,7 @@ func (r *stateRead) load() (position ident.Position, _ app.State, _ error) {
 			position, state, err = sh.session.ReadApplied(r.actor)
 			return state, r.views.size(len(state.Data)), err
 		})
-		if err != nil || r.views == nil {
+		if err != nil {
 			return position, state, err
 		}
 		if r.placed = r.views.begin(); sh.workspace.reserve(&r.work, nil, r.views.size(len(state.Data))) {
@@ -138,7 +138,7 @@ func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err e
 	for _, item := range shown.Items {
 		size += len(item)
 	}
-	if size > limits.Answer { // a binary form can be far smaller
+	if size > limits.Answer { // its stored form can be far smaller
 		err = fmt.Errorf("it is %d bytes as JSON, over the limit of %d: move what grows into an actor.Collection", size, limits.Answer)
 	}
 	code := api.CodeHandlerFailed

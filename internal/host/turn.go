@@ -109,8 +109,6 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	in := app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
-		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(), FullStamps: sh.ClusterVersion() >= journal.FullStampsVersion,
-		DigestStamps: sh.ClusterVersion() >= journal.DigestStampsVersion, DetailStamps: sh.ClusterVersion() >= journal.DetailStampsVersion,
 	}
 	if j.fired != nil {
 		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())
@@ -133,7 +131,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.plodders.note(a.actor, j.message, time.Since(forecast.born)-j.run.began)
 	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
-	size := out.SizeWithStamps()
+	size := out.StoredSize()
 	short := a.countOutput(j, size, given)
 	if j.run.end(size - given); short != nil {
 		j.dropSpan()

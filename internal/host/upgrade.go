@@ -3,7 +3,6 @@ package host
 import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // During an upgrade a shard may have a host that is too old for some of its
@@ -19,7 +18,3 @@ func (h *Host) errOutdated(a ident.Actor, why error) error {
 	err.ActorOnly = true
 	return err
 }
-
-func (h *Host) holdsMarks() bool { return h.ClusterVersion() < journal.MarksVersion }
-
-func (h *Host) stampsValues() bool { return h.ClusterVersion() >= journal.ShapesVersion }

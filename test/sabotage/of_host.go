@@ -241,9 +241,9 @@ var _ = guard([]safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
-		name: "views: a binary state's JSON is reserved",
-		file: "internal/host/host.go",
-		find: "if typ.Binary {", put: "if typ.Binary && !BROKEN {",
+		name: "views: a state's JSON is reserved",
+		file: "internal/host/views.go",
+		find: "return max(stored, int(min(", put: "if BROKEN { return stored }; return max(stored, int(min(",
 		pkg: "internal/host", test: "TestBugBinaryViewsOutgrowMemory",
 		unseen: "it does not measure memory",
 	},

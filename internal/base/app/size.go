@@ -41,13 +41,13 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 }
 
 // Size is what counts against [limits.Output]: at least the bytes that the journal
-// writes for the output, apart from stamps and the scopes of mail. It needs no journal, so a program's own tests meet the same limit.
+// writes for the output, apart from what [Output.StoredSize] and [Output.SizeOfScopes] add. It needs no journal, so a program's own tests meet the same limit.
 func (o *Output) Size() int { return o.total(Counted) }
 
-// SizeWithStamps adds the stamps.
-func (o *Output) SizeWithStamps() int { return o.total(func(value []byte) int { return len(value) }) }
+// StoredSize adds the schemas, and the fields that lie beside JSON.
+func (o *Output) StoredSize() int { return o.total(func(value []byte) int { return len(value) }) }
 
-// SizeOfScopes is at least what scopes add. Like stamps, they go in the room that [limits.Change] leaves.
+// SizeOfScopes is at least what scopes add. They go in the room that [limits.Stored] leaves.
 func (o *Output) SizeOfScopes() int { return 48 * (len(o.Sends) + len(o.Timers)) }
 
 func (o *Output) total(measure func([]byte) int) int {

@@ -83,7 +83,7 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	}
 	rows := &parentRows{server: s, number: number}
 	_, err := s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, BodyOnly: b.BodyOnly, Items: b.Items, Input: app.Input{
-		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, HoldMarks: b.HoldMarks, Stamp: b.Stamp, FullStamps: b.FullStamps, DigestStamps: b.DigestStamps, DetailStamps: b.DetailStamps, State: b.State, Result: b.Result,
+		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, State: b.State, Result: b.Result,
 		Rows: rows, Renew: rows.renew, Rand: s.random,
 	}})
 	r.Failure, _ = err.(*Failure)
