@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/checker"
@@ -22,7 +24,11 @@ const (
 )
 
 // bench is a folder of test programs whose safeguards can be switched off.
-type bench struct{ dir string }
+type bench struct {
+	dir      string
+	slots    chan struct{} // one for each program that runs
+	controls *sync.Map     // of func() string, by package, test and round: many safeguards share a test
+}
 
 func (s safeguard) testPackage() string { return cmp.Or(s.pkg, path.Dir(s.file)) }
 
@@ -48,6 +54,8 @@ func (b bench) build(chosen []safeguard) error {
 
 // run runs a package's test program in dir, with one safeguard broken.
 func (b bench) run(broken, pkg, dir string, env []string, args ...string) (output string, err error) {
+	b.slots <- struct{}{}
+	defer func() { <-b.slots }()
 	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, b.program(pkg), args...)
@@ -59,15 +67,17 @@ func (b bench) run(broken, pkg, dir string, env []string, args ...string) (outpu
 // byTest checks that the safeguard's test passes with it and fails without.
 func (b bench) byTest(s safeguard) (cell string, err error) {
 	pkg := s.testPackage()
-	ends := func(broken, verdict string) (bool, string) {
+	run := func(broken string) string {
 		output, _ := b.run(broken, pkg, pkg, os.Environ(), "-test.v", "-test.run=^"+s.test+"$")
-		return strings.Contains(output, "--- "+verdict+": "+s.test+" "), output
+		return output
 	}
-	for range *count {
-		if ok, output := ends(intact, "PASS"); !ok {
+	ends := func(output, verdict string) bool { return strings.Contains(output, "--- "+verdict+": "+s.test+" ") }
+	for round := range *count {
+		control, _ := b.controls.LoadOrStore(fmt.Sprint(pkg, " ", s.test, " ", round), sync.OnceValue(func() string { return run(intact) }))
+		if output := control.(func() string)(); !ends(output, "PASS") {
 			return "NO CONTROL", fmt.Errorf("%s does not pass with nothing broken:\n%s", s.test, output)
 		}
-		if ok, output := ends(s.name, "FAIL"); !ok {
+		if output := run(s.name); !ends(output, "FAIL") {
 			return "SURVIVED", fmt.Errorf("%s does not report a failure:\n%s", s.test, output)
 		}
 	}
@@ -84,9 +94,9 @@ func (b bench) byChecker(s safeguard) (cell string, err error) {
 		return "not tried: the search is long; see -all", nil
 	}
 	failed := 0
-	for seed := max(s.seed, 1); seed < max(s.seed, 1)+*tries; seed++ {
-		violated, err := b.simulate(s.name, seed)
-		if err != nil {
+	for trial := range b.search(s) {
+		seed, violated := trial.seed, trial.violated
+		if trial.err != nil {
 			failed++
 		}
 		if len(violated) == 0 {
@@ -109,6 +119,34 @@ func (b bench) byChecker(s safeguard) (cell string, err error) {
 		err = fmt.Errorf("the checker saw %s", cell)
 	}
 	return cell, err
+}
+
+// trial is a simulated run with a safeguard broken.
+type trial struct {
+	seed     uint64
+	violated checker.Verdicts
+	err      error
+}
+
+// search yields a safeguard's trials in order of seed. The first usually suffices, so it plays more at once only as it goes on.
+func (b bench) search(s safeguard) iter.Seq[trial] {
+	return func(yield func(trial) bool) {
+		for done := uint64(0); done < *tries; {
+			wave := make([]trial, min(max(done/2, 1), uint64(*jobs), *tries-done))
+			var running sync.WaitGroup
+			for i := range wave {
+				t := &wave[i]
+				t.seed = max(s.seed, 1) + done + uint64(i)
+				running.Go(func() { t.violated, t.err = b.simulate(s.name, t.seed) })
+			}
+			running.Wait()
+			for _, t := range wave {
+				if done++; !yield(t) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // simulate plays one seed as command sweep does, and returns the checks that were violated.

@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	jobs    = flag.Int("jobs", runtime.NumCPU(), "safeguards to break at a time; each needs up to 1 GiB")
+	jobs    = flag.Int("jobs", runtime.NumCPU(), "programs to run at a time; each needs up to 1 GiB")
 	tries   = flag.Uint64("tries", 300, "simulated runs after which a broken safeguard counts as unnoticed")
 	count   = flag.Int("count", 1, "times to run each safeguard's test, to find one that passes or fails only by luck")
 	all     = flag.Bool("all", false, "simulate also those that clients are not expected to notice")
@@ -50,20 +50,17 @@ func sabotage(words []string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	b := bench{dir}
+	b := bench{dir, make(chan struct{}, *jobs), new(sync.Map)}
 	if err := b.build(chosen); err != nil {
 		return err
 	}
 
 	rows, errs := make([]string, len(chosen)), make([]error, len(chosen))
-	slots := make(chan struct{}, *jobs)
 	var trials sync.WaitGroup
 	for i, s := range chosen {
-		slots <- struct{}{}
 		trials.Go(func() {
-			defer func() { <-slots }()
-			test, testErr := b.byTest(s)
 			checker, checkerErr := b.byChecker(s)
+			test, testErr := b.byTest(s)
 			rows[i] = fmt.Sprintf("%s\t%s\t%s", s.name, test, checker)
 			if err := errors.Join(testErr, checkerErr); err != nil {
 				errs[i] = fmt.Errorf("%s: %w", s.name, err)
