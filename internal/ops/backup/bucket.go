@@ -13,9 +13,12 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // bucket is a store in S3, or in anything that speaks its protocol. It is set up
@@ -37,12 +40,11 @@ func openBucket(location string) (Store, error) {
 		return nil, err
 	}
 	transport.DialContext = watched(transport.DialContext)
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Transport: transport,
-		Secure:    endpoint.Scheme == "https",
-		Region:    os.Getenv("AWS_REGION"),
-		Creds:     credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
-	})
+	region, creds, err := awsSettings(new(credentials.IAM))
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{Transport: transport, Secure: endpoint.Scheme == "https", Region: region, Creds: creds})
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +65,10 @@ func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 	var ifAbsent minio.PutObjectOptions
 	ifAbsent.SetMatchETagExcept("*")
 	err := b.put(ctx, name, data, ifAbsent)
+	// S3 refuses a write that races with another, whichever will win, and asks for it again.
+	for try := 1; try < 10 && minio.ToErrorResponse(err).Code == "ConditionalRequestConflict" && wake.After(ctx, time.Duration(try)*100*time.Millisecond); try++ {
+		err = b.put(ctx, name, data, ifAbsent)
+	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotImplemented:
 		return b.Put(ctx, name, data)

@@ -28,7 +28,7 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 	}
 	check("a folder", folder(t.TempDir()))
 
-	gets := 0
+	gets, puts := 0, 0
 	// Each reports whether it has answered the request itself.
 	for what, meddle := range map[string]func(http.ResponseWriter, *http.Request) bool{
 		"the first is written just after the second has looked": func(w http.ResponseWriter, r *http.Request) bool {
@@ -38,6 +38,15 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 				return false
 			}
 			w.WriteHeader(http.StatusNotFound)
+			return true
+		},
+		"the first races with another write, which fails": func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodPut {
+				return false
+			} else if puts++; puts > 2 {
+				return false
+			}
+			http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
 			return true
 		},
 		"conditions are ignored": func(_ http.ResponseWriter, r *http.Request) bool {
