@@ -27,9 +27,14 @@ func (c *Cluster) ReplaceByBackup(store backup.Store) {
 }
 
 // Restore starts every node on an empty disk, restores a backup there, and releases its calls. None may be running.
-func (c *Cluster) Restore(store backup.Store) {
+func (c *Cluster) Restore(store backup.Store) { c.restore(store, true) }
+
+// RestoreHeld is Restore without the release.
+func (c *Cluster) RestoreHeld(store backup.Store) { c.restore(store, false) }
+
+func (c *Cluster) restore(store backup.Store, release bool) {
 	for _, n := range c.Nodes {
-		n.FS = vfs.NewMem()
+		n.FS = vfs.NewCrashableMem()
 		n.Start()
 	}
 	time.Sleep(time.Second)
@@ -45,7 +50,7 @@ func (c *Cluster) Restore(store backup.Store) {
 		}
 		return nil
 	}
-	_, err := backup.Restore(c.t.Context(), store, backup.Target{Cluster: c.reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found, ReleaseCalls: true}, backup.Options{})
+	_, err := backup.Restore(c.t.Context(), store, backup.Target{Cluster: c.reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found, ReleaseCalls: release}, backup.Options{})
 	c.Must(err)
 	c.Client.Close()
 	c.connect()

@@ -64,8 +64,7 @@ var tellers = []actor.Definition{actor.Define("teller", actor.On[payOut]("pay", 
 // books is a cluster, and what its provider has been asked for.
 type books struct {
 	*memcluster.Cluster
-	t     *testing.T
-	holds bool // a restore leaves its calls held
+	t *testing.T
 
 	mu    sync.Mutex
 	cents map[string]int // by key
@@ -140,7 +139,7 @@ func (b *books) startOver(store backup.Store) {
 	if store == nil {
 		b.Must(found(b.t.Context(), api.Init{Nodes: 3}))
 	} else {
-		_, err := backup.Restore(b.t.Context(), store, backup.Target{Cluster: b.reach(), Shape: api.Init{Nodes: 3}, Found: found, ReleaseCalls: !b.holds}, backup.Options{})
+		_, err := backup.Restore(b.t.Context(), store, backup.Target{Cluster: b.reach(), Shape: api.Init{Nodes: 3}, Found: found, ReleaseCalls: true}, backup.Options{})
 		b.Must(err)
 	}
 	time.Sleep(10 * time.Second)

@@ -1,0 +1,115 @@
+package calls_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+func TestNoCallLeavesAfterLostTurnsUntilItIsReleased(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		if hold := get[api.Cluster](s, "/v1/cluster").CallsHeld; hold != "" {
+			s.t.Fatalf("a new cluster holds its calls, under %s", hold)
+		}
+		s.be(unreachable)
+		s.order("1", order{Cents: 1})
+		lose := mark(s)
+		lose()
+		s.be(sound)
+		s.order("2", order{Name: "named", Cents: 10, After: time.Second})
+		s.order("3", order{Cents: 100, ByStranger: true})
+		s.Nodes[0].Kill()
+		s.Nodes[0].Start()
+		time.Sleep(time.Minute)
+		s.wantTaken(0)
+
+		list := s.Nodes[0].Calls()
+		if len(list.Calls) != 3 || !list.Held || list.Hold != get[api.Cluster](s, "/v1/cluster").CallsHeld || s.finding("calls_held") == "" {
+			s.t.Fatalf("the list is %+v, and doctor says %q", list, s.finding("calls_held"))
+		}
+		for _, call := range list.Calls {
+			if !call.Held || !call.MayRepeat || call.KeyMayDiffer != (string(call.Request) == `{"Cents":100}`) {
+				s.t.Errorf("the list has %+v", call)
+			}
+		}
+		s.release()
+		if s.wantTaken(111); s.Nodes[0].Calls().Held || s.finding("calls_held") != "" {
+			s.t.Error("calls are still said to be held")
+		}
+	})
+}
+
+func TestReleaseOfOneHoldNeverReleasesALaterOne(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		byRestore(s)()
+		first := api.ReleaseCalls{Hold: s.Nodes[0].Calls().Hold}
+		s.want(http.StatusBadRequest, "/v1/calls/release", "", api.ReleaseCalls{})
+		s.want(http.StatusOK, "/v1/calls/release", "", first)
+		s.want(http.StatusOK, "/v1/calls/release", "", first)
+		mark(s)()
+		s.order("1", order{Cents: 1})
+		s.want(http.StatusConflict, "/v1/calls/release", "", first)
+		s.wantNoAttempts(time.Minute)
+		s.release()
+		s.wantTaken(1)
+	})
+}
+
+// The operator finds the repeat in the bank's books, and answers it from there.
+func TestOperatorKeepsAnUnnamedRepeatFromBeingPaid(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		call := repeatUnnamed(s, mark)
+		s.want(http.StatusOK, "/v1/calls/answer", "", api.EndCall{Actor: call.Actor, ID: call.ID, Reply: json.RawMessage("900")})
+		s.wantEndings("paid 900")
+		s.release()
+		s.wantTaken(900)
+	})
+}
+
+// This is a stated limit: see docs/guarantees.md. The backup is the same whether or not the bank was paid after it.
+func TestUnnamedRepeatThatIsReleasedUnseenIsPaidTwice(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		repeatUnnamed(s, mark)
+		s.release()
+		s.wantTaken(1800)
+	})
+}
+
+func repeatUnnamed(s *shop, mark loss) api.Call {
+	lose := mark(s)
+	s.order("1", order{Cents: 900, Stamped: true})
+	lose()
+	s.order("1", order{Cents: 900, Stamped: true})
+	s.wantNoAttempts(time.Minute)
+	s.wantTaken(900)
+	call := s.onlyCall()
+	if !call.KeyMayDiffer {
+		s.t.Errorf("the list does not warn of %+v", call)
+	}
+	return call
+}
+
+func TestDeadlinesPauseUnderTheHold(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		s.be(unreachable)
+		s.order("1", order{Cents: 1, Deadline: new(2 * time.Minute)})
+		mark(s)()
+		s.order("2", order{Cents: 2, Deadline: new(4 * time.Minute)})
+		s.order("3", order{Name: "invoice", Cents: 3})
+		s.order("4", order{Name: "invoice", Cancel: true})
+		time.Sleep(10 * time.Minute)
+		s.wantEndings("cancelled, in doubt")
+		s.release()
+		time.Sleep(85 * time.Second)
+		s.wantEndings("cancelled, in doubt")
+		time.Sleep(35 * time.Second)
+		s.wantEndings("cancelled, in doubt", "deadline, in doubt")
+		time.Sleep(110 * time.Second)
+		s.wantEndings("cancelled, in doubt", "deadline, in doubt")
+		time.Sleep(10 * time.Second)
+		s.wantEndings("cancelled, in doubt", "deadline, in doubt", "deadline, in doubt")
+	})
+}
