@@ -66,7 +66,7 @@ const Texts actor.Service[string, int] = "texts"
 type Remind struct{}
 
 func (Remind) Apply(t *actor.Turn[Desk]) error {
-	actor.Call(t, Texts, "Emma is overdue", Reminded{})
+	actor.Call(t, Texts, "Emma is overdue", Reminded{}, actor.Named("overdue/emma"))
 	return nil
 }
 

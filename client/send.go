@@ -54,8 +54,8 @@ const (
 
 // Ack says that a message is applied and saved. Position is its turn's place in
 // the actor's history, Token the fencing token of that turn, and Reply the
-// handler's answer as JSON. Duplicate means that an earlier copy took the turn,
-// which may have been an earlier attempt of the same call.
+// handler's answer as JSON. Duplicate means that another call's copy took the turn,
+// and not an earlier attempt of this one.
 type Ack = api.Ack
 
 // Send sends m and waits for the answer.

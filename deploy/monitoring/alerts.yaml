@@ -144,4 +144,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most calls to an outside service fail.
-          description: They are repeated until it answers. Search the logs for "a call failed".
+          description: They are repeated until it answers. See `keelhaul calls list --failing`.
+
+      - alert: KeelhaulCallsHeld
+        expr: sum by (job) (keelhaul_host_shards_holding_calls) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: No call leaves, since a restore or a recovery.
+          description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.

@@ -177,3 +177,12 @@ tests:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{job="ill",alertname="KeelhaulCallsFailing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_host_shards_holding_calls{job="ill",instance="n1"}', values: "4x40"}
+      - {series: 'keelhaul_host_shards_holding_calls{job="well",instance="n1"}', values: "4x5 0x35"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulCallsHeld"}', value: 1}]

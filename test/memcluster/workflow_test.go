@@ -133,7 +133,7 @@ var flowTypes = []actor.Definition{
 }
 
 // drawFlow draws a flow of that depth. Its sums are few, so that many calls and entries are equal.
-// It makes up no actor's key: see TestBugGeneratedKeyPaysTwice.
+// It makes up no actor's key, behind which only a named call keeps its own.
 func drawFlow(r *rand.Rand, ledger string, depth int) flow {
 	f := flow{Ledger: actor.Key[flowLedger](ledger)}
 	if depth == 0 || r.IntN(3) == 0 {

@@ -84,6 +84,19 @@ class ClientTest(unittest.TestCase):
         self.serve(problem(503, "minority", "60"), answer(502, "<html>"), lambda _: None, OK).send("m")
         self.assertEqual((len(self.ids), len(set(self.ids))), (4, 1))
 
+    def test_own_retry_is_no_duplicate(self) -> None:
+        for offset, duplicate in [(0, False), (-1, True)]:
+            numbers = list[int]()
+
+            def lose(h: BaseHTTPRequestHandler, numbers: list[int] = numbers) -> None:
+                numbers.append(int(h.headers["Keelhaul-Attempt"].split()[1]))
+
+            def repeat(h: BaseHTTPRequestHandler, numbers: list[int] = numbers, offset: int = offset) -> None:
+                ack = {"position": 1, "token": 1, "duplicate": True, "reply": None, "taken_in": numbers[0] + offset}
+                answer(200, json.dumps(ack))(h)
+
+            self.assertEqual(self.serve(lose, repeat).send("m").duplicate, duplicate)
+
     def test_silence_is_retried(self) -> None:
         self.serve(silent_after(lambda _: None), OK, OK, OK, attempt_timeout=1).send("m")
 

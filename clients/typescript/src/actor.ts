@@ -55,6 +55,7 @@ export class Actor<T extends ActorType = ActorType> {
     const request: Send = {
       id,
       members: ackMembers,
+      attempts: [],
       slice: this.#slice,
       path: `${this.#path}/${segment(message)}`,
       body: encoded,
@@ -62,7 +63,9 @@ export class Actor<T extends ActorType = ActorType> {
       headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
     };
     try {
-      return await this.lines.send(this.#path, request, this.#limit(options));
+      type Answer = Ack<T["messages"][M]["reply"]> & { taken_in?: number };
+      const { taken_in: takenIn, ...ack }: Answer = await this.lines.send(this.#path, request, this.#limit(options));
+      return takenIn && request.attempts?.includes(takenIn) ? { ...ack, duplicate: false } : ack;
     } catch (error) {
       throw request.uncertain || request.repeat ? new Unknown(id, error) : error;
     }

@@ -108,6 +108,7 @@ export class Batcher {
     const began = performance.now();
     const body = `{"sends":[${waiters.map(({ entry }) => entry).join()}]}`;
     const number = Math.min(...waiters.map(({ request }) => request.number!));
+    for (const { request } of waiters) request.attempts?.push(number);
     const batch: Request = { path: "/v1/batch", body, number, headers: { "Content-Type": "application/json" } };
     batch.doubts = waiters.map(({ request }) => request.doubts?.[0] ?? 0);
     const ms = Math.min(...waiters.map(({ patience }) => patience.ms));

@@ -8,7 +8,7 @@ export interface ActorType {
 export interface Ack<Reply = unknown> {
   position: number;
   token: number;
-  /** It was applied before, and this is the first answer again. */
+  /** Another call has had it applied, and this is that answer again. */
   duplicate: boolean;
   reply: Reply;
 }

@@ -46,6 +46,20 @@ test("retries keep the id", async (t) => {
   assert.equal(ids.join(""), "€€€€");
 });
 
+test("a call's own retry is no duplicate", async (t) => {
+  for (const [offset, duplicate] of [[0, false], [-1, true]] as const) {
+    let number = 0;
+    const lose: Step = (response) => {
+      number = Number(String(response.req.headers["keelhaul-attempt"]).split(" ")[1]);
+      response.destroy();
+    };
+    const repeat: Step = (response) =>
+      answer(200, JSON.stringify({ ...ack, duplicate: true, taken_in: number + offset }))(response);
+    const { actor } = await serve(t, [lose, repeat]);
+    assert.deepEqual(await actor.send("m", {}), { ...ack, duplicate });
+  }
+});
+
 test("silence is retried", async (t) => {
   const { actor } = await serve(t, [() => {}, ok, ok, ok], 1000);
   await actor.send("m", {});

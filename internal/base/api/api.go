@@ -152,6 +152,8 @@ type Ack struct {
 	Token     ident.Token     `json:"token"`
 	Duplicate bool            `json:"duplicate"`
 	Reply     json.RawMessage `json:"reply"`
+	// TakenIn is the number of the [Attempt] that took the turn, if this is a duplicate, and that was the same sender's.
+	TakenIn uint64 `json:"taken_in,omitempty"`
 }
 
 // State is an actor's committed state.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"hash/fnv"
 	"strconv"
 	"strings"
 )
@@ -33,6 +34,35 @@ func (a Attempt) String() string {
 		text += settleWord
 	}
 	return text
+}
+
+// requestBits of a stamped request are its own, and tell it from the other sends of its attempt.
+const requestBits = 24
+
+// Stamp puts the attempt into the number that was drawn for one of its sends, and that the send's receipt will keep.
+// It leaves 0, which is no request.
+func (a Attempt) Stamp(request uint64) uint64 {
+	if a.Number == 0 || request == 0 {
+		return request
+	}
+	return a.base() + a.Number<<requestBits + request&(1<<requestBits-1)
+}
+
+// Earlier is the number of the sender's attempt that stamped a request, or 0 if none up to this one has.
+// Another sender's passes for a given number once in 2^40.
+func (a Attempt) Earlier(request uint64) uint64 {
+	if a.Number == 0 {
+		return 0
+	} else if number := (request - a.base()) >> requestBits; number <= a.Number {
+		return number
+	}
+	return 0
+}
+
+func (a Attempt) base() uint64 {
+	sum := fnv.New64a()
+	sum.Write([]byte(a.Sender))
+	return sum.Sum64()
 }
 
 // ParseAttempt is the inverse of String. An empty text is no attempt.

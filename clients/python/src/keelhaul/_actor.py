@@ -63,7 +63,8 @@ class Actor:
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
         try:
-            return decode(Ack, self._process.get().lines.send(self._path, request, self._deadline(timeout)))
+            ack = self._process.get().lines.send(self._path, request, self._deadline(timeout))
+            return decode(Ack, {**ack, "duplicate": False} if request.took(ack.get("taken_in")) else ack)
         except Exception as error:  # the token's function, or a signal's handler, may raise anything
             if request.uncertain or request.undeniable:
                 raise Unknown(id) from error

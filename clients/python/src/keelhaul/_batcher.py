@@ -104,6 +104,7 @@ class Batcher:
         with self._lock:
             batch = self._gathering = self._gathering or _Batch(request)
             batch.entries.append(request.entry)
+            request.attempts.append(batch.request.headers[ATTEMPT])
             batch.request.doubts += request.doubts
             batch.request.deadline = min(batch.request.deadline, request.deadline)
             batch.size, batch.patience = batch.size + len(request.entry), min(batch.patience, patience)

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 @dataclass(frozen=True)
 class Ack:
-    """A message is applied and saved. If `duplicate`, that was so already, and this is the first answer."""
+    """A message is applied and saved. If `duplicate`, another call had done that, and this is its answer."""
 
     position: int
     token: int

@@ -81,8 +81,9 @@ function drawTimers({timers, more_timers}) {
   const due = ms => ms > Date.now() ? `in ${duration(ms - Date.now())}` : 'now';
   return [table(['Name', 'Message', '#Due'], timers.map(t => h('tr',
     h('td.clip.mono', t.service ? `call to ${t.service}` : t.name ? plain(t.name) : 'question'),
-    h('td', t.message, t.parked && h('span.tag', 'parked'), t.attempts > 0 && h('span.tag', count(t.attempts, 'attempt'))),
-    h('td.num', {title: moment(t.due_ms)}, due(t.due_ms), t.every_ms > 0 && `, every ${duration(t.every_ms)}`)))),
+    h('td', t.message, t.parked && h('span.tag', 'parked'), t.attempts > 0 && h('span.tag', count(t.attempts, 'attempt')),
+      t.held && h('span.tag', 'held'), t.last_error && h('p.bad.wrap', plain(t.last_error))),
+    h('td.num', {title: moment(t.due_ms)}, t.held ? 'when released' : due(t.due_ms), t.every_ms > 0 && `, every ${duration(t.every_ms)}`)))),
   more_timers && empty('There are more.')];
 }
 

@@ -2,6 +2,7 @@
 
 import {call, every, signIn} from './api.js';
 import {actorView, actorsView} from './actor.js';
+import {callsView, failingCount} from './calls.js';
 import {clusterView} from './cluster.js';
 import {actorHref, fill, h, plain, short} from './dom.js';
 import {parkedView} from './parked.js';
@@ -17,7 +18,7 @@ function route() {
   leave?.abort();
   leave = new AbortController();
   const [, name = '', rest = ''] = location.hash.split('/');
-  const views = {actor: actorView, actors: actorsView, parked: parkedView};
+  const views = {actor: actorView, actors: actorsView, calls: callsView, parked: parkedView};
   try {
     view = (Object.hasOwn(views, name) ? views[name] : clusterView)(decodeURIComponent(rest), leave.signal);
   } catch (error) {
@@ -53,6 +54,7 @@ async function look() {
   fill($('#source'), `as ${v.cluster.node} sees it`);
   const parked = Object.values(v.reports).reduce((sum, r) => sum + r.parked, 0);
   fill($('#parked-count'), parked > 0 && short(parked));
+  fill($('#calls-count'), v.cluster.calls_held ? 'held' : failingCount(v) > 0 && short(failingCount(v)));
   view.update?.(timeline);
 }
 

@@ -1,0 +1,60 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "calls: a new history holds them",
+		file: "internal/cluster/placement/hold.go",
+		find: "return s.History != s.CallsReleased", put: "return s.History != s.CallsReleased && !BROKEN",
+		pkg: "test/calls", test: "TestNoCallLeavesAfterLostTurnsUntilItIsReleased",
+		unseen: "its seeds lose no turns",
+	},
+	{
+		name: "calls: a release names its hold",
+		file: "internal/cluster/directory/hold.go",
+		find: "ident.History(history) != t.History:", put: "ident.History(history) != t.History && !BROKEN:",
+		pkg: "test/calls", test: "TestReleaseOfOneHoldNeverReleasesALaterOne",
+		unseen: "its seeds lose no turns",
+	},
+	{
+		name: "calls: a name is its actor's own",
+		file: "internal/base/app/call.go",
+		find: "if c.Global {", put: "if c.Global || BROKEN {",
+		pkg: "test/calls", test: "TestNameIsItsActorsOwnUnlessGlobal",
+		unseen: "it has no global names to compare",
+	},
+	{
+		name: "calls: a name is used once",
+		file: "internal/journal/calls.go",
+		find: "case last.use == app.NameTaken:", put: "case last.use == app.NameTaken && !BROKEN:",
+		pkg: "test/calls", test: "TestOneNameIsOneCall",
+		unseen: "its accounts use no name twice",
+	},
+	{
+		name: "calls: another host is in doubt",
+		file: "internal/journal/calls.go",
+		find: "call.Call.GetUnsentUnder() != uint64(s.token)", put: "call.Call.GetUnsentUnder() == 0 || call.Call.GetUnsentUnder() != uint64(s.token) && !BROKEN",
+		pkg: "test/calls", test: "TestCallEndsAndSaysWhetherTheServiceMayHaveActed",
+		unseen: "its calls are not bounded",
+	},
+	{
+		name: "calls: an attempt under way is awaited",
+		file: "internal/host/call_endings.go",
+		find: "case stopped && !underWay:", put: "case stopped && (!underWay || BROKEN):",
+		pkg: "test/calls", test: "TestAnswerOnItsWayWinsOverACancellation",
+		unseen: "its calls are not bounded",
+	},
+	{
+		name: "calls: deadlines pause under the hold",
+		file: "internal/journal/calls.go",
+		find: "return call.Call.DeadlineMs + max(", put: "if BROKEN { return call.Call.DeadlineMs }; return call.Call.DeadlineMs + max(",
+		pkg: "test/calls", test: "TestDeadlinesPauseUnderTheHold",
+		unseen: "its calls are not bounded",
+	},
+	{
+		name: "duplicates: a call's own retry is none",
+		file: "client/own_attempts.go",
+		find: "slices.Contains(*own, o.ack.TakenIn)", put: "slices.Contains(*own, o.ack.TakenIn) && !BROKEN",
+		pkg: "test/memcluster", test: "TestDuplicateCountsOtherCallsAndNotRetries",
+		unseen: "it records what the nodes answer",
+	},
+})
