@@ -85,7 +85,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((len(self.ids), len(set(self.ids))), (4, 1))
 
     def test_own_retry_is_no_duplicate(self) -> None:
-        for offset, duplicate in [(0, False), (-1, True)]:
+        for offset, duplicate in [(0, False), (-2, True)]:
             numbers = list[int]()
 
             def lose(h: BaseHTTPRequestHandler, numbers: list[int] = numbers) -> None:
