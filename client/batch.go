@@ -85,6 +85,9 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 			o.uncertain = uncertain(o.err)
 			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}
+		if !calls[i].repeat { // which may have shared an attempt with the call that it repeats
+			calls[i].own.note(attempt.Number, o)
+		}
 	}
 	return outcomes, advice.waited
 }
@@ -164,6 +167,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		Position  ident.Position   `json:"position"`
 		Token     ident.Token      `json:"token"`
 		Duplicate bool             `json:"duplicate"`
+		TakenIn   uint64           `json:"taken_in"`
 		Reply     jsontext.Value   `json:"reply"`
 		Code      api.Code         `json:"code"`
 		Detail    string           `json:"detail"`
@@ -182,7 +186,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 	}
 	for i, r := range document.Results {
 		if r.Status == http.StatusOK && r.Position > 0 {
-			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
+			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, TakenIn: r.TakenIn, Reply: []byte(r.Reply)}
 		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled, ActorOnly: r.ActorOnly, First: r.First}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem
 		} else {

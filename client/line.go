@@ -47,6 +47,7 @@ type call struct {
 	left            time.Time // when its latest attempt did
 	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
 	lastErr         error
+	own             ownAttempts
 }
 
 // messageID is what makes two calls one message.

@@ -74,7 +74,9 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		a.shard.charge(a.shard.session.Context(), j.class(), len(receipt.Reply))
 		a.shard.metrics.duplicates.Inc()
 		ack, err := journal.Answer(receipt)
-		ack.Duplicate = receipt.Request != j.request
+		if ack.Duplicate = receipt.Request != j.request; ack.Duplicate {
+			ack.TakenIn = j.sentIn.Earlier(receipt.Request)
+		}
 		a.answerWhenSaved(j, ack, err)
 		return false, nil
 	}

@@ -47,6 +47,8 @@ export interface Request {
   uncertain?: boolean;
   /** Of the present attempt, from {@link nextNumber}. It is drawn before any wait, which the caller may not see out. */
   number?: number;
+  /** The numbers of all attempts that have carried it. Copies of the request share this. */
+  attempts?: number[];
   /** It goes alone, and if its handler fails the cluster is to bar its earlier attempts. */
   settle?: boolean;
   /** When the attempt left that put it in doubt. */
@@ -159,6 +161,7 @@ export class Node {
     const path = request.path.split("?")[0]!;
     if (path.includes("%")) headers["Keelhaul-Path"] = path; // so that the node can tell if a proxy has changed it
     if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store
+    if (request.number) request.attempts?.push(request.number);
     if (request.number) headers["Keelhaul-Attempt"] = `${sender} ${request.number}${request.settle ? " settle" : ""}`;
     if (request.doubts?.some(Boolean)) headers["Keelhaul-Doubt-Seconds"] = request.doubts.join();
     const token = this.token();

@@ -99,8 +99,11 @@ func (r *Router) spawn(f func()) bool {
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
 		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), Body: s.Body, Trace: s.Trace,
-		MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, Request: cmp.Or(s.Request, r.Env.Rand.Uint64()),
+		MoreAfter: s.MoreAfter, Request: s.Attempt.Stamp(cmp.Or(s.Request, r.Env.Rand.Uint64())),
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
+	}
+	for _, request := range s.AfterRequests {
+		send.AfterRequests = append(send.AfterRequests, s.Attempt.Stamp(request))
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 	r.start(request, deadline, func(a *pb.Answer) { done(resultOf(a)) })
@@ -110,7 +113,7 @@ func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 func resultOf(a *pb.Answer) api.Result {
 	result := api.Result{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
 	if result.Err == nil {
-		result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json}
+		result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, TakenIn: a.TakenIn, Reply: a.Json}
 	}
 	return result
 }

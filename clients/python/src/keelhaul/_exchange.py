@@ -77,6 +77,11 @@ class Request:
     began: Moment | None = None  # the attempt that left it in doubt
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
+    attempts: list[bytes] = field(default_factory=list)  # that have carried it, as `next_attempt` named them
+
+    def took(self, number: object) -> bool:
+        """Whether the attempt that a node says took the turn was one of this call's."""
+        return any(attempt.split()[1].decode() == str(number) for attempt in self.attempts)
 
     def time_doubt(self) -> None:
         """Call before each attempt at a send. One clock stands still while a machine sleeps; the other may go back."""
@@ -213,7 +218,8 @@ class Node:
         if request.body is None:
             headers["Cache-Control"] = b"no-cache"  # nodes of earlier releases do not say no-store
         if request.id:
-            headers[ATTEMPT] = next_attempt() + (b" settle" if request.settle else b"")
+            request.attempts.append(next_attempt())
+            headers[ATTEMPT] = request.attempts[-1] + (b" settle" if request.settle else b"")
         if any(request.doubts):
             headers[DOUBT] = ",".join(map(str, request.doubts)).encode()
         if token := self._token():

@@ -1677,6 +1677,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.TakenIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenIn))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FirstRefusal != nil {
 		i -= len(*m.FirstRefusal)
 		copy(dAtA[i:], *m.FirstRefusal)
@@ -2560,6 +2567,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.FirstRefusal != nil {
 		l = len(*m.FirstRefusal)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TakenIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenIn))
 	}
 	if m.Scan != nil {
 		if size, ok := interface{}(m.Scan).(interface {
@@ -6669,6 +6679,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.FirstRefusal = &s
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenIn", wireType)
+			}
+			m.TakenIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 105:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scan", wireType)
@@ -10914,6 +10943,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.FirstRefusal = &s
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenIn", wireType)
+			}
+			m.TakenIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 105:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scan", wireType)
