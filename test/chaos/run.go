@@ -82,8 +82,10 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 	loader.Go(func() { load.Run(loading) })
 	var bookkeeper sync.WaitGroup
 	var books error
+	finishReaders := func() error { return nil }
 	if r.Testbed {
 		bookkeeper.Go(func() { books = r.keepBooks(loading, c) })
+		finishReaders = load.StartReaders().Finish
 	}
 
 	hand, logs := deal(r.Seed, deck, r.Testbed), logTail{}
@@ -119,6 +121,7 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 	stopLoad()
 	loader.Wait()
 	r.note(load.Settle(patient))
+	r.note(finishReaders())
 	load.Close()
 	bookkeeper.Wait()
 	r.note(books)

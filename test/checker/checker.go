@@ -37,6 +37,7 @@ const (
 	Calls        Name = "calls"
 	Asks         Name = "asks"
 	Watches      Name = "watches"
+	Feed         Name = "feed"
 	Parking      Name = "parking"
 
 	// These are of the hostile workload.
@@ -68,6 +69,7 @@ var checks = []struct {
 	{Calls, 1, "A call keeps its key and has one result, so the customer pays once", "calls", checkCalls},
 	{Asks, 1, "A question is applied once, and either its answer or its time-out resumes the asker", "questions", checkAsks},
 	{Watches, 2, "A watcher gets each committed turn once, in order and soon", "turns", checkWatches},
+	{Feed, 2, "A reader of the feed gets each committed turn of its part once, and each actor's in order", "records", checkFeed},
 	{Parking, 1, "A parked message is applied or skipped once, in its place, and operators are told the truth", "messages", checkParking},
 	{Statuses, 7, "A hostile request gets the answer that the documents give", "answers", checkStatuses},
 	{Fates, 7, "A hostile message has its turn once, or none if it fails", "messages", checkFates},

@@ -18,6 +18,7 @@ type line struct {
 	Final        *Final        `json:"final,omitempty"`
 	Debit        *Debit        `json:"debit,omitempty"`
 	Watch        *Watch        `json:"watch,omitempty"`
+	Reading      *Reading      `json:"reading,omitempty"`
 	Intervention *Intervention `json:"intervention,omitempty"`
 	Trial        *Trial        `json:"trial,omitempty"`
 	Audit        *Audit        `json:"audit,omitempty"`
@@ -46,6 +47,9 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Watches); i++ {
 		err = encoder.Encode(line{Watch: &h.Watches[i]})
+	}
+	for i := 0; err == nil && i < len(h.Readings); i++ {
+		err = encoder.Encode(line{Reading: &h.Readings[i]})
 	}
 	for i := 0; err == nil && i < len(h.Interventions); i++ {
 		err = encoder.Encode(line{Intervention: &h.Interventions[i]})
@@ -90,6 +94,8 @@ func Load(r io.Reader) (*History, error) {
 			h.Debits = append(h.Debits, *l.Debit)
 		case l.Watch != nil:
 			h.Watches = append(h.Watches, *l.Watch)
+		case l.Reading != nil:
+			h.Readings = append(h.Readings, *l.Reading)
 		case l.Intervention != nil:
 			h.Interventions = append(h.Interventions, *l.Intervention)
 		case l.Trial != nil:

@@ -21,6 +21,7 @@ type History struct {
 	Finals        []Final
 	Debits        []Debit
 	Watches       []Watch
+	Readings      []Reading
 	Interventions []Intervention
 	Trials        []Trial
 	Audits        []Audit
@@ -38,6 +39,8 @@ type Setting struct {
 	// Probes says the same of watchers, and Desks of messages that get parked.
 	Probes bool `json:"probes,omitzero"`
 	Desks  bool `json:"desks,omitzero"`
+	// Feed says that readers followed the feed.
+	Feed bool `json:"feed,omitzero"`
 	// Hostile says that the hostile workload ran too.
 	Hostile bool `json:"hostile,omitzero"`
 }
@@ -49,6 +52,8 @@ func (s Setting) exercises(check Name) bool {
 		return s.Workflows
 	case Watches:
 		return s.Probes
+	case Feed:
+		return s.Feed
 	case Parking:
 		return s.Desks
 	case Statuses, Fates, ReadBack, Blame, Deaths, Neighbours, HealthyDisks:

@@ -30,7 +30,7 @@ func (s *simulation) servePayments() (stop func()) {
 
 // runTestbed runs a node as command testbed does, on the node's own network.
 func runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
-	types := append(rogue.Types(upgraded), freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks)
+	types := append(rogue.Types(upgraded), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}

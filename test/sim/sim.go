@@ -135,6 +135,7 @@ func (s *simulation) play() error {
 	ctx, stop := context.WithCancel(context.Background())
 	var loading sync.WaitGroup
 	loading.Go(func() { load.Run(ctx) })
+	readers := load.StartReaders()
 	var books sync.WaitGroup
 	defer books.Wait()
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
@@ -151,7 +152,7 @@ func (s *simulation) play() error {
 	time.Sleep(time.Second) // the healed cluster takes new work too
 	stop()
 	loading.Wait()
-	return errors.Join(err, load.Settle(context.Background()))
+	return errors.Join(err, load.Settle(context.Background()), readers.Finish())
 }
 
 // playRound inflicts the round's faults, and waits for the cluster to get over them.

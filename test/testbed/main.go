@@ -21,7 +21,7 @@ func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`")
 	keelhaul.App{
-		Types: append(rogue.Types(os.Getenv(rogue.UpgradedVar) != ""), freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks),
+		Types: append(rogue.Types(os.Getenv(rogue.UpgradedVar) != ""), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks),
 		Flags: flags,
 		Setup: func(n *keelhaul.Node) error {
 			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport), rogue.Provider()}

@@ -137,6 +137,17 @@ func (w *Workload) page(ctx context.Context, node Node, actor string, from ident
 // request is a POST if it has a body and a GET if not. The answer's Status is
 // zero if none came in full.
 func (w *Workload) request(ctx context.Context, url string, header http.Header, body []byte, timeout time.Duration) answer {
+	var a answer
+	status, data := w.exchange(ctx, url, header, body, timeout)
+	if json.Unmarshal(data, &a) != nil {
+		return answer{}
+	}
+	a.Status = status
+	return a
+}
+
+// exchange is request for any kind of answer.
+func (w *Workload) exchange(ctx context.Context, url string, header http.Header, body []byte, timeout time.Duration) (status int, _ []byte) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+grace)
 	defer cancel()
 	method := http.MethodGet
@@ -146,7 +157,7 @@ func (w *Workload) request(ctx context.Context, url string, header http.Header, 
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return answer{}
+		return 0, nil
 	}
 	header.Set(api.HeaderTimeout, strconv.FormatInt(timeout.Milliseconds(), 10))
 	request.Header = header
@@ -156,15 +167,14 @@ func (w *Workload) request(ctx context.Context, url string, header http.Header, 
 
 	response, err := w.client.Do(request)
 	if err != nil {
-		return answer{}
+		return 0, nil
 	}
 	defer response.Body.Close()
-	var a answer
-	if data, err := io.ReadAll(response.Body); err != nil || json.Unmarshal(data, &a) != nil {
-		return answer{}
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, nil
 	}
-	a.Status = response.StatusCode
-	return a
+	return response.StatusCode, data
 }
 
 func (a answer) exchange(actor string, node Node, call, returned time.Duration) checker.Exchange {

@@ -197,10 +197,8 @@ func (r *reading) caughtUp() bool {
 func (r *reading) confirm(ctx context.Context, news func()) {
 	for again := true; again; {
 		errs := make([]error, len(r.places))
-		r.each(func(i int, p *place) {
-			if p.bounds.Next != 0 || p.failed {
-				return
-			} else if errs[i] = ctx.Err(); errs[i] != nil {
+		r.each(r.inTurn(func(p *place) bool { return p.bounds.Next == 0 && !p.failed }), func(i int, p *place) {
+			if errs[i] = ctx.Err(); errs[i] != nil {
 				return
 			}
 			if p.bounds, errs[i] = r.shards.Bounds(ctx, p.Range.Start); errs[i] == nil {
@@ -223,12 +221,12 @@ func (r *reading) confirm(ctx context.Context, news func()) {
 
 // read moves the places that have a backlog on, as far as the page has room. It fails if one of them never can move.
 func (r *reading) read(ctx context.Context) (final error) {
-	shares := r.share()
+	served, shares := r.share()
 	var mu sync.Mutex
 	var uppers []place
-	r.each(func(i int, p *place) {
+	r.each(served, func(i int, p *place) {
 		mu.Lock()
-		wanted := shares[i] > 0 && r.size < limits.FeedFull && final == nil
+		wanted := r.size < limits.FeedFull && final == nil
 		mu.Unlock()
 		if !wanted {
 			return
@@ -257,10 +255,10 @@ func (r *reading) read(ctx context.Context) (final error) {
 
 // share divides the page among the places that have a backlog. If that is too much for it, they take turns, a page each
 // if need be, since few large reads cost less than many small ones. The next page begins after the last that is served.
-func (r *reading) share() []int {
-	shares, room, served := make([]int, len(r.places)), r.limit-r.count, []int{}
-	for n, first := 0, r.firstPlace(); n < len(r.places) && room > 0; n++ {
-		if i := (first + n) % len(r.places); r.places[i].backlog > 0 {
+func (r *reading) share() (served []int, shares map[int]int) {
+	shares, room := map[int]int{}, r.limit-r.count
+	for _, i := range r.inTurn(func(p *place) bool { return p.backlog > 0 }) {
+		if room > 0 {
 			shares[i], served = min(r.places[i].backlog, room), append(served, i)
 			room, r.cursor.first = room-shares[i], r.places[i].Range.End%ident.Slices
 		}
@@ -268,23 +266,28 @@ func (r *reading) share() []int {
 	for _, i := range served { // more has come meanwhile
 		shares[i] += room / len(served)
 	}
-	return shares
+	return served, shares
 }
 
-func (r *reading) firstPlace() int {
-	return max(slices.IndexFunc(r.places, func(p place) bool { return p.Range.Start >= r.cursor.first }), 0)
+// inTurn lists some places by index, from the one whose turn it is.
+func (r *reading) inTurn(wanted func(*place) bool) (indices []int) {
+	first := max(slices.IndexFunc(r.places, func(p place) bool { return p.Range.Start >= r.cursor.first }), 0)
+	for n := range r.places {
+		if i := (first + n) % len(r.places); wanted(&r.places[i]) {
+			indices = append(indices, i)
+		}
+	}
+	return indices
 }
 
-// each calls f for every place, several at a time.
-func (r *reading) each(f func(int, *place)) {
+// each calls f for some places, several at a time.
+func (r *reading) each(indices []int, f func(int, *place)) {
 	var taken atomic.Int64
 	var workers sync.WaitGroup
-	first := r.firstPlace()
-	for range min(fanOut, len(r.places)) {
+	for range min(fanOut, len(indices)) {
 		workers.Go(func() {
-			for n := int(taken.Add(1)); n <= len(r.places); n = int(taken.Add(1)) {
-				i := (first + n - 1) % len(r.places)
-				f(i, &r.places[i])
+			for n := int(taken.Add(1)); n <= len(indices); n = int(taken.Add(1)) {
+				f(indices[n-1], &r.places[indices[n-1]])
 			}
 		})
 	}
