@@ -18,7 +18,7 @@ import (
 )
 
 func (c *cli) recoverCommand() *cobra.Command {
-	var confirm string
+	var request api.Recover
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards that have lost most of their disks, at the cost of data",
@@ -30,12 +30,16 @@ Disks that the nodes have set aside count too: what is sound on them is salvaged
 If one may have been condemned by mistake, try "keelhaul disk take-back" first.
 
 Every node that the --url node cannot reach is taken to be gone for good. Never
-run this during a network cut, or while a missing disk could still be brought back.`,
+run this during a network cut, or while a missing disk could still be brought back.
+
+Each recovery founds a new history. If two histories have met and stopped, run it
+against a node of the side that is to go on. With all of that side's nodes running,
+it loses nothing of that side. It also takes the cluster back to old folders.`,
 		Example: "  keelhaul recover\n  keelhaul recover --confirm 5f0c91aa",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.urls = c.urls[:1] // a plan is one node's view
-			plan, err := c.recovery(cmd.Context(), confirm)
+			plan, err := c.recovery(cmd.Context(), request)
 			if err != nil {
 				return err
 			}
@@ -45,24 +49,30 @@ run this during a network cut, or while a missing disk could still be brought ba
 			if err := c.askFor(cmd.Context(), plan.Confirm); err != nil {
 				return err
 			}
-			if _, err := c.recovery(cmd.Context(), plan.Confirm); err != nil {
+			request.Confirm = plan.Confirm
+			if plan, err = c.recovery(cmd.Context(), request); err != nil {
 				return err
 			}
-			fmt.Fprintln(c.out, recovered)
+			writeRecovered(c.out, plan)
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&confirm, "confirm", "", "carry out the plan that an earlier run gave this code")
+	cmd.Flags().StringVar(&request.Confirm, "confirm", "", "carry out the plan that an earlier run gave this code")
+	cmd.Flags().BoolVar(&request.OldFolders, "old-folders", false, "the running nodes' folders were put back from copies on purpose; give up what was written since")
+	cmd.Flags().Uint64Var((*uint64)(&request.TokensAbove), "tokens-above", 0, "a `token` for the new ones to exceed, if a clock may be wrong")
 	return cmd
 }
 
-const recovered = "Recovery has begun. `keelhaul status` shows the shards regaining their replicas.\n" + heldNotice
+func writeRecovered(w io.Writer, plan api.Recovery) {
+	fmt.Fprintf(w, "Recovery has begun, as history %s with tokens from %d. `keelhaul status` shows the shards regaining their replicas.\n", plan.History, plan.TokenFloor)
+	fmt.Fprintln(w, "Then see `keelhaul mail` for mail that they have forgotten, and `keelhaul parked`.\n"+heldNotice)
+}
 
 // recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.
-func (c *cli) recovery(ctx context.Context, confirm string) (plan api.Recovery, err error) {
+func (c *cli) recovery(ctx context.Context, request api.Recover) (plan api.Recovery, err error) {
 	for deadline := time.Now().Add(c.timeout); ; {
-		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", api.Recover{Confirm: confirm}, &plan)
-		if confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
+		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", request, &plan)
+		if request.Confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
 			return plan, err
 		}
 	}
@@ -162,6 +172,14 @@ A repeating timer's next beats count as the lost ones, taken again.
 			"and may have LATER turns than those kept. `keelhaul disk inspect` there says what is wrong. If that can be\n"+
 			"mended, do so and ask for a new plan.\n", strings.Join(plan.Unread, ", "))
 	}
+	if plan.OldFolders {
+		fmt.Fprintln(w, "The cluster goes on from the folders that these nodes now have. ALL that it acknowledged after they were copied is gone.")
+	}
+	if len(plan.GivesUp) > 0 {
+		fmt.Fprintf(w, "This side has met another history: %s. The plan GIVES UP every turn that only that has. Its nodes stay\n"+
+			"stopped and keep their disks, so `keelhaul recover` against one of them can still choose that side.\n", strings.Join(plan.GivesUp, ", "))
+	}
+	fmt.Fprintf(w, "The tokens of every shard go on from %d or more, by this node's clock. If a higher one\nmay have been given out, pass it as --tokens-above.\n", plan.TokenFloor)
 	if plan.Directory {
 		fmt.Fprintln(w, "The directory restarts from the newest copy of its table. That loses no actor's data.")
 	}
@@ -177,7 +195,7 @@ A repeating timer's next beats count as the lost ones, taken again.
 			"If one has only stopped over a corrupt disk, start it first, so that what is sound on it counts.\n", strings.Join(plan.Retire, ", "))
 	}
 	if plan.Done {
-		fmt.Fprintln(w, recovered)
+		writeRecovered(w, plan)
 	}
 }
 

@@ -61,6 +61,8 @@ func health(cluster api.Cluster) string {
 		return "yet to admit this node"
 	case !cluster.Initialized:
 		return "not founded yet"
+	case len(cluster.MetHistories) > 0:
+		return "stopped, since it has met another history"
 	case cluster.Shards.Lost > 0 || cluster.DirectoryLost:
 		return "missing disks that it cannot do without: put them back, or see `keelhaul recover`"
 	case !cluster.InMajority:
@@ -106,6 +108,7 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	if cluster.Initialized {
 		shards := cluster.Shards
 		row(w, "Cluster:", cluster.ID)
+		row(w, "History:", cluster.History)
 		row(w, "Version:", cluster.Version)
 		row(w, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", shards.Total, shards.Unavailable, shards.UnderReplicated))
 	}

@@ -25,7 +25,8 @@ ends the wait of the node at --url, or with --all of every node that waits.
 
 Vouch only for data folders that were not put back from a copy or a snapshot.
 Otherwise the cluster may lose acknowledged messages. A node that has evidence
-of a newer disk refuses.`,
+of a newer disk refuses. To go back to old folders on purpose, see
+"keelhaul recover --old-folders".`,
 		Example: "  keelhaul vouch --all\n  keelhaul --url http://10.0.0.2:7700 vouch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

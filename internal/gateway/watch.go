@@ -258,7 +258,7 @@ func (w *watcher) send(turns []api.Turn) (ok bool) {
 		if err != nil {
 			return false
 		}
-		w.recoveries = max(w.recoveries, recoveriesBefore(turn.Token))
+		w.recoveries = max(w.recoveries, w.recoveriesBefore(w.x.actor, turn.Token))
 		events = fmt.Appendf(events, "id: %s\nevent: %s\ndata: %s\n", w.eventID(turn.Position), api.EventTurn, data)
 		w.next, w.token = turn.Position+1, turn.Token
 	}

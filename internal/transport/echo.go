@@ -48,5 +48,5 @@ func (t *Transport) echoes(ctx context.Context, p *peer, by *path) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, EchoTimeout+6*t.Slack())
 	defer cancel()
-	return Echo(ctx, newStream(c))
+	return Echo(ctx, t.newStream(c, KindEcho))
 }

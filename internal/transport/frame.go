@@ -21,10 +21,11 @@ import (
 //	9   kind
 //	10  id, which pairs a call with its answer
 //	18  the sender's cluster
-//	26  payload
+//	26  the sender's history, or zero for what may pass between histories
+//	34  payload
 //
 // The cluster is repeated because a node may join one while a connection lasts.
-const headerSize = 26
+const headerSize = 34
 
 type frameType uint8
 
@@ -39,6 +40,7 @@ const (
 	// These stand in for a frame that its sender or its reader had no memory for.
 	frameCallDropped
 	frameAnswerDropped
+	frameOtherHistory // the answer to a call from another history
 )
 
 type frame struct {
@@ -46,6 +48,7 @@ type frame struct {
 	kind    Kind
 	id      uint64
 	cluster ident.Cluster
+	history ident.History
 	payload []byte
 	corked  bool   // see [Cork]; not on the wire
 	gone    func() // see [Transport.HandleBulkCall]; may be nil
@@ -67,6 +70,7 @@ func (f frame) appendTo(b []byte) []byte {
 	b = append(b, byte(f.typ), byte(f.kind))
 	b = binary.BigEndian.AppendUint64(b, f.id)
 	b = binary.BigEndian.AppendUint64(b, uint64(f.cluster))
+	b = binary.BigEndian.AppendUint64(b, uint64(f.history))
 	b = append(b, f.payload...)
 	binary.BigEndian.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
 	return b
@@ -122,6 +126,7 @@ func (r *frameReader) next() (frame, error) {
 		kind:    Kind(b[9]),
 		id:      binary.BigEndian.Uint64(b[10:]),
 		cluster: ident.Cluster(binary.BigEndian.Uint64(b[18:])),
+		history: ident.History(binary.BigEndian.Uint64(b[26:])),
 		payload: b[headerSize:],
 	}
 	if size <= borrowedBuffer { // a larger frame had a buffer to itself

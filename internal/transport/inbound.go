@@ -78,11 +78,15 @@ func (in *inbound) read() error {
 		case framePing:
 			in.send(frame{typ: framePong})
 		case framePost:
-			if handle := in.t.onPost[f.kind]; handle != nil {
+			if handle := in.t.onPost[f.kind]; handle != nil && !in.t.estranged(f) {
 				handle(in.from, f.payload)
 			}
 		case frameCall:
-			in.call(f.kind, f.id, f.payload)
+			if in.t.estranged(f) {
+				in.send(frame{typ: frameOtherHistory, id: f.id})
+			} else {
+				in.call(f.kind, f.id, f.payload)
+			}
 		case frameCallDropped:
 			in.send(f)
 		default:

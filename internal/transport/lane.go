@@ -67,7 +67,7 @@ func (l *lane) send(f frame, c call) (id uint64, err error) {
 	if len(f.payload) > MaxPayload {
 		return 0, errTooLarge
 	}
-	f.cluster = l.t.cfg.Cluster()
+	f.cluster, f.history = l.t.cfg.Cluster(), l.t.historyFor(f.kind)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -307,7 +307,7 @@ func (l *lane) read(c *conn) error {
 			if l.t.foreign(f.cluster) {
 				return otherCluster
 			}
-			if handle := l.t.onPost[f.kind]; handle != nil {
+			if handle := l.t.onPost[f.kind]; handle != nil && !l.t.estranged(f) {
 				handle(l.peer.id, f.payload)
 			}
 		case frameAnswer:
@@ -321,6 +321,10 @@ func (l *lane) read(c *conn) error {
 		case frameCallDropped:
 			if call, ok := l.take(f.id); ok {
 				call.done(nil, errQueueFull)
+			}
+		case frameOtherHistory:
+			if call, ok := l.take(f.id); ok {
+				call.done(nil, notSent(errOtherHistory))
 			}
 		case frameUnhandled:
 			if call, ok := l.take(f.id); ok {

@@ -38,7 +38,7 @@ func (in *inbound) lively() bool {
 // post reports whether the post was queued.
 func (p *peer) post(f frame) bool {
 	if in := p.shared.Load(); in != nil && len(f.payload) <= MaxPayload {
-		f.cluster = in.t.cfg.Cluster()
+		f.cluster, f.history = in.t.cfg.Cluster(), in.t.historyFor(f.kind)
 		in.mu.Lock()
 		usable, room := !in.closed && time.Since(in.lastHeard) < shareFor, !in.t.full(&in.queue, 0)
 		if usable && room {

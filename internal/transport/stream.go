@@ -29,7 +29,7 @@ func (t *Transport) streamBy(ctx context.Context, p *peer, by *path, k Kind) (ne
 	if err != nil {
 		return nil, notSent(err)
 	}
-	return newStream(c), nil
+	return t.newStream(c, k), nil
 }
 
 // stream puts the bytes in frames for the sake of their checksum. TCP's own is
@@ -38,9 +38,15 @@ type stream struct {
 	*conn
 	frames frameReader
 	unread []byte
+
+	t *Transport
+	// history is this node's as the stream was opened, which is what its bytes are of.
+	history ident.History
 }
 
-func newStream(c *conn) *stream { return &stream{conn: c, frames: frameReader{from: c}} }
+func (t *Transport) newStream(c *conn, k Kind) *stream {
+	return &stream{conn: c, frames: frameReader{from: c}, t: t, history: t.historyFor(k)}
+}
 
 func (s *stream) Read(b []byte) (int, error) {
 	for len(s.unread) == 0 {
@@ -50,6 +56,9 @@ func (s *stream) Read(b []byte) (int, error) {
 		}
 		if f.typ != frameStream {
 			return 0, f.unexpected()
+		}
+		if s.t.estranged(f) {
+			return 0, errOtherHistory
 		}
 		s.unread = f.payload
 	}
@@ -61,7 +70,7 @@ func (s *stream) Read(b []byte) (int, error) {
 func (s *stream) Write(b []byte) (written int, err error) {
 	for chunk := range slices.Chunk(b, borrowedBuffer-headerSize) {
 		var out batch
-		out.add(frame{typ: frameStream, payload: chunk})
+		out.add(frame{typ: frameStream, history: s.history, payload: chunk})
 		if err := out.flush(s.conn, s.metrics); err != nil {
 			return written, err
 		}

@@ -57,6 +57,7 @@ const (
 	KindEcho
 	KindReplay
 	KindVouch
+	KindHistories // the only calls that pass between histories
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The
@@ -95,6 +96,8 @@ type Config struct {
 	// Cluster returns zero until this node has founded or joined one. Nodes of
 	// different clusters refuse each other. It is called for every frame.
 	Cluster func() ident.Cluster
+	// History, unless nil, is called for every frame too. See history.go.
+	History func() ident.History
 	// Resolve finds a peer's transport address. It is called for every dial.
 	Resolve func(ident.Node) (addr string, ok bool)
 	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.

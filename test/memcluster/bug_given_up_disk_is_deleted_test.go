@@ -20,7 +20,7 @@ import (
 )
 
 // A disk that a forced recovery has come after may hold what no other does, and must stay until an operator deletes it.
-// That holds too if it comes back after the recovery, and saves the new table before it finds that it must be set aside.
+// That holds too if it comes back after the recovery, and is then condemned.
 func TestBugGivenUpDiskIsDeleted(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
@@ -51,6 +51,10 @@ func TestBugGivenUpDiskIsDeleted(t *testing.T) {
 		c.Must(n1.Stop())
 		n1.FS = volume
 		n1.Start()
+		time.Sleep(2 * time.Minute)
+		wantGivenUp(t, c, n1)
+		c.Must(n1.Stop())
+		startCorrupt(c, n1)
 		time.Sleep(2 * time.Minute)
 		stores, err := disk.ListCondemned(n1.FS, memcluster.Data)
 		if err != nil || len(stores) != 1 {

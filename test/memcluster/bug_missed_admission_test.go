@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -30,7 +32,7 @@ func missAdmission(t *testing.T, c *memcluster.Cluster) (survivor, missed *memcl
 	return survivor, missed
 }
 
-func TestNodeWhoseAdmissionTheSurvivorMissedJoinsIt(t *testing.T) {
+func TestNodeWhoseAdmissionTheSurvivorMissedKeepsItsDisk(t *testing.T) {
 	for name, first := range map[string]int{"alone": 3, "after those that were given up": 1} {
 		t.Run(name, func(t *testing.T) {
 			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
@@ -40,6 +42,11 @@ func TestNodeWhoseAdmissionTheSurvivorMissedJoinsIt(t *testing.T) {
 					time.Sleep(4 * time.Second)
 				}
 				time.Sleep(16 * time.Second)
+				wantGivenUp(t, c, missed)
+				missed.Kill()
+				missed.FS = vfs.NewCrashableMem()
+				missed.Start()
+				time.Sleep(20 * time.Second)
 				if paid, ok := twinsPaid(c, missed, 1); !ok || paid != 2 {
 					t.Errorf("it reads %d of 2 cents (answered: %v)", paid, ok)
 				}

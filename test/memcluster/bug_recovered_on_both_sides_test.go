@@ -30,7 +30,7 @@ func TestBugRecoveredOnBothSides(t *testing.T) {
 	})
 }
 
-// Whichever side the operator stops, the other serves its own history. One has the later table, by a vouch and a newcomer.
+// Whichever side the operator recovers serves its own history. One has the later table, by a newcomer.
 func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 	for name, kept := range map[string]int{"the later table": 0, "the earlier table": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -58,12 +58,11 @@ func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 						t.Errorf("%s reads %d cents", n.Config.Name, paid)
 					}
 				}
-				refusesToRecover(t, c, sides[kept][0], "two histories")
 
+				chooseSide(t, c, sides[kept][0])
 				for _, n := range sides[1-kept] {
-					n.Kill()
+					wantGivenUp(t, c, n)
 				}
-				time.Sleep(15 * time.Second)
 				for _, n := range sides[kept] {
 					for i, want := range [][]int64{{2, 0}, {1, 1}}[kept] {
 						if paid, ok := twinsPaid(c, n, i+1); !ok || paid != want {

@@ -27,10 +27,13 @@ func planBesideAnOlderRival(t *testing.T, damaged bool) {
 		startAndVouch(c, survivor)
 		if damaged {
 			startCorrupt(c, rival)
-		} else {
-			startAndVouch(c, rival)
+			recoverWithoutRival(t, c, survivor, rival.Kill)
+			return
 		}
-		recoverWithoutRival(t, c, survivor, rival.Kill)
+		startAndVouch(c, rival)
+		chooseSide(t, c, survivor)
+		wantPaid(t, c, 2, survivor)
+		wantGivenUp(t, c, rival)
 	})
 }
 

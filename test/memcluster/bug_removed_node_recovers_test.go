@@ -29,16 +29,6 @@ func cutOffAndRemove(t *testing.T, c *memcluster.Cluster, knows bool) {
 	}
 }
 
-// A vouch for a member says nothing of those that go on to remove it.
-func TestBugOldVouchLetsARemovedNodeRecover(t *testing.T) {
-	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(3, `"shards": 1`)
-		oldDisksCall(c, c.Nodes[2], "/v1/cluster/vouch", "{}")
-		cutOffAndRemove(t, c, true)
-		refusesToRecover(t, c, c.Nodes[2], "cannot tell whether that works on elsewhere")
-	})
-}
-
 // Each side has removed the other, so neither needs the other's beats. Those that the recovery gave up must stop all the same.
 func TestBugRemovedNodeRecoversASecondCluster(t *testing.T) {
 	for name, knows := range map[string]bool{"it knows": true, "it does not know": false} {

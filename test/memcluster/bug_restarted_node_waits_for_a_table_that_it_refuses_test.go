@@ -35,6 +35,7 @@ func TestBugRestartedNodeWaitsForATableThatItRefuses(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		rival.Kill()
 		time.Sleep(15 * time.Second)
+		chooseSide(t, c, restarted)
 		oldDisksSays(t, restarted, "")
 		if paid, ok := twinsPaid(c, restarted, 1); !ok || paid != 1 {
 			t.Errorf("it reads %d of 1 cent (answered: %v)", paid, ok)

@@ -1,13 +1,9 @@
 package memcluster_test
 
 import (
-	"encoding/json"
-	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -41,23 +37,11 @@ func TestBugRivalTableComesByANodeWithTwoSeats(t *testing.T) {
 		other[0].Kill()
 		other[2].Kill()
 		time.Sleep(15 * time.Second)
+		chooseSide(t, c, kept[0])
 		for i := range shipments {
 			if paid, ok := twinsPaid(c, kept[0], i); !ok || paid != 1 {
 				t.Errorf("shipment %d has %d of 1 cent (answered: %v)", i, paid, ok)
 			}
 		}
 	})
-}
-
-// recoverSide confirms whatever plan a node makes.
-func recoverSide(t *testing.T, c *memcluster.Cluster, n *memcluster.Node) {
-	t.Helper()
-	var plan api.Recovery
-	for range 2 {
-		status, body := lastCopyAsk(c, n, "POST", "/v1/cluster/recover", "", fmt.Sprintf(`{"confirm": %q}`, plan.Confirm))
-		if status != http.StatusOK || json.Unmarshal(body, &plan) != nil {
-			t.Fatalf("%s answers a recovery with %d %s", n.Config.Name, status, body)
-		}
-	}
-	time.Sleep(10 * time.Second)
 }

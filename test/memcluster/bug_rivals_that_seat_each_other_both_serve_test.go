@@ -50,6 +50,7 @@ func TestBugRivalsThatSeatEachOtherBothServe(t *testing.T) {
 					n.Start()
 				}
 				time.Sleep(30 * time.Second)
+				chooseSide(t, c, sides[0][0])
 				if paid, ok := twinsPaid(c, sides[0][1], 1); !ok || paid != 1 {
 					t.Errorf("the side that is kept reads %d of 1 cent (answered: %v)", paid, ok)
 				}

@@ -50,6 +50,7 @@ func TestBugTwiceRecoveredNodeTakesTheClusterBack(t *testing.T) {
 		}
 		oldDisksSays(t, first, "two histories")
 		lose(first)
+		chooseSide(t, c, second)
 		for _, n := range cluster {
 			if paid, ok := twinsPaid(c, n, 1); !ok || paid != 2 {
 				t.Errorf("once the first is stopped, %s reads %d of 2 cents (answered: %v)", n.Config.Name, paid, ok)

@@ -37,32 +37,12 @@ func TestFirstRecoveredNodeReturnsAndUndoesNothing(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		first.Kill()
 		time.Sleep(30 * time.Second)
+		chooseSide(t, c, second)
 		for _, n := range cluster {
 			if paid, ok := twinsPaid(c, n, 1); !ok || paid != 2 {
 				t.Errorf("%s reads %d of 2 cents (answered: %v)", n.Config.Name, paid, ok)
 			}
 		}
-	})
-}
-
-// A vouch for a member says nothing of a recovery that goes on to give it up.
-func TestBugVouchOutlastsAForcedRemoval(t *testing.T) {
-	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(2, `"shards": 1`)
-		kept, removed := c.Nodes[0], c.Nodes[1]
-		twinsPay(t, c, kept, 1, "before")
-		oldDisksCall(c, removed, "/v1/cluster/vouch", "{}")
-		cut := func() {
-			c.Net.Cut([]string{kept.IP}, []string{removed.IP})
-			time.Sleep(2 * time.Minute)
-		}
-		cut()
-		recoversTo(t, c, kept, 1, 0)
-		c.Net.Heal()
-		time.Sleep(time.Minute)
-		oldDisksSays(t, removed, "was removed")
-		cut()
-		refusesToRecover(t, c, removed, "cannot tell whether that works on elsewhere")
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// Two nodes are restored on purpose, from copies of different ages. The older is vouched for, and restarts before the other is.
+// Two nodes are put back from copies of different ages. The older is wrongly vouched for, and restarts before the other is.
 func TestBugVouchedDiskIsConvictedByItsOnlyPeer(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(2, `"shards": 1`)
@@ -22,7 +22,7 @@ func TestBugVouchedDiskIsConvictedByItsOnlyPeer(t *testing.T) {
 		copies[1] = newer.CopyDisk()
 		twinsPay(t, c, older, 2, "given-up")
 		for i, n := range c.Nodes {
-			n.Kill()
+			n.PowerOff() // or its page would refuse the vouch
 			n.FS = copies[i]
 		}
 		time.Sleep(time.Second)

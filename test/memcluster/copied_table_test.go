@@ -10,7 +10,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
-	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -55,28 +54,6 @@ func bringBack(c *memcluster.Cluster, originals []vfs.FS, nodes int) {
 	time.Sleep(10 * time.Second)
 }
 
-// keepAhead has the copies' table stay the newest after [bringBack], whose vouches make the originals'
-// version leap to the clock. The copy is vouched for twice, which its next start forgets, while the copies' clocks are two hours ahead.
-func keepAhead(c *memcluster.Cluster, copied *memcluster.Node) {
-	for _, n := range []*memcluster.Node{c.Nodes[1], copied} {
-		n.Tune = func(e *env.Env) { e.Now = func() time.Time { return time.Now().Add(2 * time.Hour) } }
-		defer func() { n.Tune = nil }()
-		n.Kill()
-		n.Start()
-		time.Sleep(10 * time.Second)
-	}
-	for range 2 {
-		c.Net.Cut([]string{copied.IP}, twinsIPs(c.Nodes[:2]))
-		copied.PowerOff()
-		copied.Start()
-		time.Sleep(5 * time.Second)
-		oldDisksCall(c, copied, "/v1/cluster/vouch", "{}")
-		time.Sleep(time.Second)
-		c.Net.Heal()
-		time.Sleep(20 * time.Second)
-	}
-}
-
 func readsOriginal(t *testing.T, c *memcluster.Cluster, nodes ...*memcluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
@@ -93,7 +70,6 @@ func TestBugBootingCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
-		keepAhead(c, moved)
 		moved.PowerOff() // so that it is behind no mark
 		moved.Start()
 		time.Sleep(10 * time.Second)
@@ -112,7 +88,6 @@ func TestBugRunningCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
-		keepAhead(c, moved)
 		moved.PowerOff() // so that it is of a later boot than its original
 		moved.Start()
 		time.Sleep(10 * time.Second)
@@ -186,20 +161,12 @@ func TestOriginalsThatACopyRemovedAreRecovered(t *testing.T) {
 				if _, ok := twinsPaid(c, rest[0], 1); ok {
 					t.Fatal("a node that was given up goes on")
 				}
-				if !refilled {
-					refusesToRecover(t, c, rest[0], "ask n3")
-				}
 				moved.Kill()
 				if !refilled {
 					rest[0].Kill()
 					rest[0].Start()
 				}
 				time.Sleep(30 * time.Second)
-				if !refilled {
-					refusesToRecover(t, c, rest[0], "cannot tell whether that works on elsewhere")
-					oldDisksCall(c, rest[0], "/v1/cluster/vouch", "{}")
-					time.Sleep(time.Second)
-				}
 				recoversTo(t, c, rest[0], 11, 0)
 				twinsPay(t, c, rest[0], 1, "after")
 
@@ -213,8 +180,8 @@ func TestOriginalsThatACopyRemovedAreRecovered(t *testing.T) {
 	}
 }
 
-// Originals that are behind a recovered copy's marks set their disks aside, and it fills their new ones with its own history.
-func TestOriginalsThatACopyRebuiltAreRecovered(t *testing.T) {
+// An original is behind a recovered copy's marks, but those are of another history, and convict it of nothing.
+func TestRecoveredCopyConvictsNoOriginal(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
 		rest, moved := c.Nodes[:2], c.Nodes[2]
@@ -230,22 +197,15 @@ func TestOriginalsThatACopyRebuiltAreRecovered(t *testing.T) {
 		for i, n := range rest {
 			n.FS = originals[i]
 		}
-		rebuilt := c.Nodes[0]
-		rebuilt.Start()
+		original := c.Nodes[0]
+		original.Start()
 		time.Sleep(2 * time.Minute)
-		if stores, _ := disk.ListCondemned(rebuilt.FS, memcluster.Data); len(stores) != 1 || stores[0].Superseded {
-			t.Fatalf("it has set aside %+v", stores)
-		}
-		if paid, ok := twinsPaid(c, rebuilt, 2); !ok || paid != 10 {
-			t.Fatalf("the story failed: it reads %d of the copy's 10 cents (answered: %v)", paid, ok)
-		}
+		wantGivenUp(t, c, original)
 
 		moved.Kill()
-		rebuilt.Kill()
-		c.Must(rebuilt.FS.Rename(memcluster.Data+"/store-v2", "/elsewhere"))
-		rebuilt.Start()
+		oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
 		time.Sleep(30 * time.Second)
-		recoversTo(t, c, rebuilt, 11, 0)
+		recoversTo(t, c, original, 11, 0)
 	})
 }
 

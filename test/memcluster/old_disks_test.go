@@ -60,15 +60,16 @@ func TestClusterWhoseDisksAllWentBackWaitsForAnOperator(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		for _, n := range c.Nodes {
-			oldDisksSays(t, n, "`keelhaul vouch` against each node")
+			oldDisksSays(t, n, "`keelhaul recover --old-folders`")
 			if oldDisksPay(c, n) {
 				t.Fatal("old disks acknowledged a turn")
 			}
 		}
-		for _, n := range c.Nodes {
-			oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
+		if status := oldDisksCall(c, c.Nodes[0], "/v1/cluster/vouch", "{}"); status != http.StatusConflict {
+			t.Fatalf("a vouch for a disk that is known to be old gets %d", status)
 		}
-		time.Sleep(5 * time.Second)
+		refusesToRecover(t, c, c.Nodes[0], "--old-folders")
+		goBack(t, c, c.Nodes[0])
 		if !oldDisksPay(c, c.Nodes[0]) {
 			t.Fatal("no answer after the operator's word")
 		}

@@ -20,16 +20,27 @@ type NodeChange struct {
 
 // Recover is the body of POST /v1/cluster/recover. Without Confirm it changes nothing.
 type Recover struct {
-	Confirm string `json:"confirm,omitempty"`
+	// OldFolders says that the running nodes' folders were put back from copies on purpose, to give up what was written since.
+	OldFolders bool `json:"old_folders,omitempty"`
+	// TokensAbove is the highest token known from elsewhere, such as a recovery of which no survivor knows.
+	TokensAbove ident.Token `json:"tokens_above,omitempty"`
+	Confirm     string      `json:"confirm,omitempty"`
 }
 
 // Recovery is a plan to restart the shards that have lost most of their disks.
 // Each loses whatever turns its keeper had not received.
 type Recovery struct {
 	// Confirm names this plan. It is empty if there is nothing to recover.
-	Confirm string   `json:"confirm,omitempty"`
-	Done    bool     `json:"done"`
-	Retire  []string `json:"retire,omitempty"` // silent members, whose disks are given up for good
+	Confirm string `json:"confirm,omitempty"`
+	Done    bool   `json:"done"`
+	// History is the id of the history that it has founded, once it is done.
+	History string `json:"history,omitempty"`
+	// GivesUp has the ids of the other histories that this one has met. Their nodes stop, and keep their disks.
+	GivesUp []string `json:"gives_up,omitempty"`
+	// TokenFloor is where the tokens of every shard begin again. It goes by the date, and so rises until the plan is confirmed.
+	TokenFloor ident.Token `json:"token_floor,omitempty"`
+	OldFolders bool        `json:"old_folders,omitempty"` // as in the request
+	Retire     []string    `json:"retire,omitempty"`      // silent members, whose disks are given up for good
 	// Replace lists the members that have set their disks aside, and go on with new ones.
 	Replace []string `json:"replace,omitempty"`
 	// Readmit lists the removed nodes that are keepers, and so become members again.

@@ -9,3 +9,6 @@ import "fmt"
 type History uint64
 
 func (h History) String() string { return fmt.Sprintf("%016x", uint64(h)) }
+
+// Differs reports whether two nodes are known to be of different histories. One that has none yet is at home in any.
+func (h History) Differs(other History) bool { return h != 0 && other != 0 && h != other }

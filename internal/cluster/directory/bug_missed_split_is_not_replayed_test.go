@@ -65,42 +65,34 @@ func (c *testCluster) split(n *testNode, at ident.Slice, upper ident.Shard) {
 
 // The bad block is in the last quarter, which has writes in each of three logs.
 func TestReplayLeadsThroughTwoSplits(t *testing.T) {
-	for name, tooEarly := range map[string]bool{"it does": false, "but not before its cluster version": true} {
-		t.Run(name, func(t *testing.T) {
-			withCluster(t, 3, func(c *testCluster) {
-				damaged, lost, behind := c.nodes[0], c.nodes[1], c.nodes[2]
-				c.must(damaged.Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
-				c.awaitWhole(10 * time.Second)
-				behind.kill()
-				bad := ident.Range{Start: 15_000, End: 15_200}
-				for _, upper := range []ident.Shard{100, 101} {
-					c.mark()
-					c.split(damaged, bad.Start, upper)
-				}
-				c.mark()
-				time.Sleep(time.Second)
-				lost.kill()
-				c.condemn(damaged)
-				behind.start()
-				time.Sleep(10 * time.Second)
+	withCluster(t, 3, func(c *testCluster) {
+		damaged, lost, behind := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.must(damaged.Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
+		c.awaitWhole(10 * time.Second)
+		behind.kill()
+		bad := ident.Range{Start: 15_000, End: 15_200}
+		for _, upper := range []ident.Shard{100, 101} {
+			c.mark()
+			c.split(damaged, bad.Start, upper)
+		}
+		c.mark()
+		time.Sleep(time.Second)
+		lost.kill()
+		c.condemn(damaged)
+		behind.start()
+		time.Sleep(10 * time.Second)
 
-				inv, err := damaged.inventory(c.Context())
-				c.must(err)
-				inv.replicas[2].Unreadable = []ident.Range{bad}
-				if tooEarly {
-					behind.ParentLogsVersion = behind.Table().ClusterVersion + 1
-					c.marked = slices.DeleteFunc(c.marked, bad.Contains)
-				}
-				plan := c.salvage(behind)
-				part := plan.Shards[slices.IndexFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Start == bad.Start })]
-				if (part.LogFrom == "") != tooEarly || (part.SplitFrom != 0) != tooEarly || (part.Forgone > 0) != tooEarly {
-					t.Errorf("the plan has %+v", part)
-				}
-				lost.wipe()
-				c.awaitWhole(3 * time.Minute)
-			})
-		})
-	}
+		inv, err := damaged.inventory(c.Context())
+		c.must(err)
+		inv.replicas[2].Unreadable = []ident.Range{bad}
+		plan := c.salvage(behind)
+		part := plan.Shards[slices.IndexFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Start == bad.Start })]
+		if part.LogFrom == "" || part.SplitFrom != 0 || part.Forgone > 0 {
+			t.Errorf("the plan has %+v", part)
+		}
+		lost.wipe()
+		c.awaitWhole(3 * time.Minute)
+	})
 }
 
 // The keeper acknowledges the split, and dies before it hears of the commit. The donor feigns to have truncated its log up to there.

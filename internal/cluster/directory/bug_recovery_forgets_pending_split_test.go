@@ -8,6 +8,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -40,9 +42,9 @@ func TestBugRecoveryForgetsPendingSplit(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 
-		found, err := followers[0].survey(c.Context(), false)
+		found, err := followers[0].survey(c.Context(), &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor)})
 		c.must(err)
-		planned := found.table.With(found.table.Version, found.table.Salvage(found.survivors, followers[0].Self.ID).Rows)
+		planned := found.Table.With(found.Table.Version, found.Table.Salvage(found.Survivors, placement.Terms{Coordinator: followers[0].Self.ID}).Rows)
 		if got := planned.Shard(row.ID); got.SplitTo != 2 {
 			c.Errorf("the plan does not order the split again: %+v", *got)
 		}

@@ -77,7 +77,7 @@ func TestPagesOfTwoLineagesAreNotMixed(t *testing.T) {
 	_, err := inPages(new(pb.Cursor), func(from *pb.Cursor) (*pb.Answer, error) {
 		var a pb.Answer
 		a.Update, a.NextPage = page(0, table, from)
-		table = table.With(1<<lineageShift, placement.Rows{})
+		table = table.With(placement.NextRestart(0), placement.Rows{})
 		return &a, nil
 	})
 	if err == nil {

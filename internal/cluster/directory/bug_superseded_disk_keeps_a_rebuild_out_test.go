@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -26,13 +27,10 @@ func TestBugSupersededDiskKeepsARebuildOut(t *testing.T) {
 	})
 }
 
-func TestBugDiskIsDeletedAcrossAnOldVouch(t *testing.T) {
-	withFounded(t, 3, func(c *testCluster) {
-		n := c.nodes[0]
-		n.setAsideOnASmallDisk(disk.ErrCorrupt, true)
-		n.DeletingVersion = c.nodes[1].Table().ClusterVersion + 1
-		if time.Sleep(time.Minute); len(n.superseded()) != 1 {
-			t.Error("it has deleted a disk from a version whose vouches cannot all be seen")
-		}
-	})
+// Before there were ids, nothing on a store shows for sure that no recovery or vouch has come after it.
+func TestDiskWithoutAHistoryIsNeverLetGo(t *testing.T) {
+	table := &placement.Table{Settings: placement.Settings{History: 7}}
+	if !descendsFrom(table, &oldStore{table: table}) || descendsFrom(table, &oldStore{table: new(placement.Table)}) {
+		t.Error("a store is let go unless it is of the table's history")
+	}
 }

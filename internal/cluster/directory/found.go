@@ -80,6 +80,10 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 			return err
 		}
 		charter.Backup, charter.Epoch, charter.Ancestor = r.Backup, r.Recoveries, ancestorOf(r)
+		var err error
+		if charter.TokenFloor, err = floorAfter(r, d.Env.Now()); err != nil {
+			return err
+		}
 	}
 	if err := checkRetention(request); err != nil {
 		return err

@@ -231,14 +231,18 @@ func (n *testNode) start() {
 	}
 
 	l := new(life)
-	t, err := transport.New(transport.Config{Env: e, Listen: n.ip + ":7001", Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve})
+	t, err := transport.New(transport.Config{Env: e, Listen: n.ip + ":7001", Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve,
+		History: func() ident.History { return l.History() }})
 	c.must(err)
 	l.Directory, err = New(Config{Env: e, Disk: d, Transport: t, Self: self, RepairAfter: testGrace})
 	c.must(err)
 	m, err := membership.Start(membership.Config{
 		Env: e, Self: self, Listen: self.Addr, Join: []string{"10.0.0.1:7000", "10.0.0.2:7000", "10.0.0.3:7000"},
 		Stamp: func() membership.Stamp { return membership.Stamp{Table: versionOf(l.Table())} },
-		Heard: func(from ident.Node, s membership.Stamp) { l.Heard(from, s.Table) },
+		Heard: func(from ident.Node, s membership.Stamp) {
+			l.Heard(from, s.Table)
+			l.Sighted(from, s.History, s.Halted)
+		},
 	})
 	c.must(err)
 	store := replication.New(replication.Config{Env: e, Disk: d, Transport: t, Advisor: l, Directory: Machine{}, Actors: marks{},

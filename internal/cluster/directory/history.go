@@ -18,3 +18,11 @@ func (d *Directory) firstHistory(t *placement.Table) (rows placement.Rows) {
 	}
 	return rows
 }
+
+// TokenFloor is the least token of a new fence. It is zero unless the cluster was recovered or restored.
+func (d *Directory) TokenFloor() ident.Token {
+	if t := d.Table(); t != nil {
+		return t.Descent.TokenFloor
+	}
+	return 0
+}

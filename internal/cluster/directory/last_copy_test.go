@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,7 +133,7 @@ func TestDiskThatARecoveryGaveUpKeepsItsRows(t *testing.T) {
 
 		givenUp.start()
 		time.Sleep(time.Minute)
-		if givenUp.Table().Seated(givenUp.Self.ID) {
+		if !strings.Contains(givenUp.Waiting(), "was removed from the cluster by a forced recovery") {
 			t.Fatal("it has not heard of the recovery")
 		}
 		if slices.ContainsFunc(c.marked, func(s ident.Slice) bool { return !givenUp.hasMark(s) }) {

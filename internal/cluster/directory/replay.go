@@ -81,17 +81,3 @@ func (d *Directory) promisedMoreThan(r *keptReplica) bool {
 		return s.Recovering && s.LogFrom == d.Self.ID && s.Range.Overlaps(r.Range) && s.Promised.Last.Later(last)
 	})
 }
-
-// limitReplays keeps a plan from counting on a replay that some node may not know.
-func (d *Directory) limitReplays(t *placement.Table, survivors map[ident.Node][]placement.Holding) {
-	for _, holdings := range survivors {
-		for i := range holdings {
-			if t.ClusterVersion < d.ReplayVersion {
-				holdings[i].Log = nil
-			}
-			if t.ClusterVersion < d.ParentLogsVersion {
-				holdings[i].Parents = nil
-			}
-		}
-	}
-}

@@ -102,18 +102,6 @@ func TestReplayDropsWhatALaterLeaderOverwrote(t *testing.T) {
 	})
 }
 
-func TestNoReplayBeforeItsClusterVersion(t *testing.T) {
-	withMishap(t, nothing, func(m mishap) {
-		m.keeper.ReplayVersion = m.keeper.Table().ClusterVersion + 1
-		if part := partFor(m.salvage(m.keeper)); part.LogFrom != "" || part.Forgone == 0 {
-			t.Errorf("the plan has %+v", part)
-		}
-		m.forgetMissed()
-		m.lost.wipe()
-		m.awaitWhole(3 * time.Minute)
-	})
-}
-
 func (m mishap) forgetMissed() {
 	m.marked = slices.DeleteFunc(m.marked, func(s ident.Slice) bool { return slices.Contains(m.missed, s) })
 }

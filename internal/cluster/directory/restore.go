@@ -4,11 +4,13 @@ import (
 	"context"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 )
 
 // A restore is a forced recovery of every shard at once: whatever the old cluster
@@ -31,6 +33,13 @@ func (d *Directory) canRestore(r *api.Restore) error {
 		}
 	}
 	return nil
+}
+
+// floorAfter leaves room for as many recoveries since the backup as the count does, whatever the clock says.
+func floorAfter(r *api.Restore, now time.Time) (ident.Token, error) {
+	byCount := ident.Token(r.Recoveries) * api.TokensPerRecovery
+	known := min(r.TokensAbove, 1<<53) + api.RecoveriesPerRestore*recovery.TokensPerSecond
+	return recovery.TokenFloor(now, max(byCount, known))
 }
 
 // ancestorOf is the lineage of the cluster that a restore founds. The first release's command

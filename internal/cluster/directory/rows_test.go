@@ -27,7 +27,7 @@ func threeVersions(t testing.TB) (first, second, forced *placement.Table) {
 	}
 	rows := placement.Plan(first, placement.Outlook{Absent: map[ident.Node]time.Duration{1: time.Hour}, Moves: 4})
 	rows.Members = []placement.Member{{ID: 9, Name: "late", Seat: 5, State: placement.Draining, Admitted: 2}}
-	return first, first.With(2, rows.Stamped(2)), first.With(1<<lineageShift, placement.Rows{})
+	return first, first.With(2, rows.Stamped(2)), first.With(placement.NextRestart(0), placement.Rows{})
 }
 
 func TestMachineComparesAndSets(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 // A newcomer that dies between getting its seat and saving its identity comes back as another disk. A larger
 // cluster then replaces it. But a roster of two has no majority left to do that, so the first node gives the
-// seat up by a forced recovery. This one needs no operator, since there is nothing to vouch for:
+// seat up by a forced recovery. This one needs no operator and founds no history, since nothing can be lost:
 //
 //   - This node is still the only voter of every group, so no other disk has anything that it lacks.
 //   - Every quorum of the roster, with the seat or without, has this node in it. So no other side can be serving.
@@ -30,10 +30,10 @@ func (d *Directory) giveUpLostSecond() {
 	if !slices.ContainsFunc(view.Members(), isSuccessor) || slices.ContainsFunc(d.store.Replicas(), hasOtherVoter) {
 		return
 	}
-	const why = "since the second node died as it joined, and has come back as another disk; nothing is lost"
-	plan, err := d.recover(d.ctx, api.Recover{}, why)
-	if err == nil && plan.Confirm != "" && len(plan.Shards) == 0 {
-		_, err = d.recover(d.ctx, api.Recover{Confirm: plan.Confirm}, why)
+	plan, err := d.recover(d.ctx, api.Recover{}, t.History)
+	if err == nil && plan.Confirm != "" && len(plan.Shards)+len(plan.GivesUp) == 0 {
+		d.Env.Log.Warn("the second node died as it joined, and has come back as another disk; its seat is given up, and nothing is lost")
+		_, err = d.recover(d.ctx, api.Recover{Confirm: plan.Confirm}, t.History)
 	}
 	if err != nil {
 		d.Env.Log.Debug("could not give up the second seat; will try again", "error", err)

@@ -12,7 +12,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -33,8 +35,8 @@ type inventory struct {
 	served    atomic.Bool   // some caller has had it
 	done      chan struct{} // closed once the rest is set
 
-	table    *placement.Table // the newest copy; nil if none can be read
-	tables   []keptTable      // all that can be read, in the order in which their stores were in use
+	table    *placement.Table         // the newest copy; nil if none can be read
+	ids      map[string]ident.History // by the store's path
 	replicas []keptReplica
 	// unread says that a store may have more replicas than those, and damaged that anything at all could not be read.
 	unread, damaged bool
@@ -51,11 +53,6 @@ func (inv *inventory) stale() bool {
 
 func (inv *inventory) rested() bool {
 	return time.Since(inv.ended) > max(time.Second, 2*inv.ended.Sub(inv.began))
-}
-
-type keptTable struct {
-	*placement.Table
-	store disk.Condemned
 }
 
 type keptReplica struct {
@@ -113,7 +110,7 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 		return a.Path == b.Path && a.Forked() == b.Forked() && a.Doubted() == b.Doubted() && a.Excused == b.Excused
 	}
 	if inv == nil || inv.stale() || !slices.EqualFunc(inv.stores, stores, same) {
-		inv = &inventory{stores: stores, done: make(chan struct{}), began: time.Now()}
+		inv = &inventory{stores: stores, ids: map[string]ident.History{}, done: make(chan struct{}), began: time.Now()}
 		s.latest = inv
 		take := s.take
 		d.running.Go(func() {
@@ -166,12 +163,10 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 	}
 	if t, err := copied.read(remains.Rows()); err != nil && !disk.IsDamage(err) {
 		return err
-	} else if t != nil {
-		inv.tables = append(inv.tables, keptTable{t, store})
-		if t.Version > versionOf(inv.table) {
-			inv.table = t
-		}
+	} else if t != nil && (inv.table == nil || !recovery.Later(inv.table, t)) { // of two rivals', the one that was in use last
+		inv.table = t
 	}
+	inv.ids[store.Path] = savedHistory(remains.Rows())
 	replicas, err := replication.Survey(d.ctx, remains.Rows(), d.store.Actors)
 	for _, r := range replicas {
 		r.Cut = r.Cut || remains.Cut != nil // the whole store lacks its last writes
@@ -220,54 +215,17 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 	return nil
 }
 
-// checkAbandoned refuses to offer a store from a forced recovery that did not lead to this node's next disks, which
-// were admitted by another side. Its replicas may have the later epochs, and would be preferred to that side's.
-// own is the table of the disk in use. If there is none, the stores' tables are on offer too.
-func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.Status) error {
-	for i, then := range inv.tables {
-		missedIt := func(t *placement.Table) bool { return t != nil && missedRecovery(t, then.Table) }
-		abandoned := missedIt(own) || slices.ContainsFunc(inv.tables[i+1:], func(next keptTable) bool { return missedIt(next.Table) })
-		if !abandoned || then.store.Excused {
-			continue
-		}
-		alone := inventory{replicas: slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool { return r.store.Path != then.store.Path })}
-		if own == nil || len(alone.offered(live)) > 0 {
-			return errAbandoned(then.store)
+// histories tells of the stores that have something on offer, but for those that an operator has let count.
+func (inv *inventory) histories(live []replication.Status) (stores []*pb.SetAsideStore) {
+	for _, store := range inv.stores {
+		alone := inventory{replicas: slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool { return r.store.Path != store.Path })}
+		// A restore adds only multiples of that number to an epoch.
+		recovered := func(r keptReplica) bool { return r.Epoch%api.RecoveriesPerRestore != 0 }
+		if !store.Excused && len(alone.offered(live)) > 0 {
+			stores = append(stores, &pb.SetAsideStore{Path: store.Path, History: uint64(inv.ids[store.Path]), Recovered: slices.ContainsFunc(alone.replicas, recovered)})
 		}
 	}
-	if own == nil {
-		return nil
-	}
-	// A store's table may be unreadable. But own admitted this node after the store was in use, so within one history it has no earlier epoch.
-	for _, r := range inv.replicas {
-		missedIt := func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch < r.Epoch }
-		if alone := (inventory{replicas: []keptReplica{r}}); !r.store.Excused && slices.ContainsFunc(own.Shards, missedIt) && len(alone.offered(live)) > 0 {
-			return errAbandoned(r.store)
-		}
-	}
-	return nil
-}
-
-func errAbandoned(store disk.Condemned) error {
-	return api.Errorf(api.CodeConflict, "it has set aside a disk that may be of another forced recovery. If one was abandoned, move %s out of the data folder. "+
-		"If there was none, or shards may restart from that history, delete the file CONDEMNED in it", store.Path)
-}
-
-// checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs, or that is under no such doubt.
-// That disk is either a copy that went on elsewhere, or has the last of some acknowledged turns. Only an operator can tell.
-func checkRivals(t *placement.Table, salvage placement.Salvage) error {
-	for _, r := range salvage.Rescues {
-		if r.Rival != 0 && r.Shard != ident.Directory { // which restarts from no log
-			return api.Errorf(api.CodeConflict, "shard %d would restart from a disk that %s set aside as out of date, and not from the replica on %s. %s",
-				r.Shard, t.Member(r.Keeper).Name, nameOf(t, r.Rival), doubtedAdvice(t.Member(r.Keeper).Name))
-		}
-	}
-	return nil
-}
-
-func doubtedAdvice(node string) string {
-	return "That disk may be a copy which has run elsewhere. `keelhaul disk inspect` on " + node + " names its folder: move that out of the data folder, " +
-		"or if shards may restart from that history, delete the file CONDEMNED in it"
+	return stores
 }
 
 // nameOf also does for a survivor that the table has never had.

@@ -15,7 +15,7 @@ import (
 
 // A store that was set aside is let go on the word of its shards' voters, which say how far their logs have come.
 // Raft sees to it that they then have all that the store had committed, unless a forced recovery or a vouch has
-// come between. After either, only an operator can let it go. So too if it is from before [Config.DeletingVersion], when a vouch might leave no mark.
+// come between. After either, only an operator can let it go. So too if it has no history id.
 //
 // Usually the node waits until every shard has all its replicas. But those may need the store's room.
 // It then deletes a store whose files are damaged, as soon as two other disks have each of its shards.
@@ -77,7 +77,7 @@ func (d *Directory) supersedeSetAside() {
 // letGo supersedes a store if the cluster is whole, or else deletes it, if it may. It reports false if it should be tried again.
 func (d *Directory) letGo(t *placement.Table, store *oldStore, whole bool) (settled bool, _ error) {
 	switch {
-	case whole && store.Superseded || store.table.ClusterVersion < d.DeletingVersion || !descendsFrom(t, store):
+	case whole && store.Superseded || !descendsFrom(t, store):
 		return true, nil
 	case !whole && (store.Stale() || !store.damaged()):
 		return false, nil
@@ -110,24 +110,16 @@ func readOldStore(store disk.Condemned) *oldStore {
 	return &oldStore{store, table, replicas, sync.OnceValue(store.Damaged)}
 }
 
-// descendsFrom reports whether the table shows no forced recovery and no vouch since the store was in use. The store
+// descendsFrom reports whether there has been no forced recovery since the store was in use. The store
 // may not have been there for that recovery, or may hold more than was salvaged.
 //
-// The store's table does not show that by itself: a disk that was given up saves the new one before it finds out.
+// The store's table does not show that by itself: an old copy goes over to the new history before it is found out.
 // Its replicas' epochs show a recovery, and their terms a vouch: see [Directory.askVoters].
 func descendsFrom(t *placement.Table, store *oldStore) bool {
-	then := store.table
 	missedOne := func(r replication.Status) bool {
 		return t.Shard(r.Shard) == nil || slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
 	}
-	if store.GivenUp() || leapt(then.Version, t) {
-		return false
-	}
-	if missedRecovery(t, then) { // two recoveries may give the same epochs
-		return false
-	}
-	return then.Cluster == t.Cluster && !slices.ContainsFunc(store.replicas, missedOne) &&
-		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
+	return !store.GivenUp() && store.table.History == t.History && t.History != 0 && !slices.ContainsFunc(store.replicas, missedOne)
 }
 
 // askVoters returns how many voters, at the least, have committed all that one of the store's replicas can have.

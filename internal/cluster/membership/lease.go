@@ -78,6 +78,7 @@ func (m *Membership) SetRetired(nodes []ident.Node) {
 }
 
 // WithholdLease ends the lease at once, and keeps it from being renewed, or allows it again.
+// Meanwhile this node helps no other to a lease.
 func (m *Membership) WithholdLease(withheld bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -222,6 +223,14 @@ func (m *Membership) receive(packet []byte) {
 		m.receiveFromTwin(&b, addr)
 		return
 	}
+	stamp := Stamp{Table: b.Table, Syncs: b.Syncs, History: ident.History(b.History), Halted: b.Halted}
+	estranged := m.self.History.Differs(stamp.History)
+	if estranged {
+		b.Note, b.Echo, stamp.Syncs = nil, 0, 0
+	}
+	if m.self.History != 0 && stamp.History != m.self.History {
+		stamp.Table = 0
+	}
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)
@@ -233,8 +242,8 @@ func (m *Membership) receive(packet []byte) {
 		m.compareLists(from, addr, b.Census, now)
 	}
 	var answer *membershippb.Beat
-	if _, retired := slices.BinarySearch(m.retired, from); retired && b.Clock != 0 {
-		answer = m.newBeat() // only its stamp, which leads to the new roster
+	if _, retired := slices.BinarySearch(m.retired, from); (retired || estranged || m.withheld) && b.Clock != 0 {
+		answer = m.newBeat() // only its stamp, which leads to the new roster or to a greeting
 	} else if b.Clock != 0 {
 		answer = m.newBeat()
 		answer.Echo, answer.Ages, answer.Rows = b.Clock, m.contacts.ages(now), m.contacts.rows
@@ -255,7 +264,7 @@ func (m *Membership) receive(packet []byte) {
 		m.cfg.Signalled(from, b.Signal)
 	}
 	if m.cfg.Heard != nil {
-		m.cfg.Heard(from, Stamp{Table: b.Table, Syncs: b.Syncs})
+		m.cfg.Heard(from, stamp)
 	}
 }
 
@@ -264,6 +273,8 @@ func (m *Membership) newBeat() *membershippb.Beat {
 	return &membershippb.Beat{
 		From:    uint64(m.name.id),
 		Cluster: uint64(m.self.Cluster),
+		History: uint64(m.self.History),
+		Halted:  m.withheld,
 		Addr:    m.addr.String(),
 		Census:  m.census.digest,
 	}

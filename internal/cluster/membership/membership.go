@@ -82,6 +82,10 @@ type Config struct {
 type Stamp struct {
 	Table uint64 // the version of the sender's copy of the directory's table
 	Syncs uint64 // the sync number of the sender's disk
+
+	// Membership fills these in. From another history they are all that comes.
+	History ident.History
+	Halted  bool // the sender withholds its lease
 }
 
 // Seat is a place in the roster of admitted nodes. A zero ID is an empty seat.
@@ -239,6 +243,9 @@ func (m *Membership) Changed() <-chan struct{} { return *m.changed.Load() }
 func (m *Membership) SetCluster(c ident.Cluster) {
 	m.edit(func(p *profile) { p.Cluster, p.SetAside = c, false })
 }
+
+// SetHistory tells every node this one's. Nodes of different histories give each other no lease, note or stamp.
+func (m *Membership) SetHistory(h ident.History) { m.edit(func(p *profile) { p.History = h }) }
 
 // SetWilling tells every node whether this one wants to host shards.
 func (m *Membership) SetWilling(willing bool) {

@@ -50,7 +50,7 @@ type profile struct {
 func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
-		Cluster: uint64(p.Cluster), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
+		Cluster: uint64(p.Cluster), History: uint64(p.History), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
 		SetAside: p.SetAside, Reliant: p.Reliant, Room: uint32(p.Room), Moves: p.moves.encode(),
 		Voteless: p.Voteless.folded, VotelessExact: []byte(p.Voteless.exact),
 	})
@@ -61,7 +61,7 @@ func (p profile) encode() []byte {
 func (p profile) checkSize() error {
 	p.Cluster, p.Willing, p.Behind, p.starting, p.left = 1, true, true, true, true
 	p.Stalled, p.Voteless.folded = ident.Slices+1, 1
-	p.Room = ident.RoomGone
+	p.Room, p.History = ident.RoomGone, 1
 	p.Reliant = false // only a willing node is, and that has the room of starting and left to spare
 	if excess := len(p.encode()) - memberlist.MetaMaxSize; excess > 0 {
 		return fmt.Errorf("the node's name, addresses, machine and zone are together %d bytes too long to gossip: shorten them", excess)
@@ -84,7 +84,7 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	}
 	return name, profile{starting: pb.Starting, left: pb.Left, moves: decodeMoves(pb.Moves), Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
-		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
+		Cluster: ident.Cluster(pb.Cluster), History: ident.History(pb.History), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
 		SetAside: pb.SetAside, Reliant: pb.Reliant, Room: min(ident.Room(pb.Room), ident.RoomGone), Voteless: Shards{pb.Voteless, string(pb.VotelessExact)},
 	}}, nil
 }

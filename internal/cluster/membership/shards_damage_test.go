@@ -33,7 +33,7 @@ func TestAProfileFitsWithItsMovesAndAnySet(t *testing.T) {
 	for i := range history {
 		history[i] = ident.Move{From: 1, Syncs: 1 << 40}
 	}
-	for long := range 148 {
+	for long := range 145 {
 		text := strings.Repeat("x", long)
 		start := profile{Member: Member{Name: "n", Addr: "[2001:db8::1]:7000", URL: text, Machine: text, Zone: text, Version: 5, SetAside: long%2 == 0}}
 		if err := start.checkSize(); err != nil {
@@ -44,6 +44,7 @@ func TestAProfileFitsWithItsMovesAndAnySet(t *testing.T) {
 			p := start
 			p.setVoteless(Shards{1, "\x01" + strings.Repeat("\x01", 1+int(last/8))})
 			p.Cluster, p.Stalled, p.Room = ^ident.Cluster(0), ident.Slices+1, ident.RoomGone
+			p.History = ^ident.History(0)
 			p.Willing, p.Behind, p.starting, p.left = true, true, true, true
 			if size := len(p.encode()); size > memberlist.MetaMaxSize || !p.Voteless.has(0) {
 				t.Fatalf("with names of %d bytes and shards up to %d, the profile has %d bytes and the set %q", long, last, size, p.Voteless.exact)

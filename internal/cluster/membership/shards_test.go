@@ -43,7 +43,7 @@ func gossipVoteless(t *testing.T, seed uint64, name, shards, waiting int) (extra
 
 func TestWaitingReplicasAreToldExactly(t *testing.T) {
 	for seed, c := range [][2]int{{200, 0}, {200, 1}, {200, 30}, {200, 201}, {2048, 1000}, {ident.Slices, 150}} {
-		if extra := gossipVoteless(t, uint64(seed), 200, c[0], c[1]); extra > 0 {
+		if extra := gossipVoteless(t, uint64(seed), 190, c[0], c[1]); extra > 0 {
 			t.Errorf("of %d shards %d wait, and %d more are counted", c[0], c[1], extra)
 		}
 	}

@@ -16,6 +16,7 @@ type Member struct {
 	Machine string
 	Zone    string
 	Cluster ident.Cluster // zero until it founds or joins one
+	History ident.History // likewise
 	Willing bool          // it wants to host shards
 	Behind  bool          // it has been away or has lagged, and its replicas have not all caught up
 	Stalled uint32        // how many shards have work on it and commit nothing

@@ -37,7 +37,7 @@ func TestBugHalfAShardIsOutOfReach(t *testing.T) {
 	t.Run("after a second recovery", func(t *testing.T) {
 		table, lower, upper := splitUnheard(t)
 		both := []Holding{{Report: lower}, {Report: upper}}
-		plan := table.Salvage(map[ident.Node][]Holding{lower.Voters[0]: both, lower.Voters[1]: both}, lower.Voters[0])
+		plan := table.Salvage(map[ident.Node][]Holding{lower.Voters[0]: both, lower.Voters[1]: both}, Terms{Coordinator: lower.Voters[0]})
 		if s := table.With(table.Version, plan.Rows).Locate(upper.Range.Start); s.ID != upper.Shard {
 			t.Errorf("the upper half's row is %+v", *s)
 		}

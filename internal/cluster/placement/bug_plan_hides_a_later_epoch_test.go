@@ -16,7 +16,7 @@ func TestBugPlanHidesALaterEpoch(t *testing.T) {
 	old := Holding{Report: Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}, LastTerm: 2, LastIndex: 500, Commit: 500}
 	damaged := old
 	damaged.Epoch, damaged.LastIndex, damaged.Commit, damaged.SetAside, damaged.Unreadable = 1, 80, 80, true, []ident.Range{{End: 9}}
-	r := table.Salvage(map[ident.Node][]Holding{1: {old}, 12: {damaged}}, 1, Member{ID: 12, Name: "b"}).Rescues[1]
+	r := table.Salvage(map[ident.Node][]Holding{1: {old}, 12: {damaged}}, Terms{Coordinator: 1, Successors: []Member{Member{ID: 12, Name: "b"}}}).Rescues[1]
 	if r.Keeper != 1 || r.Forgone != 80 {
 		t.Errorf("it restarts on node %v, and is said to forgo %d entries", r.Keeper, r.Forgone)
 	}

@@ -54,9 +54,10 @@ type Charter struct {
 
 	// Backup, if set, is the id of a backup that is to be restored. The shards then
 	// begin with this Epoch.
-	Backup   string
-	Epoch    uint32
-	Ancestor ident.Cluster
+	Backup     string
+	Epoch      uint32
+	TokenFloor ident.Token
+	Ancestor   ident.Cluster
 
 	History            ident.History
 	DisksNeverRestored bool
@@ -103,6 +104,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		Ancestor:       c.Ancestor,
 
 		DisksNeverRestored: c.DisksNeverRestored,
+		Descent:            Descent{TokenFloor: c.TokenFloor},
 	}}
 	if c.Backup == "" {
 		rows.Settings.SweptAt = 1 + ident.Slices*uint64(c.Epoch) // see [Table.SweepMark]

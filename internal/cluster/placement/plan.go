@@ -144,7 +144,7 @@ func (p *planner) prefer(s *Shard, i, j int) {
 }
 
 func (p *planner) changes() (rows Rows) {
-	if p.settings != p.table.Settings {
+	if p.settings.Pieces != p.table.Pieces {
 		rows.Settings = &p.settings
 	}
 	for _, s := range p.groups {

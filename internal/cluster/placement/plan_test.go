@@ -290,13 +290,13 @@ func TestSalvage(t *testing.T) {
 
 	t.Run("nothing is lost", func(t *testing.T) {
 		w := newWorld(t, nodes(3, 1), Charter{})
-		if plan := w.table.Salvage(survey(w, 1, 2), 1); len(plan.Rescues)+len(plan.Retire) > 0 || plan.Forced {
+		if plan := w.table.Salvage(survey(w, 1, 2), Terms{Coordinator: 1}); len(plan.Rescues)+len(plan.Retire) > 0 || plan.Forced {
 			t.Fatalf("%+v", plan)
 		}
 	})
 	t.Run("the most advanced survivor keeps each shard", func(t *testing.T) {
 		w := newWorld(t, nodes(5, 1), Charter{Replicas: 5})
-		plan := w.table.Salvage(survey(w, 1, 2), 1)
+		plan := w.table.Salvage(survey(w, 1, 2), Terms{Coordinator: 1})
 		w.commit(plan.Rows, nil)
 		if !plan.Forced || len(w.table.Members) != 2 || !slices.Equal(w.table.Directory.Replicas, []ident.Node{1}) {
 			t.Fatalf("%+v", plan)
@@ -312,7 +312,7 @@ func TestSalvage(t *testing.T) {
 	})
 	t.Run("shards with a majority are left alone", func(t *testing.T) {
 		w := newWorld(t, nodes(7, 1), Charter{})
-		plan := w.table.Salvage(survey(w, 1, 2, 3, 4), 1)
+		plan := w.table.Salvage(survey(w, 1, 2, 3, 4), Terms{Coordinator: 1})
 		before := w.table
 		w.commit(plan.Rows, nil)
 		for s := range before.Groups {

@@ -56,16 +56,29 @@ type Rescue struct {
 	Overwrites []ident.Node
 }
 
-// Salvage plans a recovery on the assumption that every member which is not among
-// the survivors is gone for good. The directory restarts on coordinator if need be.
-//
-// Successors are the survivors that have set their disks aside, and are not admitted yet.
-// The plan seats them, so that they can keep the shards that they salvage.
-func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.Node, successors ...Member) Salvage {
+// Terms are what a [Salvage] goes by, besides the survivors' replicas.
+type Terms struct {
+	// Coordinator is where the directory restarts, if need be.
+	Coordinator ident.Node
+	// Successors are the survivors that have set their disks aside, and are not admitted yet.
+	// The plan seats them, so that they can keep the shards that they salvage.
+	Successors []Member
+	// Strangers run in other histories. If they have seats, they lose them.
+	Strangers []ident.Node
+	// Halted says that the survivors withhold their leases, so that the directory can commit nothing.
+	Halted bool
+	// OldFolders says that the survivors' disks went back in time. They may have forgotten votes, so
+	// every group restarts. Any other disk may have what is given up, so none keeps its seat.
+	OldFolders bool
+}
+
+// Salvage plans a recovery on the assumption that every member which is not among the survivors is gone for good.
+func (t *Table) Salvage(survivors map[ident.Node][]Holding, terms Terms) Salvage {
+	coordinator := terms.Coordinator
 	survives := func(n ident.Node) bool { _, ok := survivors[n]; return ok && t.Seated(n) }
-	leased := t.Quorum(survives)
+	leased := t.Quorum(survives) && !terms.Halted
 	var replaced []ident.Node
-	for _, m := range successors {
+	for _, m := range terms.Successors {
 		if old := t.Named(m.Name); old != nil && !survives(old.ID) && t.Member(m.ID) == nil {
 			m.Seat, m.State, m.Admitted = old.Seat, old.State, t.Version+1
 			replaced = append(replaced, old.ID)
@@ -88,11 +101,14 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 	mayKeep := func(n ident.Node) bool { return survives(n) || slices.Contains(returning, n) }
 
 	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: !leased}
-	implicated, anyone := make(map[ident.Node]bool), false
+	implicated, anyone := make(map[ident.Node]bool), terms.OldFolders
+	for _, n := range terms.Strangers {
+		implicated[n] = true
+	}
 	for s := range t.Groups {
 		usable := slices.DeleteFunc(slices.Clone(holders[s.ID]), func(f survivor) bool { return !survives(f.node) })
 		voters, works := s.canElect(usable, survives)
-		if works = works && !guessed[s.ID]; works && (s.ID != ident.Directory || !plan.Forced) {
+		if works = works && !guessed[s.ID] && !terms.OldFolders; works && (s.ID != ident.Directory || !plan.Forced) {
 			continue
 		}
 		lost := slices.DeleteFunc(voters, func(n ident.Node) bool { return survives(n) || t.Member(n) == nil })

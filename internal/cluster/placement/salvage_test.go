@@ -23,7 +23,7 @@ func oneShard(t *testing.T) (table *Table, s *Shard, survey func(map[ident.Node]
 	table = table.With(table.Version, Rows{Shards: []Shard{row, directory}})
 	return table, &table.Shards[0], func(survivors map[ident.Node][]Holding) Salvage {
 		survivors[4] = append(survivors[4], Holding{Report: Report{Shard: ident.Directory, Generation: directory.Generation, Voters: directory.Replicas}})
-		plan := table.Salvage(survivors, 4)
+		plan := table.Salvage(survivors, Terms{Coordinator: 4})
 		if err := table.With(table.Version, plan.Rows).Check(); err != nil {
 			t.Fatal(err)
 		}
@@ -80,11 +80,11 @@ func TestSalvageGivesUpWhoeverMayHaveMoreThanTheKeeper(t *testing.T) {
 	table = table.With(table.Version, Rows{Members: more})
 	directory := []Holding{{Report: Report{Shard: ident.Directory, Generation: 1, Voters: []ident.Node{4}}}}
 	survivors := map[ident.Node][]Holding{3: {replicaOf(s, 7, 1, 2, 3)}, 4: directory, 6: nil, 7: nil, 8: nil}
-	if plan := table.Salvage(survivors, 4); !slices.Equal(plan.Retire, []ident.Node{1, 2}) {
+	if plan := table.Salvage(survivors, Terms{Coordinator: 4}); !slices.Equal(plan.Retire, []ident.Node{1, 2}) {
 		t.Errorf("with a voter to keep the shard, it gives up %v", plan.Retire)
 	}
 	delete(survivors, 3)
-	if plan := table.Salvage(survivors, 4); !slices.Equal(plan.Retire, []ident.Node{1, 2, 3, 5}) {
+	if plan := table.Salvage(survivors, Terms{Coordinator: 4}); !slices.Equal(plan.Retire, []ident.Node{1, 2, 3, 5}) {
 		t.Errorf("with nothing to keep, it gives up %v", plan.Retire)
 	}
 }
@@ -96,7 +96,7 @@ func TestSalvageNamesWhatItCannotVouchFor(t *testing.T) {
 	table = table.With(table.Version, Rows{Members: []Member{removed, successor}})
 	cutOff, further := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
 	cutOff.Commit, further.LastTerm = 47, 3
-	plan := table.Salvage(map[ident.Node][]Holding{3: {cutOff}, 4: nil, 5: {further}}, 4)
+	plan := table.Salvage(map[ident.Node][]Holding{3: {cutOff}, 4: nil, 5: {further}}, Terms{Coordinator: 4})
 	if r := plan.Rescues[1]; r.Keeper != 3 || r.Unconfirmed != 3 || !slices.Equal(r.Unusable, []ident.Node{5}) {
 		t.Errorf("the plan is %+v", r)
 	}
@@ -108,7 +108,7 @@ func TestSalvageSeatsARemovedNodeOnlyIfItHasMore(t *testing.T) {
 	for term, keeper := range map[uint64]ident.Node{0: 3, 1: 5} {
 		seated, removed := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
 		removed.LastTerm += term
-		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, 5: {removed}}, 4)
+		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, 5: {removed}}, Terms{Coordinator: 4})
 		next := table.With(table.Version, plan.Rows)
 		if r := plan.Rescues[1]; r.Keeper != keeper || r.Unusable != nil || next.Seated(5) != (keeper == 5) || next.Check() != nil {
 			t.Errorf("%d terms ahead, the plan is %+v: %v", term, plan, next.Check())
@@ -180,7 +180,7 @@ func TestSalvageSeatsAKeeperThatTheTableNeverHad(t *testing.T) {
 	for term, keeper := range map[uint64]ident.Node{0: 3, 1: stranger.ID} {
 		seated, aside := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
 		aside.SetAside, aside.LastTerm = true, aside.LastTerm+term
-		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, stranger.ID: {aside}}, 4, stranger)
+		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, stranger.ID: {aside}}, Terms{Coordinator: 4, Successors: []Member{stranger}})
 		next := table.With(table.Version, plan.Rows)
 		if kept := keeper == stranger.ID; plan.Rescues[1].Keeper != keeper || next.Seated(stranger.ID) != kept || (next.Member(stranger.ID) != nil) != kept || next.Check() != nil {
 			t.Errorf("%d terms ahead, the plan is %+v: %v", term, plan, next.Check())

@@ -43,7 +43,7 @@ func TestSalvageTakesEachSliceFromTheFurthestReplicaThatCanReadIt(t *testing.T) 
 		"and it has missed an election":      {holding(3, 20), riddled, []part{{s.Range, 12, 0}}},
 	} {
 		survivors := map[ident.Node][]Holding{11: c.whole, 12: holding(4, 100, c.holes...)}
-		plan := table.Salvage(survivors, 11, Member{ID: 11, Name: "a"}, Member{ID: 12, Name: "b"})
+		plan := table.Salvage(survivors, Terms{Coordinator: 11, Successors: []Member{Member{ID: 11, Name: "a"}, Member{ID: 12, Name: "b"}}})
 		next := table.With(table.Version, plan.Rows)
 		var got []part
 		for _, r := range plan.Rescues[1:] {
@@ -83,7 +83,7 @@ func TestSalvageReplaysOnlyALogThatFits(t *testing.T) {
 		behind, damaged := holding(80, 90), holding(85, 100)
 		damaged.SetAside, damaged.Unreadable = true, []ident.Range{{Start: 0, End: 9}}
 		c.change(&behind, &damaged)
-		r := table.Salvage(map[ident.Node][]Holding{1: {behind}, 12: {damaged}}, 1, Member{ID: 12, Name: "b"}).Rescues[1]
+		r := table.Salvage(map[ident.Node][]Holding{1: {behind}, 12: {damaged}}, Terms{Coordinator: 1, Successors: []Member{Member{ID: 12, Name: "b"}}}).Rescues[1]
 		if r.Keeper != 1 || (r.LogFrom == 12) != c.replays || c.replays && (r.Forgone != 0 || r.Unconfirmed != 1) {
 			t.Errorf("%s: it restarts as %+v", name, r)
 		}
@@ -99,7 +99,7 @@ func TestSalvageNamesALogThatIsCutShortAndPassedOver(t *testing.T) {
 	report := Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}
 	sound := Holding{Report: report, LastTerm: 4, LastIndex: 90}
 	cut := Holding{Report: report, LastTerm: 4, LastIndex: 80, SetAside: true, Cut: true}
-	r := table.Salvage(map[ident.Node][]Holding{1: {sound}, 12: {cut}}, 1, Member{ID: 12, Name: "b"}).Rescues[1]
+	r := table.Salvage(map[ident.Node][]Holding{1: {sound}, 12: {cut}}, Terms{Coordinator: 1, Successors: []Member{Member{ID: 12, Name: "b"}}}).Rescues[1]
 	if r.Keeper != 1 || !slices.Equal(r.CutShort, []ident.Node{12}) {
 		t.Errorf("it restarts as %+v", r)
 	}

@@ -34,7 +34,7 @@ func TestSalvageOrdersAgainASplitThatIsInALog(t *testing.T) {
 	table := newWorld(t, nodes(3, 1), Charter{Shards: 1}).table
 	s := table.Shards[0]
 	pending := Holding{Report: Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}, SplitTo: 9}
-	plan := table.Salvage(map[ident.Node][]Holding{1: {pending}, 2: {pending}}, 1)
+	plan := table.Salvage(map[ident.Node][]Holding{1: {pending}, 2: {pending}}, Terms{Coordinator: 1})
 	if row := table.With(table.Version, plan.Rows).Shard(s.ID); row.SplitTo != 9 {
 		t.Errorf("the row is %+v", *row)
 	}

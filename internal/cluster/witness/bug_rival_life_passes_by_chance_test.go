@@ -18,7 +18,7 @@ func TestBugRivalLifePassesItsPage(t *testing.T) {
 			n.files = snapshot
 			n.files = n.copyDisk()
 			n.start()
-			w.must(n.witness.Vouch())
+			n.witness.Rewound()
 			n.is("trusted")
 			if n.disk.Syncs() < before {
 				break

@@ -15,6 +15,8 @@ import (
 // Advice ends the reason for a wait on peers that are silent.
 const Advice = "start those nodes, or if they cannot start and no data folder was put back from a copy, run `keelhaul vouch --all`"
 
+const oldFoldersAdvice = "put the newer folder back, or if most nodes' folders were put back on purpose, run `keelhaul recover --old-folders`"
+
 // evidence is what a starting node has heard so far. Weighing it is pure.
 type evidence struct {
 	self   ident.Node
@@ -33,7 +35,6 @@ type peer struct {
 	said  *witnesspb.Testimony // its latest answer; nil if it gave none
 	asked int                  // in how many rounds
 	owes  bool                 // an answer to the latest round
-	rival bool                 // see [Config.Rival]
 }
 
 // against returns proof that the disk is out of date, if there is any. One
@@ -130,12 +131,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 			continue
 		}
 		if p.said.Table > t.Version {
-			if !p.rival {
-				return "it is fetching the current roster from " + p.name
-			} else if alive(id) { // its side may be the one that is wanted
-				return p.name + " has the table of another forced recovery; stop every node of the side that is to be given up"
-			}
-			continue // as if it had been stopped before this node started
+			return "it is fetching the current roster from " + p.name
 		}
 		if e.ofAnother(p) {
 			continue
@@ -176,7 +172,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 
 	if e.origin.Verdict == disk.PageAhead {
 		return "this machine saw its disk go further, so it will be rebuilt once a majority of the cluster is up without it" + e.unsound(t) +
-			"; put the newer folder back, or if the whole cluster was restored on purpose, run `keelhaul vouch` against each node"
+			"; " + oldFoldersAdvice
 	}
 	if why := e.outgrown(t, alive); why != "" {
 		return why

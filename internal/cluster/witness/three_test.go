@@ -128,11 +128,14 @@ func TestClusterThatWasRestoredAsAWholeIsNotSetAside(t *testing.T) {
 			}
 			start(nodes...)
 			for _, n := range nodes {
-				n.is("run `keelhaul vouch` against each node")
+				n.is("run `keelhaul recover --old-folders`")
 			}
 			for _, n := range nodes { // the last is not set aside for the majority that went before it
-				n.is("run `keelhaul vouch` against each node")
-				w.must(n.witness.Vouch())
+				n.is("run `keelhaul recover --old-folders`")
+				if n.witness.Vouch() == nil {
+					t.Error("a disk that is known to be old is vouched for")
+				}
+				n.witness.Rewound()
 				n.is("trusted")
 			}
 			nodes[0].restart("trusted") // its page has gone back with it

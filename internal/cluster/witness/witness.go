@@ -59,8 +59,6 @@ type Config struct {
 	Table func() *placement.Table
 	// Alive names the nodes that gossip believes to be alive.
 	Alive func() map[ident.Node]string
-	// Rival, unless nil, reports whether a peer was found to have the table of another forced recovery, which this node never takes.
-	Rival func(ident.Node) bool
 	// Seeks says that the node was given the address of another.
 	Seeks bool
 }
@@ -162,9 +160,6 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	if proof := w.evidence.rolledBack(t); proof != nil {
 		return proof
 	}
-	for id, p := range w.evidence.peers {
-		p.rival = w.cfg.Rival != nil && w.cfg.Rival(id)
-	}
 	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
 		w.trust(w.evidence.proven(t))
@@ -201,12 +196,8 @@ func (w *Witness) Disputed() bool {
 	return !w.cfg.Disk.Trusted() && (e.disputed() || e.against() != nil || e.origin.Verdict == disk.PageAhead)
 }
 
-// Vouch trusts the disk on an operator's word. That stands in for missing
-// evidence, but not against evidence: a disk known to be stale is refused.
-//
-// It begins a boot even on a disk that is trusted already. The peers that cleared it may
-// have been put back with it, and then a node that was away has marks of the boots that are given up.
-// All the disk's replicas are unsure in that boot, and so all take the operator's word.
+// Vouch trusts the disk on an operator's word that it is current. That stands in for missing
+// evidence, but not against evidence: a disk known to be an old copy is refused.
 func (w *Witness) Vouch() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -223,11 +214,27 @@ func (w *Witness) Vouch() error {
 				return proof
 			}
 		}
+		if w.evidence.origin.Verdict == disk.PageAhead {
+			return fmt.Errorf("%w: this machine saw it go further; %s", disk.ErrStale, oldFoldersAdvice)
+		}
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_trusted", trusted, "was_waiting", w.waiting)
+	w.overrule()
+	return nil
+}
+
+// Rewound trusts the disk whatever the evidence, since a recovery has founded a history on it as it is.
+func (w *Witness) Rewound() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.overrule()
+}
+
+// overrule begins a boot even on a disk that is trusted already. All its replicas are
+// unsure in that boot, and so all take the operator's word. It needs w.mu.
+func (w *Witness) overrule() {
 	w.vouched = true
 	w.cfg.Disk.TrustVouched()
 	w.cfg.Disk.SyncSoon()
 	wake.Up(w.news)
-	return nil
 }

@@ -24,6 +24,8 @@ func Diagnose(v *api.Vitals) []api.Finding {
 	d := &diagnosis{Vitals: v, found: []api.Finding{}}
 	d.setAside()
 	switch c := v.Cluster; {
+	case len(c.MetHistories) > 0: // whatever else it sees follows from that
+		d.add("two_histories", api.Critical, nil, fmt.Sprintf("Node %s has met another history of the cluster, and does not serve.", c.Node), "It says: "+c.Waiting+".")
 	case c.Initialized:
 		d.reboots()
 		d.shards()

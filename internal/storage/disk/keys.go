@@ -9,6 +9,7 @@ const (
 	KindReplica   = 0x03 // a replica's Raft state
 	KindLog       = 0x04 // the entries of a replica's Raft log that have been spilled; see entries.go
 	KindPromise   = 0x06 // what a forced recovery is to keep of a store that was set aside, if the table cannot say
+	KindHistory   = 0x07 // this node's history, and the others that it has met
 	KindRemnant   = 0x08 // what a replica that missed a split had of the upper half
 	KindPurge     = 0x0c // a span whose dead rows are to leave the files
 

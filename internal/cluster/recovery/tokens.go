@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// A random id cannot order the tokens of two recoveries that never met. Only a clock can, or the operator.
+// So a floor is [api.DatedTokens], plus the seconds since tokenYear, each worth [TokensPerSecond].
+const (
+	tokenYear = 2000
+	// lastSecond is in 2102, and leaves a quarter of the dated tokens whatever a clock says.
+	lastSecond = 3 << 30
+
+	// TokensPerSecond is more fences than any shard goes through.
+	TokensPerSecond = 1 << 20
+	// MaxKnownToken is the highest that a floor can be put above. It leaves a million recoveries below 2^53.
+	MaxKnownToken = 1<<53 - 1<<40
+)
+
+// TokenFloor is where the tokens of every shard begin after a recovery or a restore. It is above those that
+// followed the known ones, and above those of any recovery that is not known if that was earlier by the clocks.
+func TokenFloor(now time.Time, known ident.Token) (ident.Token, error) {
+	if known > MaxKnownToken {
+		return 0, api.Errorf(api.CodeInvalid, "tokens stay below 2^53, so they cannot be put above %d; the most is %d", known, ident.Token(MaxKnownToken))
+	}
+	seconds := now.Unix() - time.Date(tokenYear, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
+	byDate := api.DatedTokens + ident.Token(min(max(seconds, 0), lastSecond))*TokensPerSecond
+	return max(byDate, known+TokensPerSecond), nil
+}
