@@ -150,12 +150,8 @@ In %s, turns that only the lost disks had are gone, even if they were
 acknowledged. Their ids are forgotten, so a retry applies them again. What they sent
 to other actors stays applied there, and what other actors sent them is not sent again.
 A lost turn that is taken again, for a retry or because its timer fires again, sends its
-messages again. The receiver drops those, so a question times out. It PARKS one that now
-says something else, is among others of its name than before, or goes back to a message
-with ForgetID: see "keelhaul parked" afterwards. One may be applied a SECOND time if it
-first came before the cluster reached version 4. A call is made a SECOND time, under
-another key, if it now has another request, and may be if it is as old as that.
-A repeating timer's next beats count as the lost ones, taken again.
+messages again. Those that had arrived are dropped, so a question times out, and those in
+doubt are PARKED. No call leaves until you have looked at the calls and released them.
 `, count(len(plan.Shards), "shard"))
 		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return len(s.Overwrites) > 0 }) {
 			fmt.Fprintln(w, "If a shard restarts on a disk that is a copy which has run elsewhere, the turns that the overwritten\n"+
