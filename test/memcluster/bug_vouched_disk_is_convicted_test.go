@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// Two nodes are put back from copies of different ages. The older is wrongly vouched for, and restarts before the other is.
+// Two nodes are put back from copies of different ages. The older is wrongly vouched for, and restarts before the other is trusted.
 func TestBugVouchedDiskIsConvictedByItsOnlyPeer(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(2, `"shards": 1`)
@@ -22,9 +22,10 @@ func TestBugVouchedDiskIsConvictedByItsOnlyPeer(t *testing.T) {
 		copies[1] = newer.CopyDisk()
 		twinsPay(t, c, older, 2, "given-up")
 		for i, n := range c.Nodes {
-			n.PowerOff() // or its page would refuse the vouch
+			n.Kill()
 			n.FS = copies[i]
 		}
+		older.PowerOff() // or its page would refuse the vouch
 		time.Sleep(time.Second)
 
 		vouch := func(n *memcluster.Node) {
@@ -38,7 +39,10 @@ func TestBugVouchedDiskIsConvictedByItsOnlyPeer(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		older.Kill()
 		older.Start()
-		vouch(newer)
+		time.Sleep(10 * time.Second)
+		newer.PowerOff() // its page has kept it waiting
+		newer.Start()
+		time.Sleep(10 * time.Second)
 		if convicted.Load() != 0 {
 			t.Fatal("the disk is set aside, on the word of the peer that had cleared it")
 		}

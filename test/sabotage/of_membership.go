@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "no lease for a retired node",
 		file: "internal/cluster/membership/lease.go",
-		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",
+		find: "(retired || estranged", put: "(!BROKEN && retired || estranged",
 		test:   "TestARetiredNodeGetsNoLeaseFromThoseThatKnow",
 		unseen: "it never recovers by force",
 	},
