@@ -92,7 +92,7 @@ func (d *diagnosis) setAside() {
 		"If it is a machine that was replaced, stop it and keep it from starting. It may take the seat when the member is down.")
 	d.about("set_aside_kept", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideKept > 0 }),
 		"A disk that was set aside may hold what no other does, on %s.",
-		"It is let go once every shard is whole. If it cannot be read, is from before cluster version 8, or `keelhaul recover` has run since, it stays until you delete it; see `keelhaul disk inspect`.")
+		"It is let go once every shard is whole. If it cannot be read, is from before cluster version 11, or `keelhaul recover` has run since, it stays until you delete it; see `keelhaul disk inspect`.")
 	d.about("set_aside_superseded", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideSuperseded > 0 }),
 		"A disk that was set aside is no longer needed, on %s.", "`keelhaul disk inspect` says why it was condemned, and which folder you may delete.")
 }
