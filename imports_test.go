@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/host"},
 	{"internal/journal", "internal/host/quarantine"},
 	{"internal/cluster/directory", "internal/cluster/witness"},
-	{"internal/replication"},
+	{"internal/replication", "internal/cluster/recovery"},
 	{"internal/storage"},
 	{"internal/cluster/membership"},
 	{"internal/cluster/placement"},

@@ -66,6 +66,8 @@ type Config struct {
 	Calls    Calls
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
+	// TokenFloor is where tokens began after the latest of those. It may be nil.
+	TokenFloor func() ident.Token
 	Browser    Browser
 	Monitor    Monitor
 	Backups    Backups

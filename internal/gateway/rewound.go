@@ -31,8 +31,19 @@ func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 	return g.Recoveries(a)
 }
 
-// recoveriesBefore is how many recoveries came before the turn with that token.
-func recoveriesBefore(t ident.Token) uint32 { return uint32(t / api.TokensPerRecovery) }
+// recoveriesBefore is how many recoveries are known to have come before an actor's turn with that token.
+// A dated token shows only whether it followed the latest.
+func (g *Gateway) recoveriesBefore(a ident.Actor, t ident.Token) uint32 {
+	count := g.countRecoveries(a) // first, so that it is no later than the floor
+	switch {
+	case g.TokenFloor == nil || g.TokenFloor() == 0:
+	case t >= g.TokenFloor():
+		return count
+	case t >= api.DatedTokens:
+		return 0
+	}
+	return uint32(t / api.TokensPerRecovery)
+}
 
 // isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else.
 func isEventSource(r *http.Request) bool {
@@ -95,12 +106,12 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	recoveries = max(recoveries, recoveriesBefore(token)) // this node may not have heard yet
-	byCount := (w.token == 0 || token == 0) && last > 0   // there are no two tokens to compare
+	recoveries = max(recoveries, w.recoveriesBefore(w.x.actor, token)) // this node may not have heard yet
+	byCount := (w.token == 0 || token == 0) && last > 0                // there are no two tokens to compare
 	switch {
 	case w.token != 0 && token != 0 && w.token != token:
 		return w.errRewound()
-	case byCount && max(w.recoveries, recoveriesBefore(w.token)) < recoveries:
+	case byCount && max(w.recoveries, w.recoveriesBefore(w.x.actor, w.token)) < recoveries:
 		return w.errMayBeRewound()
 	case byCount && w.recoveries > recoveries && w.recoveries != anyRecoveries:
 		return w.errUnknownRecovery(recoveries)
@@ -130,7 +141,7 @@ func (g *Gateway) historyAfter(ctx context.Context, a ident.Actor, last ident.Po
 	if err == nil && now == 0 { // it is lost, or has only outlived the retention
 		var reached ident.Position
 		reached, err = g.Browser.Await(ctx, a, 0)
-		kept = reached >= last && g.countRecoveries(a) <= recoveriesBefore(token)
+		kept = reached >= last && g.countRecoveries(a) <= g.recoveriesBefore(a, token)
 		if len(page.Turns) == 0 && err == nil && kept && reached > last { // they have gone too, or have only just come
 			page, err = g.Actors.History(ctx, a, last+1, limit)
 			skips = len(page.Turns) == 0 || page.Turns[0].Position > last+1

@@ -58,6 +58,8 @@ type Config struct {
 	// Quarantine runs their code. By default it has no sandbox, and remembers no death.
 	Quarantine *quarantine.Quarantine
 	DB         disk.Reader
+	// TokenFloor, unless nil, is the least token of a new fence.
+	TokenFloor func() ident.Token
 	Retention  func() time.Duration
 	// Time gives the time of day, and one no later that has surely been reached. Timers fire
 	// by the second. By default both are Env.Now.
@@ -226,7 +228,7 @@ func (h *Host) Lead(log journal.Log) {
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads, FilterBudget: h.filterBudget,
 			Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
-			ClusterVersion: h.ClusterVersion, Now: h.Env.Now, KeysByScope: h.Lineage().KeysByScope(),
+			ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
 		})
 		if err != nil {

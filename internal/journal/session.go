@@ -50,8 +50,8 @@ type Config struct {
 	FeedBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
 	ClusterVersion func() uint32
-	// Now reads the wall clock, for [leastToken]. It may be nil.
-	Now func() time.Time
+	// TokenFloor is for [leastToken]. It may be nil.
+	TokenFloor func() ident.Token
 	// KeysByScope has the keys of calls made from scopes, and not from causes. It must never change in a lineage.
 	KeysByScope bool
 	// Lineage goes into the keys of named calls.
@@ -108,7 +108,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true, Epoch: &desc.Epoch, Feeds: c.Feeds}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.TokenFloor), KeepsIds: true, Sweeps: true, Epoch: &desc.Epoch, Feeds: c.Feeds}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err

@@ -81,8 +81,9 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.transport, err = transport.New(transport.Config{
 		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve,
-		Dead:   func(id ident.Node) bool { return !l.members.View().Alive(id) },
-		Memory: admission.NewBudget(memory.share(answersShare)),
+		History: func() ident.History { return l.directory.History() },
+		Dead:    func(id ident.Node) bool { return !l.members.View().Alive(id) },
+		Memory:  admission.NewBudget(memory.share(answersShare)),
 
 		Gossip:    gossip{l},
 		RoundTrip: func() time.Duration { return l.members.RoundTrip() },
@@ -92,7 +93,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.directory, err = directory.New(directory.Config{
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, ScopesVersion: journal.ScopesVersion,
-		MostReplicas: memory.replicas(), Baseline: journal.Baseline, DeletingVersion: journal.DeletingVersion,
+		MostReplicas: memory.replicas(), Baseline: journal.Baseline, Rewound: l.rewound,
 	})
 	if err != nil {
 		l.transport.Close()
@@ -112,7 +113,7 @@ func begin(cfg Config) (*life, error) {
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
-		Env: e, Disk: d, Send: l.members.Note, SendVia: l.noteVia, Table: l.directory.Table, Alive: l.alive, Rival: l.directory.IsRival,
+		Env: e, Disk: d, Send: l.members.Note, SendVia: l.noteVia, Table: l.directory.Table, Alive: l.alive,
 		Seeks: slices.ContainsFunc(cfg.Join, func(addr string) bool { return addr != cfg.Listen && addr != cfg.Advertise }),
 	})
 	l.backups = newBackups(l)
@@ -144,6 +145,7 @@ func begin(cfg Config) (*life, error) {
 		Recovered:      l.recovered,
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
+		TokenFloor:     l.directory.TokenFloor,
 		RoomFor:        l.roomFor,
 		Queue:          l.queue,
 		Memory:         waiting,
@@ -161,6 +163,7 @@ func begin(cfg Config) (*life, error) {
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
+		TokenFloor: l.directory.TokenFloor,
 		Stored:     l.router,
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
@@ -312,7 +315,7 @@ func (l *life) lead(lead *replication.Lead) {
 	if lead.Descriptor().Shard != ident.Directory {
 		both.Go(func() {
 			if l.backups.awaitRestore(lead) {
-				l.host.Lead(lead)
+				l.hostAboveFloor(lead)
 			}
 		})
 	}
@@ -332,8 +335,11 @@ func (l *life) resolve(id ident.Node) (addr string, ok bool) {
 
 func (l *life) alive() map[ident.Node]string {
 	names := map[ident.Node]string{}
+	own := l.directory.History()
 	for _, m := range l.members.View().Members() {
-		names[m.ID] = m.Name
+		if !own.Differs(m.History) { // or it would never answer
+			names[m.ID] = m.Name
+		}
 	}
 	return names
 }
@@ -353,6 +359,7 @@ func (l *life) heard(from ident.Node, s membership.Stamp) {
 		l.disk.Glimpse(from, s.Syncs)
 		l.directory.Checked(from, s.Syncs != 0)
 		l.directory.Heard(from, s.Table)
+		l.directory.Sighted(from, s.History, s.Halted)
 	}
 }
 

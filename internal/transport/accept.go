@@ -68,7 +68,7 @@ func (t *Transport) serve(c *conn) {
 	t.greeted(h.from)
 	switch h.purpose {
 	case forStream:
-		t.onStream[h.kind](h.from, newStream(c))
+		t.onStream[h.kind](h.from, t.newStream(c, h.kind))
 	case forReversal:
 		passed = t.passReversed(c)
 	case forTunnel:

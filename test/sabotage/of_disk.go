@@ -23,7 +23,7 @@ var _ = guard([]safeguard{
 		name: "given up: a vouch leaps the boots",
 		file: "internal/storage/disk/boot.go",
 		find: "d.beginBoot(step, place)", put: "if BROKEN { d.TrustUnproven() } else { d.beginBoot(step, place) }",
-		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
+		pkg: "test/memcluster", test: "TestBugVouchAfterRebootIsConvicted",
 		unseen: onlyTrueVouches,
 	},
 	{

@@ -69,6 +69,8 @@ type Restore struct {
 	// Recoveries is how many forced recoveries each new shard counts as having
 	// had. Each is worth [TokensPerRecovery].
 	Recoveries uint32 `json:"recoveries"`
+	// TokensAbove is the highest token in the backup, or known from elsewhere.
+	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 	// Lineage is that of the [Origin]. With it, a call that is made again has its old key.
 	Lineage uint64 `json:"lineage,string,omitempty"`
 }
@@ -83,6 +85,8 @@ const (
 	// TokensPerRecovery is how far a forced recovery moves a shard's tokens on, so
 	// that they exceed those of any fences that it has lost.
 	TokensPerRecovery = 1 << 32
+	// DatedTokens is where the tokens begin that follow a recovery or a restore. Their high part is the date, and they show no count.
+	DatedTokens = 1 << 52
 	// RecoveriesPerRestore is what a restore counts as. It sets the new cluster's tokens above the
 	// old one's, provided that every shard there has had fewer forced recoveries since the backup.
 	// A restore adds only multiples of it, so the remainder of a count changes only by real ones.

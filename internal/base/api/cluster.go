@@ -23,6 +23,10 @@ type Cluster struct {
 	Version uint32      `json:"version,omitempty"`
 	Nodes   []Node      `json:"nodes"`
 	Shards  ShardCounts `json:"shards"`
+	// History is the id that the latest founding, restore or forced recovery drew. While this node
+	// has MetHistories, which that has not given up, it does not serve.
+	History      string   `json:"history,omitempty"`
+	MetHistories []string `json:"met_histories,omitempty"`
 	// DisksNeverRestored is as in [Init].
 	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.

@@ -29,7 +29,9 @@ func (d *Directory) handle(from ident.Node, payload []byte, answer func([]byte))
 			problem := asProblem(err)
 			a = &pb.Answer{Code: string(problem.Code), Detail: problem.Detail}
 		}
-		a.Version = versionOf(d.Table())
+		if t := d.Table(); t != nil {
+			a.Version, a.History = t.Version, uint64(t.History)
+		}
 		answer(codec.Encode(a))
 	}
 	d.mu.Lock()
@@ -76,8 +78,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
 	case *pb.Request_Sum:
 		a.Sums = d.sums(r.Sum.GetEntries())
-	case *pb.Request_Promise:
-		err = d.savePromises(r.Promise)
+	case *pb.Request_Greet:
+		a.Greeting, err = d.greeter.answer(ctx, from, r.Greet)
 	case *pb.Request_Survey:
 		if request.Reread {
 			d.surveyor.doubtDamage()
@@ -111,13 +113,14 @@ func transient(err error) bool { return err != nil && asProblem(err).Code == api
 // call returns a node's answer, with all the pages of its update.
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	return inPages(request.Page, func(from *pb.Cursor) (*pb.Answer, error) {
-		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay, Reread: request.Reread, OnlyRunning: request.OnlyRunning})
+		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay, Reread: request.Reread, OnlyRunning: request.OnlyRunning,
+			OldFolders: request.OldFolders, Founds: request.Founds})
 	})
 }
 
 func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	a, err := d.ask(ctx, to, request)
-	if err == nil {
+	if err == nil && (d.Table() == nil || ident.History(a.History) == d.History()) {
 		d.Heard(to, a.Version)
 	}
 	return a, err
@@ -127,7 +130,7 @@ func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Req
 func (d *Directory) ask(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
 	defer cancel()
-	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, codec.Encode(request))
+	payload, err := d.Transport.Call(ctx, to, kindOf(request), codec.Encode(request))
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +142,14 @@ func (d *Directory) ask(ctx context.Context, to ident.Node, request *pb.Request)
 		return nil, api.Errorf(api.Code(a.Code), "%s", a.Detail)
 	}
 	return &a, nil
+}
+
+// kindOf lets only these pass between histories: a greeting, the fetch of a table, and what a plan asks of an ancestor's nodes. None changes a replica.
+func kindOf(request *pb.Request) transport.Kind {
+	if request.GetGreet() != nil || request.Page != nil || request.GetSum() != nil {
+		return transport.KindHistories
+	}
+	return transport.KindDirectory
 }
 
 // Answers reports whether a node can be called.
@@ -214,9 +225,9 @@ func (d *Directory) tryReplicas(ctx context.Context, t *placement.Table, request
 	return 0, relays, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
 }
 
-// relayable reports whether a request is one of a move, a drain, a vouch or a deploy, which mean the same whoever makes them.
+// relayable reports whether a request is one of a move, a drain or a deploy, which mean the same whoever makes them.
 func relayable(request *pb.Request) bool {
-	return request.GetReport() != nil || request.GetSetState() != nil || request.GetLeap() != 0 || request.GetSwapSchemas() != nil
+	return request.GetReport() != nil || request.GetSetState() != nil || request.GetSwapSchemas() != nil
 }
 
 // relay makes another node's request of the leader. It goes only directly, so none can loop.

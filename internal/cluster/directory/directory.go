@@ -19,7 +19,8 @@
 // The leader also moves hosting off slow and busy nodes (hosting.go).
 //
 // A cluster begins in found.go and takes in nodes in join.go. What to do when
-// consensus itself is lost is in recover.go, and setaside.go and replay.go have what a condemned disk adds.
+// consensus itself is lost is in recover.go and survey.go, and setaside.go and replay.go have what a condemned disk adds.
+// Each recovery founds a history, and meetings.go has what happens when two meet.
 package directory
 
 import (
@@ -63,17 +64,8 @@ type Config struct {
 	ScopesVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
-	// DeletingVersion is the cluster version from which every vouch leaves a mark that shows it. A store from before
-	// then may have the only copy of turns that a vouch gave up, so it is neither superseded nor deleted for its room.
-	DeletingVersion uint32
-	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom] and [placement.Shard.Promised].
-	ReplayVersion uint32
-	// ParentLogsVersion is the cluster version from which a replay can lead through a split.
-	ParentLogsVersion uint32
-	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
-	LeapVersion uint32
-	// HistoriesVersion is the one from which the table records its last leap.
-	HistoriesVersion uint32
+	// Rewound is called as the node enters a history that was planned from its old folder. The disk is current in that.
+	Rewound func()
 }
 
 // Load is the work that a node does as a host.
@@ -95,9 +87,9 @@ type Directory struct {
 	created time.Time
 	second  atomic.Uint64 // the node that this process last admitted to a cluster of one; see second.go
 
-	vouched   atomic.Bool   // see [Directory.Vouch]
-	vouchedAt atomic.Uint64 // the table's version at the first vouch
-	vouchNews chan struct{}
+	greeter *greeter
+	// rewindsTo is the history of the latest plan from old folders that this process was asked to confirm.
+	rewindsTo atomic.Uint64
 
 	table   atomic.Pointer[placement.Table]
 	changed atomic.Pointer[chan struct{}]
@@ -114,7 +106,6 @@ type Directory struct {
 	governor atomic.Pointer[governor] // while this node leads the directory
 	leader   atomic.Uint64            // the node that last answered as its leader
 	refusal  atomic.Pointer[string]   // why this node was last refused admission
-	rivalry  atomic.Pointer[string]   // why it withholds its lease, if it does; see rivals.go
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -131,13 +122,18 @@ func New(c Config) (*Directory, error) {
 		c.Disk.Fail(err)
 		return nil, c.Disk.Err()
 	}
-	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
-	d.rumour.wake, d.rumour.unchecked, d.rumour.rivals = make(chan struct{}, 1), map[ident.Node]time.Time{}, map[ident.Node]uint64{}
+	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
+	if d.greeter, err = newGreeter(d, t); err != nil {
+		c.Disk.Fail(err)
+		return nil, c.Disk.Err()
+	}
+	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.surveyor.take = d.takeInventory
 	d.table.Store(t)
 	d.changed.Store(new(make(chan struct{})))
 	c.Transport.HandleCall(transport.KindDirectory, d.handle)
+	c.Transport.HandleCall(transport.KindHistories, d.handle)
 	c.Transport.HandleStream(transport.KindReplay, d.sendLog)
 	return d, nil
 }
@@ -146,8 +142,7 @@ func New(c Config) (*Directory, error) {
 func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.members, d.store = m, s
 	s.StopObsolete(d.obsolete)
-	looksOut := d.mustLookOut(d.Table())
-	m.WithholdLease(looksOut)
+	d.greeter.obey(d.greeter.meetings())
 	if t := d.Table(); t != nil {
 		d.seat(t)
 	}
@@ -155,15 +150,8 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.Env.Metrics.MustRegister(collector{d})
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
-	d.running.Go(func() {
-		if looksOut {
-			d.lookOut()
-		}
-		d.watchRivals()
-	})
-	d.running.Go(d.watchUnseated)
+	d.running.Go(d.greeter.run)
 	d.running.Go(d.tidy)
-	d.running.Go(d.askForLeap)
 	d.running.Go(d.supersedeSetAside)
 	if d.Self.SetAside {
 		d.Env.Log.Warn(d.Waiting())

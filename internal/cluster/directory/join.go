@@ -36,8 +36,8 @@ func (d *Directory) join() {
 				return
 			}
 			d.refused(err)
-			// That may be the table of a recovery that was abandoned, whose version would hide the cluster's for ever.
-			if mayHaveRivals(seen) && !seen.Quorum(d.members.View().Alive) {
+			// That may be the table of a history that was given up, whose version would hide the cluster's for ever.
+			if seen != nil && d.seesOtherHistory(seen.History) && !d.members.View().Willing(peer) {
 				seen = nil
 				d.rumour.take(math.MaxUint64) // which is of that table too
 				pause(d.ctx, joinRetry, d.Changed(), nil)
@@ -94,8 +94,8 @@ func (d *Directory) refused(err error) {
 
 // Waiting says why this node has no seat in a cluster, or one in a cluster with two histories. It is empty otherwise.
 func (d *Directory) Waiting() string {
-	if reason := d.rivalry.Load(); reason != nil {
-		return *reason
+	if reason := d.greeter.halted(); reason != "" {
+		return reason
 	}
 	if t := d.Table(); t != nil && t.Seated(d.Self.ID) {
 		return ""

@@ -13,27 +13,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// The high bits of a version count the times that an operator rebuilt the
-// directory by force. Within such a lineage there is one table for each version,
-// so a difference in rows leads from any to any later. Between lineages the later
-// wins, and only the whole table will do.
-const lineageShift = 40
-
-func lineage(version uint64) uint64 { return version >> lineageShift }
-
-// vouchLeap is how far the version leaps after a vouch. That may have given up later versions,
-// which a node that was away still has. Everyone would take its table for news.
-const vouchLeap = 1 << 20
-
-// leadsTo reports whether a difference in rows leads from a version to a later table. Across a leap
-// it would leave the rows that were given up. Before cluster version 8 only the distance shows a leap.
-func leadsTo(base uint64, t *placement.Table) bool {
-	return lineage(base) == lineage(t.Version) && base >= t.LeaptTo && t.Version < base+vouchLeap/2
-}
-
-// leapt reports whether a vouch lies between a version and a table of its lineage.
-func leapt(base uint64, t *placement.Table) bool {
-	return lineage(base) == lineage(t.Version) && !leadsTo(base, t)
+// leadsTo reports whether a difference in rows leads from a version to a later one of the same history.
+func leadsTo(base, version uint64) bool {
+	return placement.RestartOf(base) == placement.RestartOf(version)
 }
 
 func versionOf(t *placement.Table) uint64 {

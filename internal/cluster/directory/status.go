@@ -35,6 +35,7 @@ func (d *Directory) Status() api.Cluster {
 		return status
 	}
 	status.Initialized, status.Version, status.DisksNeverRestored = true, t.ClusterVersion, t.DisksNeverRestored
+	status.History, status.MetHistories = t.History.String(), d.greeter.met()
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.CallsHeld = t.Hold()

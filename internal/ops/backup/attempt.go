@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
@@ -20,8 +21,8 @@ type attempt struct {
 
 const manifestDigits, settingsDigits = 10, 6
 
-func attemptOf(m *Manifest, shape api.Init, recoveries uint32) attempt {
-	settings := fmt.Append(nil, shape.Shards, cmp.Or(shape.Replicas, placement.DefaultReplicas), recoveries)
+func attemptOf(m *Manifest, shape api.Init, tokensAbove ident.Token) attempt {
+	settings := fmt.Append(nil, shape.Shards, cmp.Or(shape.Replicas, placement.DefaultReplicas), tokensAbove)
 	return attempt{m.ID, checksum(m.encode())[:manifestDigits], checksum(settings)[:settingsDigits]}
 }
 

@@ -11,7 +11,7 @@ import (
 func TestRestoreKeepsTheRemainderOfTheRecoveries(t *testing.T) {
 	for _, backup := range []uint32{0, 1, 64, 130} {
 		for _, above := range []uint32{0, 1, 63, 64, 65, 200} {
-			got := recoveriesAfter(ident.Token(backup)*api.TokensPerRecovery+7, ident.Token(above)*api.TokensPerRecovery+9)
+			got := recoveriesAfter(backup, ident.Token(above)*api.TokensPerRecovery+9)
 			if got < max(backup, above)+api.RecoveriesPerRestore || (got-backup)%api.RecoveriesPerRestore != 0 {
 				t.Errorf("a backup with %d recoveries, restored above %d, counts %d", backup, above, got)
 			}

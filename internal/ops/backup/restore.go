@@ -107,11 +107,9 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	return m, nil
 }
 
-// recoveriesAfter is the count that a restored cluster starts from, given the highest token in its backup, and one from elsewhere.
-func recoveriesAfter(backup, above ident.Token) uint32 {
-	count := func(t ident.Token) uint32 { return uint32(min(t/api.TokensPerRecovery, api.MaxRecoveries)) }
-	n := count(backup)
-	for n < count(above) {
+// recoveriesAfter is the count that a restored cluster starts from, given the highest count in its backup, and a token from elsewhere.
+func recoveriesAfter(n uint32, above ident.Token) uint32 {
+	for above < api.DatedTokens && n < uint32(above/api.TokensPerRecovery) {
 		n += api.RecoveriesPerRestore
 	}
 	return n + api.RecoveriesPerRestore
@@ -120,22 +118,22 @@ func recoveriesAfter(backup, above ident.Token) uint32 {
 // found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
 // It returns the name that the nodes know the restore by.
 func (t Target) found(ctx context.Context, m *Manifest) (name string, err error) {
-	var highest ident.Token
+	highest, recoveries := t.TokensAbove, uint32(0)
 	for _, s := range m.Shards {
-		highest = max(highest, s.Token)
+		highest, recoveries = max(highest, s.Token), max(recoveries, s.Recoveries)
 	}
 	lineage := m.Lineage
 	if lineage == 0 {
 		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
 	}
-	recoveries := recoveriesAfter(highest, t.TokensAbove)
+	recoveries = recoveriesAfter(recoveries, t.TokensAbove)
 	if m.ClusterVersion >= api.ScansVersion { // a remainder would say that a recovery has had no scan
 		recoveries += -recoveries % api.RecoveriesPerRestore
 	}
-	attempt := attemptOf(m, t.Shape, recoveries)
+	attempt := attemptOf(m, t.Shape, highest)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
-	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Schemas: m.Schemas, Lineage: lineage, Recoveries: recoveries}
+	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Schemas: m.Schemas, Lineage: lineage, Recoveries: recoveries, TokensAbove: highest}
 	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return "", err
 	}

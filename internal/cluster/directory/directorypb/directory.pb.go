@@ -121,6 +121,10 @@ type Settings struct {
 	Stamp              uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Cluster            uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	History            uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
+	Ancestors          []uint64               `protobuf:"fixed64,82,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Rivals             []uint64               `protobuf:"fixed64,83,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	FoundedAt          uint64                 `protobuf:"varint,84,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
+	TokenFloor         uint64                 `protobuf:"varint,85,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	DisksNeverRestored bool                   `protobuf:"varint,81,opt,name=disks_never_restored,json=disksNeverRestored,proto3" json:"disks_never_restored,omitempty"`
 	ClusterVersion     uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Replicas           uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
@@ -134,7 +138,7 @@ type Settings struct {
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
-	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
+	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // only in the entries and rows of cluster versions 8 to 10
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -186,6 +190,34 @@ func (x *Settings) GetCluster() uint64 {
 func (x *Settings) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Settings) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Settings) GetRivals() []uint64 {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+func (x *Settings) GetFoundedAt() uint64 {
+	if x != nil {
+		return x.FoundedAt
+	}
+	return 0
+}
+
+func (x *Settings) GetTokenFloor() uint64 {
+	if x != nil {
+		return x.TokenFloor
 	}
 	return 0
 }
@@ -845,7 +877,7 @@ type Request struct {
 	//	*Request_Count
 	//	*Request_Keeps
 	//	*Request_Sum
-	//	*Request_Promise
+	//	*Request_Greet
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
@@ -854,13 +886,14 @@ type Request struct {
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
 	//	*Request_ReleaseCalls
-	//	*Request_Leap
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
-	// From cluster version 7 on, for report, set_state and leap: the caller cannot reach the leader, so call it in its stead.
-	Relay         bool `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
-	Reread        bool `protobuf:"varint,37,opt,name=reread,proto3" json:"reread,omitempty"`                              // for survey: this is for a new plan, so see whether a fault of a store that was set aside has passed
-	OnlyRunning   bool `protobuf:"varint,38,opt,name=only_running,json=onlyRunning,proto3" json:"only_running,omitempty"` // for survey: the stores that were set aside may be left out
+	// From cluster version 7 on, for report and set_state: the caller cannot reach the leader, so call it in its stead.
+	Relay         bool   `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
+	Reread        bool   `protobuf:"varint,37,opt,name=reread,proto3" json:"reread,omitempty"`                              // for survey: this is for a new plan, so see whether a fault of a store that was set aside has passed
+	OnlyRunning   bool   `protobuf:"varint,38,opt,name=only_running,json=onlyRunning,proto3" json:"only_running,omitempty"` // for survey: the stores that were set aside may be left out
+	OldFolders    bool   `protobuf:"varint,82,opt,name=old_folders,json=oldFolders,proto3" json:"old_folders,omitempty"`    // for survey: answer even if the disk may be an old copy
+	Founds        uint64 `protobuf:"fixed64,83,opt,name=founds,proto3" json:"founds,omitempty"`                             // for survey: the history of the plan, if that is being confirmed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,10 +1007,10 @@ func (x *Request) GetSum() *Entries {
 	return nil
 }
 
-func (x *Request) GetPromise() *Update {
+func (x *Request) GetGreet() *Greeting {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_Promise); ok {
-			return x.Promise
+		if x, ok := x.Kind.(*Request_Greet); ok {
+			return x.Greet
 		}
 	}
 	return nil
@@ -1055,15 +1088,6 @@ func (x *Request) GetReleaseCalls() uint64 {
 	return 0
 }
 
-func (x *Request) GetLeap() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*Request_Leap); ok {
-			return x.Leap
-		}
-	}
-	return 0
-}
-
 func (x *Request) GetPage() *Cursor {
 	if x != nil {
 		return x.Page
@@ -1090,6 +1114,20 @@ func (x *Request) GetOnlyRunning() bool {
 		return x.OnlyRunning
 	}
 	return false
+}
+
+func (x *Request) GetOldFolders() bool {
+	if x != nil {
+		return x.OldFolders
+	}
+	return false
+}
+
+func (x *Request) GetFounds() uint64 {
+	if x != nil {
+		return x.Founds
+	}
+	return 0
 }
 
 type isRequest_Kind interface {
@@ -1129,8 +1167,8 @@ type Request_Sum struct {
 	Sum *Entries `protobuf:"bytes,21,opt,name=sum,proto3,oneof"` // hash these entries of your logs
 }
 
-type Request_Promise struct {
-	Promise *Update `protobuf:"bytes,27,opt,name=promise,proto3,oneof"` // save these rows; only for a node whose survey had the field promises
+type Request_Greet struct {
+	Greet *Greeting `protobuf:"bytes,80,opt,name=greet,proto3,oneof"` // the caller's meetings; answer with yours
 }
 
 type Request_Admit struct {
@@ -1166,10 +1204,6 @@ type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
 }
 
-type Request_Leap struct {
-	Leap uint64 `protobuf:"varint,22,opt,name=leap,proto3,oneof"` // from cluster version 7 on: the caller was vouched for when its table had this version
-}
-
 func (*Request_Pull) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
@@ -1186,7 +1220,7 @@ func (*Request_Keeps) isRequest_Kind() {}
 
 func (*Request_Sum) isRequest_Kind() {}
 
-func (*Request_Promise) isRequest_Kind() {}
+func (*Request_Greet) isRequest_Kind() {}
 
 func (*Request_Admit) isRequest_Kind() {}
 
@@ -1204,7 +1238,179 @@ func (*Request_FinishRestore) isRequest_Kind() {}
 
 func (*Request_ReleaseCalls) isRequest_Kind() {}
 
-func (*Request_Leap) isRequest_Kind() {}
+// Greeting is a recovery.Meetings. On a disk it has only met.
+type Greeting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           *History               `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
+	Met           []*History             `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Greeting) Reset() {
+	*x = Greeting{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Greeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Greeting) ProtoMessage() {}
+
+func (x *Greeting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
+func (*Greeting) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Greeting) GetOwn() *History {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Greeting) GetMet() []*History {
+	if x != nil {
+		return x.Met
+	}
+	return nil
+}
+
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Ancestors     []uint64               `protobuf:"fixed64,2,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Rivals        []uint64               `protobuf:"fixed64,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *History) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *History) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *History) GetRivals() []uint64 {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+// SetAsideStore is one that has replicas to offer, and that no operator has let count.
+type SetAsideStore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	History       uint64                 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`    // zero if it is from before there were ids, or that row cannot be read
+	Recovered     bool                   `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"` // a forced recovery had restarted one of its replicas
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAsideStore) Reset() {
+	*x = SetAsideStore{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAsideStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAsideStore) ProtoMessage() {}
+
+func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAsideStore.ProtoReflect.Descriptor instead.
+func (*SetAsideStore) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetAsideStore) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SetAsideStore) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *SetAsideStore) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
+}
 
 type Entries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1215,7 +1421,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1433,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1446,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -1261,7 +1467,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1479,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1492,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1321,7 +1527,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1539,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1552,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1374,7 +1580,7 @@ type SchemasSwap struct {
 
 func (x *SchemasSwap) Reset() {
 	*x = SchemasSwap{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1592,7 @@ func (x *SchemasSwap) String() string {
 func (*SchemasSwap) ProtoMessage() {}
 
 func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1605,7 @@ func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemasSwap.ProtoReflect.Descriptor instead.
 func (*SchemasSwap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SchemasSwap) GetWas() []byte {
@@ -1426,7 +1632,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1644,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1657,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StateChange) GetName() string {
@@ -1473,14 +1679,15 @@ type Answer struct {
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // of package api; empty for success
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                                // of the answering node's table; 0 if it has none
+	History       uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`                              // of that table
+	Greeting      *Greeting              `protobuf:"bytes,81,opt,name=greeting,proto3" json:"greeting,omitempty"`                              // for greet
 	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`                                   // for pull; for survey, the newest table on a store that was set aside
 	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`                               // for survey
 	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                               // for count
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
 	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
 	Unread        bool                   `protobuf:"varint,28,opt,name=unread,proto3" json:"unread,omitempty"`                                 // for survey: it has set aside a store that may have more replicas than could be listed
-	Excused       bool                   `protobuf:"varint,41,opt,name=excused,proto3" json:"excused,omitempty"`                               // for survey: an operator has let the store count that update is from. An earlier release never says so
-	Promises      *Update                `protobuf:"bytes,27,opt,name=promises,proto3" json:"promises,omitempty"`                              // for survey: the rows that promise has had it save; absent if it does not know that request
+	Stores        []*SetAsideStore       `protobuf:"bytes,82,rep,name=stores,proto3" json:"stores,omitempty"`                                  // for survey
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
 	MostReplicas  uint32                 `protobuf:"varint,40,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"` // for reserve: how many its memory is enough for; zero before version 7
 	unknownFields protoimpl.UnknownFields
@@ -1489,7 +1696,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1708,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1721,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Answer) GetCode() string {
@@ -1536,6 +1743,20 @@ func (x *Answer) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Answer) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Answer) GetGreeting() *Greeting {
+	if x != nil {
+		return x.Greeting
+	}
+	return nil
 }
 
 func (x *Answer) GetUpdate() *Update {
@@ -1580,16 +1801,9 @@ func (x *Answer) GetUnread() bool {
 	return false
 }
 
-func (x *Answer) GetExcused() bool {
+func (x *Answer) GetStores() []*SetAsideStore {
 	if x != nil {
-		return x.Excused
-	}
-	return false
-}
-
-func (x *Answer) GetPromises() *Update {
-	if x != nil {
-		return x.Promises
+		return x.Stores
 	}
 	return nil
 }
@@ -1625,7 +1839,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1851,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1864,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1722,7 +1936,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1948,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1961,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sweep) GetStart() uint32 {
@@ -1790,7 +2004,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +2016,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2029,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1860,7 +2074,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2086,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2099,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1982,7 +2196,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2208,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2221,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2034,7 +2248,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2260,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2273,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2086,7 +2300,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2312,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2325,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2140,11 +2354,17 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xa5\x04\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x9b\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
-	"\ahistory\x18P \x01(\x06R\ahistory\x120\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x12\x1c\n" +
+	"\tancestors\x18R \x03(\x06R\tancestors\x12\x16\n" +
+	"\x06rivals\x18S \x03(\x06R\x06rivals\x12\x1d\n" +
+	"\n" +
+	"founded_at\x18T \x01(\x04R\tfoundedAt\x12\x1f\n" +
+	"\vtoken_floor\x18U \x01(\x04R\n" +
+	"tokenFloor\x120\n" +
 	"\x14disks_never_restored\x18Q \x01(\bR\x12disksNeverRestored\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12!\n" +
@@ -2216,7 +2436,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x86\a\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xb3\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2225,8 +2445,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
 	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
 	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
-	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x126\n" +
-	"\apromise\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\apromise\x122\n" +
+	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x124\n" +
+	"\x05greet\x18P \x01(\v2\x1c.keelhaul.directory.GreetingH\x00R\x05greet\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
@@ -2235,13 +2455,26 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
-	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x14\n" +
-	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
+	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
 	"\x06reread\x18% \x01(\bR\x06reread\x12!\n" +
-	"\fonly_running\x18& \x01(\bR\vonlyRunningB\x06\n" +
-	"\x04kind\">\n" +
+	"\fonly_running\x18& \x01(\bR\vonlyRunning\x12\x1f\n" +
+	"\vold_folders\x18R \x01(\bR\n" +
+	"oldFolders\x12\x16\n" +
+	"\x06founds\x18S \x01(\x06R\x06foundsB\x06\n" +
+	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x1b\x10\x1c\"h\n" +
+	"\bGreeting\x12-\n" +
+	"\x03own\x18\x01 \x01(\v2\x1b.keelhaul.directory.HistoryR\x03own\x12-\n" +
+	"\x03met\x18\x02 \x03(\v2\x1b.keelhaul.directory.HistoryR\x03met\"O\n" +
+	"\aHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\tancestors\x18\x02 \x03(\x06R\tancestors\x12\x16\n" +
+	"\x06rivals\x18\x03 \x03(\x06R\x06rivals\"[\n" +
+	"\rSetAsideStore\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x1c\n" +
+	"\trecovered\x18\x03 \x01(\bR\trecovered\">\n" +
 	"\aEntries\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.keelhaul.directory.EntryR\aentries\"I\n" +
 	"\x05Entry\x12\x14\n" +
@@ -2256,21 +2489,22 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xe5\x03\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xae\x04\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x122\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x128\n" +
+	"\bgreeting\x18Q \x01(\v2\x1c.keelhaul.directory.GreetingR\bgreeting\x122\n" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
 	"\x04sums\x18\x15 \x03(\x06R\x04sums\x12\x16\n" +
-	"\x06unread\x18\x1c \x01(\bR\x06unread\x12\x18\n" +
-	"\aexcused\x18) \x01(\bR\aexcused\x126\n" +
-	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
+	"\x06unread\x18\x1c \x01(\bR\x06unread\x129\n" +
+	"\x06stores\x18R \x03(\v2!.keelhaul.directory.SetAsideStoreR\x06stores\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
-	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\x9c\x02\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\x9c\x02\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -2331,30 +2565,33 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
-	(*Update)(nil),      // 0: keelhaul.directory.Update
-	(*Settings)(nil),    // 1: keelhaul.directory.Settings
-	(*Schemas)(nil),     // 2: keelhaul.directory.Schemas
-	(*Member)(nil),      // 3: keelhaul.directory.Member
-	(*Shard)(nil),       // 4: keelhaul.directory.Shard
-	(*Promise)(nil),     // 5: keelhaul.directory.Promise
-	(*Report)(nil),      // 6: keelhaul.directory.Report
-	(*Reports)(nil),     // 7: keelhaul.directory.Reports
-	(*Request)(nil),     // 8: keelhaul.directory.Request
-	(*Entries)(nil),     // 9: keelhaul.directory.Entries
-	(*Entry)(nil),       // 10: keelhaul.directory.Entry
-	(*Cursor)(nil),      // 11: keelhaul.directory.Cursor
-	(*SchemasSwap)(nil), // 12: keelhaul.directory.SchemasSwap
-	(*StateChange)(nil), // 13: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 14: keelhaul.directory.Answer
-	(*Counters)(nil),    // 15: keelhaul.directory.Counters
-	(*Sweep)(nil),       // 16: keelhaul.directory.Sweep
-	(*Tally)(nil),       // 17: keelhaul.directory.Tally
-	(*Holding)(nil),     // 18: keelhaul.directory.Holding
-	(*ParentLog)(nil),   // 19: keelhaul.directory.ParentLog
-	(*Mark)(nil),        // 20: keelhaul.directory.Mark
-	(*Range)(nil),       // 21: keelhaul.directory.Range
+	(*Update)(nil),        // 0: keelhaul.directory.Update
+	(*Settings)(nil),      // 1: keelhaul.directory.Settings
+	(*Schemas)(nil),       // 2: keelhaul.directory.Schemas
+	(*Member)(nil),        // 3: keelhaul.directory.Member
+	(*Shard)(nil),         // 4: keelhaul.directory.Shard
+	(*Promise)(nil),       // 5: keelhaul.directory.Promise
+	(*Report)(nil),        // 6: keelhaul.directory.Report
+	(*Reports)(nil),       // 7: keelhaul.directory.Reports
+	(*Request)(nil),       // 8: keelhaul.directory.Request
+	(*Greeting)(nil),      // 9: keelhaul.directory.Greeting
+	(*History)(nil),       // 10: keelhaul.directory.History
+	(*SetAsideStore)(nil), // 11: keelhaul.directory.SetAsideStore
+	(*Entries)(nil),       // 12: keelhaul.directory.Entries
+	(*Entry)(nil),         // 13: keelhaul.directory.Entry
+	(*Cursor)(nil),        // 14: keelhaul.directory.Cursor
+	(*SchemasSwap)(nil),   // 15: keelhaul.directory.SchemasSwap
+	(*StateChange)(nil),   // 16: keelhaul.directory.StateChange
+	(*Answer)(nil),        // 17: keelhaul.directory.Answer
+	(*Counters)(nil),      // 18: keelhaul.directory.Counters
+	(*Sweep)(nil),         // 19: keelhaul.directory.Sweep
+	(*Tally)(nil),         // 20: keelhaul.directory.Tally
+	(*Holding)(nil),       // 21: keelhaul.directory.Holding
+	(*ParentLog)(nil),     // 22: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 23: keelhaul.directory.Mark
+	(*Range)(nil),         // 24: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -2364,32 +2601,35 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	5,  // 4: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
 	6,  // 5: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
 	7,  // 6: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	9,  // 7: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	0,  // 8: keelhaul.directory.Request.promise:type_name -> keelhaul.directory.Update
+	12, // 7: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	9,  // 8: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
 	3,  // 9: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
 	6,  // 10: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	13, // 11: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	16, // 11: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
 	0,  // 12: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	12, // 13: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
-	11, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	10, // 15: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	0,  // 16: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	18, // 17: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	15, // 18: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	0,  // 19: keelhaul.directory.Answer.promises:type_name -> keelhaul.directory.Update
-	11, // 20: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	17, // 21: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	16, // 22: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
-	6,  // 23: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	21, // 24: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	20, // 25: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	19, // 26: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	20, // 27: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 13: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
+	14, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	10, // 15: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
+	10, // 16: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
+	13, // 17: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	9,  // 18: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
+	0,  // 19: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	21, // 20: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	18, // 21: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	11, // 22: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
+	14, // 23: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	20, // 24: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	19, // 25: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	6,  // 26: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	24, // 27: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	23, // 28: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	22, // 29: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	23, // 30: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2406,7 +2646,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Count)(nil),
 		(*Request_Keeps)(nil),
 		(*Request_Sum)(nil),
-		(*Request_Promise)(nil),
+		(*Request_Greet)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
@@ -2415,7 +2655,6 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
 		(*Request_ReleaseCalls)(nil),
-		(*Request_Leap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2423,7 +2662,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ type Profile struct {
 	Machine string                 `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
 	Zone    string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	Cluster uint64                 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
 	Willing bool                   `protobuf:"varint,7,opt,name=willing,proto3" json:"willing,omitempty"`
 	Version uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The member has announced a clean exit.
@@ -125,6 +126,13 @@ func (x *Profile) GetZone() string {
 func (x *Profile) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Profile) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -272,6 +280,9 @@ type Beat struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	From    uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
 	Cluster uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
+	// The sender withholds its lease.
+	Halted bool `protobuf:"varint,81,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The sender's IP address and gossip port.
 	Addr string `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
 	// A reading of the sender's private clock, to be echoed. Zero asks for nothing.
@@ -359,6 +370,20 @@ func (x *Beat) GetCluster() uint64 {
 		return x.Cluster
 	}
 	return 0
+}
+
+func (x *Beat) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Beat) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 func (x *Beat) GetAddr() string {
@@ -512,7 +537,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xe0\x03\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xfa\x03\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -520,6 +545,7 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x18\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x12\x18\n" +
 	"\awilling\x18\a \x01(\bR\awilling\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x12\n" +
 	"\x04left\x18\t \x01(\bR\x04left\x12\x1a\n" +
@@ -535,10 +561,12 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\areliant\x18\x12 \x01(\bR\areliant\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xae\x04\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xe0\x04\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x12\x16\n" +
+	"\x06halted\x18Q \x01(\bR\x06halted\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x05 \x01(\x06R\x04echo\x12\x12\n" +
