@@ -83,6 +83,13 @@ func TestRollingUpgrade(t *testing.T) {
 	if version := r.version(); version != journal.Version {
 		t.Errorf("with an old node left, the cluster is at version %d", version)
 	}
+	r.Nodes[2].Env = []string{fmt.Sprint("KEELHAUL_CLUSTER_VERSION=", journal.Version)}
+	r.replace(r.Nodes[2], after)
+	r.letWork()
+	if version := r.version(); version != journal.Version {
+		t.Errorf("with a node that holds it back, the cluster is at version %d", version)
+	}
+	r.Nodes[2].Env = nil
 	r.replace(r.Nodes[2], after)
 	upgraded := time.Now()
 	r.await("the cluster version to rise", func() bool { return r.version() == journal.Version+1 })
