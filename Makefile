@@ -50,7 +50,7 @@ generate: ## Regenerate the Protocol Buffers code
 golden: ## Rewrite the golden files of the current disk and wire formats, unless they are sealed
 	go test ./test/golden ./internal/transport -run Golden -count 1 -update
 
-seal: ## Seal the golden files, so that the next change of a format needs a new version
+seal: golden ## Seal the golden files, so that the next change of a format needs a new version
 	for dir in test/golden internal/transport; do (cd $$dir/testdata && sha256sum *-v[0-9]* > sealed.txt); done
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
