@@ -9,13 +9,13 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // checkOpen reports a message that clients may send, and that JSON cannot fill.
 func checkOpen(h *app.Handler, message *place) error {
 	for _, form := range message.forms() {
-		if err := schema.CheckReadable(form); err != nil && h.Open {
+		if err := clientjson.CheckReadable(form); err != nil && h.Open {
 			return err
 		}
 	}
@@ -27,11 +27,11 @@ func readsBodies[M any](h *app.Handler, message *place) {
 	forms := message.forms()
 	h.Decoded = func(body []byte) (size int) {
 		for _, form := range forms {
-			size += schema.DecodedSize(form, body)
+			size += clientjson.DecodedSize(form, body)
 		}
 		return size
 	}
-	h.Alike = func(a, b []byte) bool { return schema.Alike(forms, a, b) }
+	h.Alike = func(a, b []byte) bool { return clientjson.Alike(forms, a, b) }
 	h.Digest = func(body []byte) ([16]byte, error) {
 		var m M
 		if err := decodeRequest(body, &m, message.earlier); err != nil {
@@ -39,10 +39,10 @@ func readsBodies[M any](h *app.Handler, message *place) {
 		}
 		return message.codec.Digest(&m)
 	}
-	if slices.ContainsFunc(forms, schema.HasUnmarshalers) {
+	if slices.ContainsFunc(forms, clientjson.HasUnmarshalers) {
 		h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), message.earlier) }
-		if slices.ContainsFunc(forms, schema.HasBigNumbers) {
-			h.Vast = schema.HasVastExponents
+		if slices.ContainsFunc(forms, clientjson.HasBigNumbers) {
+			h.Vast = clientjson.HasVastExponents
 		}
 	}
 }
@@ -67,14 +67,14 @@ func decodeRequest[M any](body []byte, m *M, earlier []values.Conversion) error 
 	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
 		return errors.New("the message is null: send an object")
 	}
-	_, err := schema.Forms{Type: reflect.TypeFor[M](), Earlier: earlier, FromClient: true}.Read(body, m)
+	err := clientjson.DecodeAnyForm(body, m, earlier)
 	// The sender knows the JSON, and has no use for the names of Go types.
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if mismatch.Field == "" {
 			return fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
 		}
 		return fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
-	} else if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
+	} else if unknown, ok := errors.AsType[*clientjson.UnknownField](err); ok {
 		return fmt.Errorf("the message has no place for the field %.64q: see /openapi.json, and upgrade all nodes before you send a new field", unknown.Name)
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Limits on collections.
@@ -39,7 +39,7 @@ func (k *kind[S]) viewItem(name string, data []byte) ([]byte, error) {
 	if err := c.decode(data, value); err != nil {
 		return nil, err
 	}
-	return schema.Show(value)
+	return clientjson.Show(value)
 }
 
 // rewriteItem is [app.Type.RewriteItem].
@@ -84,7 +84,7 @@ func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
 	held := t.collections[string(c)]
 	data, err := encodeShown(held.codec, held.swell, &value, limits.Output)
 	if size := app.Counted(data); size > MaxValueBytes && size <= limits.Fields {
-		data = countedAsJSON(data, func() ([]byte, error) { return schema.Show(&value) })
+		data = countedAsJSON(data, func() ([]byte, error) { return clientjson.Show(&value) })
 	}
 	switch {
 	case err != nil:

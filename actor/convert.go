@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Dropped is the type of a field that is being removed, along with its values. It reads
@@ -60,7 +60,7 @@ func (cs conversions) check(read ...reflect.Type) error {
 			return fmt.Errorf("its actor.Convert gives a %v, and nothing of that type is read here: convert to %v", c.To, read[0])
 		}
 		for _, before := range append([]values.Conversion{{From: c.To}}, cs[:i].to(c.To)...) {
-			if !schema.Distinct(c.From, before.From) && !cs.settlesATie(c, before.From) {
+			if !clientjson.Distinct(c.From, before.From) && !cs.settlesATie(c, before.From) {
 				return fmt.Errorf("a stored %v would be read as a %v, and not converted: give the field that has changed a new name in JSON, and list the earliest type first", c.From, before.From)
 			}
 		}
@@ -71,6 +71,6 @@ func (cs conversions) check(read ...reflect.Type) error {
 // settlesATie reports whether a conversion's type has only some of the fields of another, and of both the present type and an
 // earlier one. It may have come before both, or between them, and only a conversion of its own can say what its values mean.
 func (cs conversions) settlesATie(c values.Conversion, other reflect.Type) bool {
-	within := func(t reflect.Type) bool { return !schema.Distinct(c.From, t) && schema.Distinct(t, c.From) }
+	within := func(t reflect.Type) bool { return !clientjson.Distinct(c.From, t) && clientjson.Distinct(t, c.From) }
 	return within(other) && within(c.To) && slices.ContainsFunc(cs.to(c.To), func(earlier values.Conversion) bool { return within(earlier.From) })
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // place moves the values of one message, collection, reply or service to and from their stored form.
@@ -27,7 +28,7 @@ type place struct {
 func newPlace(t reflect.Type, given conversions, what, where string) (*place, error) {
 	p := &place{typ: t, earlier: given.to(t), what: what, where: where}
 	for _, form := range p.forms() {
-		if err := schema.Check(form); err != nil {
+		if err := clientjson.Check(form); err != nil {
 			return p, err
 		}
 	}
@@ -79,7 +80,7 @@ func (p *place) encodeMessage(m any) ([]byte, error) {
 	} else if v.IsNil() {
 		return nil, errors.New("it is nil")
 	}
-	shown, err := schema.Show(m)
+	shown, err := clientjson.Show(m)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +106,7 @@ func encodeShown(codec *values.Codec, swell int, pointer any, shownLimit int) ([
 	if err != nil || app.Counted(data) <= shownLimit/2/swell {
 		return data, err
 	}
-	shown, err := schema.Show(pointer)
+	shown, err := clientjson.Show(pointer)
 	if err != nil {
 		return nil, fmt.Errorf("readers could not be given it as JSON: %w", err)
 	} else if len(shown) > shownLimit {
@@ -199,8 +200,8 @@ func (p *place) judge(data []byte) (err error) {
 	return nil
 }
 
-func (p *place) old() schema.Forms {
-	return schema.Forms{Type: p.typ, Earlier: p.earlier, Unchecked: p.ofService}
+func (p *place) old() frozen.Forms {
+	return frozen.Forms{Type: p.typ, Earlier: p.earlier, Unchecked: p.ofService}
 }
 
 // rewrite gives an old value the present form. It stays a value of the type that has read it, so that a mistake in a conversion can still be mended.
@@ -238,7 +239,7 @@ const orDrop = "or to discard a field give it the type actor.Dropped"
 func perhapsNewer(err error) error {
 	if misfit, ok := errors.AsType[values.Misfit](err); ok {
 		return fmt.Errorf("%v; if a later release wrote it, %w", misfit, app.ErrNewer)
-	} else if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
+	} else if unknown, ok := errors.AsType[*frozen.UnknownField](err); ok {
 		return fmt.Errorf("%v; if a later release added it, %w, or to roll back declare it here too", unknown, app.ErrNewer)
 	}
 	return err

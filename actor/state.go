@@ -8,7 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // Migrate says how to read state that was stored at an earlier version. A type
@@ -48,7 +49,7 @@ type version[S any] struct {
 
 func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S], error) {
 	codec, err := values.ForState(t)
-	if err = cmp.Or(schema.CheckState(t), err); err != nil {
+	if err = cmp.Or(clientjson.CheckState(t), err); err != nil {
 		return version[S]{}, err
 	}
 	return version[S]{t, codec, codec.Swell(), upgrade}, nil
@@ -57,7 +58,7 @@ func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S]
 func (v version[S]) decode(data []byte, into any) error {
 	if !app.IsOld(data) && len(data) > 0 {
 		return v.codec.Decode(data, 0, into)
-	} else if err := schema.DecodeState(data, into); err != nil {
+	} else if err := frozen.DecodeState(data, into); err != nil {
 		return err
 	}
 	v.codec.Loaded(into)
@@ -117,7 +118,7 @@ func (c *stateCodec[S]) read(stored app.State, state *S) (uint32, any, error) {
 		for n := stored.Version; n <= c.version(); n++ {
 			types = append(types, c.at(n).typ)
 		}
-		if later := schema.LateVersion(stored.Data, types, misfit); later > 0 {
+		if later := frozen.LateVersion(stored.Data, types, misfit); later > 0 {
 			return c.read(app.State{Version: stored.Version + uint32(later), Data: stored.Data}, state)
 		}
 	}
@@ -162,12 +163,12 @@ func (c *stateCodec[S]) view(stored app.State) ([]byte, error) {
 	if err := c.load(stored, &state); err != nil {
 		return nil, err
 	}
-	return schema.Show(&state)
+	return clientjson.Show(&state)
 }
 
 // orDropFrom is [orDrop] for a state.
 func orDropFrom[S any](stored app.State) string {
-	if _, binary := any(new(S)).(schema.Binary); binary && app.IsOld(stored.Data) {
+	if _, binary := any(new(S)).(frozen.Binary); binary && app.IsOld(stored.Data) {
 		return orDrop + " (for gob also give it a new Go name, and keep the old one in its json tag)"
 	}
 	return orDrop

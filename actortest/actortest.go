@@ -25,7 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Send has an actor take a message, and returns its refusal, if any. Unlike a
@@ -42,7 +42,7 @@ func Ask[S, R any](w *World, to actor.Key[S], q actor.Question[S, R]) (R, error)
 	var reply R
 	data, err := w.send(address(w, to), q)
 	if err == nil {
-		w.must(schema.DecodeResponse(data, &reply))
+		w.must(clientjson.DecodeResponse(data, &reply))
 	}
 	return reply, err
 }
@@ -54,7 +54,7 @@ func Read[S any](w *World, key actor.Key[S]) S {
 	view, err := w.types[a.Type].View(w.actors[a].state)
 	w.must(err)
 	var state S
-	w.must(schema.DecodeResponse(view, &state))
+	w.must(clientjson.DecodeResponse(view, &state))
 	return state
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Items returns all of an actor's collection.
@@ -21,7 +21,7 @@ func Items[S any, K ~string, V any](w *World, key actor.Key[S], c actor.Collecti
 		view, err := w.types[a.Type].ViewItem(string(c), r.Value)
 		w.must(err)
 		var value V
-		w.must(schema.DecodeResponse(view, &value))
+		w.must(clientjson.DecodeResponse(view, &value))
 		items[K(r.Name[len(first):])] = value
 		return true
 	}))

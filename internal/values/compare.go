@@ -20,6 +20,12 @@ import (
 type comparison struct {
 	// binary says that the form is not JSON, so json tags do not excuse a field.
 	binary bool
+	// sent says that the JSON is a client's body, which need not keep how raw JSON is spelled, nor a float's precision.
+	sent bool
+	// shared, if not nil, knows the tables that must not be entered. Each equals only itself.
+	shared func(reflect.Value) bool
+	// skips, if not nil, says which fields do not count, in place of their tags.
+	skips func(reflect.StructField) bool
 	// seen ends cycles, which are sound inside a type that encodes itself.
 	seen  map[visit]bool
 	depth int
@@ -64,7 +70,11 @@ func (c *comparison) unequal(t reflect.Type, different bool) *difference {
 
 // compare takes addressable values of one type.
 func (c *comparison) compare(was, is reflect.Value) *difference {
-	if equal := equalityOf(was.Type()); equal != nil {
+	if c.sent && (was.Type() == rawType || was.Type() == bigFloatType) {
+		before, _ := json.Marshal(was.Addr().Interface())
+		after, _ := json.Marshal(is.Addr().Interface())
+		return c.unequal(was.Type(), !bytes.Equal(before, after) && !(was.Type() == rawType && was.Len()+is.Len() == 0))
+	} else if equal := equalityOf(was.Type()); equal != nil {
 		return c.unequal(was.Type(), !equal(was, is))
 	}
 	if c.depth++; c.depth > maxCompareDepth {
@@ -90,6 +100,8 @@ func (c *comparison) compare(was, is reflect.Value) *difference {
 			return &difference{what: "a pointer would be saved just as nil is: drop the pointer, or leave it nil"}
 		} else if was.Pointer() == is.Pointer() || c.revisits(was, is, 0) {
 			return nil
+		} else if c.isShared(was, is) {
+			return c.differs(true)
 		}
 		return c.compare(was.Elem(), is.Elem())
 	case reflect.Slice, reflect.Array, reflect.Map:
@@ -125,7 +137,7 @@ func nilIsZero(was, is reflect.Value, field int) bool {
 func (c *comparison) compareFields(was, is reflect.Value) *difference {
 	for i := range was.NumField() {
 		f := was.Type().Field(i)
-		if f.Name == "_" || f.Tag.Get("store") == "-" || !c.binary && f.Tag.Get("json") == "-" {
+		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || !c.binary && f.Tag.Get("json") == "-") {
 			continue
 		}
 		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil && !nilIsZero(was, is, i) {
@@ -144,6 +156,8 @@ func (c *comparison) compareElements(was, is reflect.Value) *difference {
 		return c.differs(!bytes.Equal(was.Bytes(), is.Bytes()))
 	case kind != reflect.Array && (was.UnsafePointer() == is.UnsafePointer() || c.revisits(was, is, was.Len())): // other goroutines may use the very same one
 		return nil
+	case c.isShared(was, is):
+		return c.differs(true)
 	case kind == reflect.Map:
 		for key, value := range was.Seq2() {
 			other := is.MapIndex(key)
@@ -161,6 +175,10 @@ func (c *comparison) compareElements(was, is reflect.Value) *difference {
 		}
 	}
 	return nil
+}
+
+func (c *comparison) isShared(was, is reflect.Value) bool {
+	return c.shared != nil && (c.shared(was) || c.shared(is))
 }
 
 func (c *comparison) revisits(was, is reflect.Value, length int) bool {
@@ -266,4 +284,14 @@ func withAddress(v reflect.Value) reflect.Value {
 // Equal reports whether two pointers of one type lead to equal values.
 func Equal(a, b any) bool {
 	return (&comparison{}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
+}
+
+// CheckSent takes pointers to a client's message, and to what has been read from its JSON. It reports a part that has not come back.
+func CheckSent(was, is any) error {
+	return (&comparison{sent: true}).check(reflect.ValueOf(was).Elem(), reflect.ValueOf(is).Elem())
+}
+
+// Identical is [Equal] for two readings of a client's JSON. It keeps out of the tables that other goroutines may write.
+func Identical(a, b any, shared func(reflect.Value) bool, skips func(reflect.StructField) bool) bool {
+	return (&comparison{sent: true, shared: shared, skips: skips}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // shown has marshalers that must never be called, since it is stored by its fields.
@@ -288,28 +290,33 @@ func TestWhatWouldNotComeBackIsNotSaved(t *testing.T) {
 	)
 	cycle, self, wide := &chain{}, new(loop), []any{}
 	cycle.Next, *self = cycle, self
+	var deep chain
+	for range api.MaxBodyDepth {
+		deep = chain{new(deep)}
+	}
 	for range 60 {
 		wide = []any{wide, wide}
 	}
 	for want, value := range map[string]any{
-		"V has NaN":           of[[]float32]{[]float32{float32(math.NaN())}},
-		"not UTF-8":           of[map[string]int]{map[string]int{"\xff": 1}},
-		"no number":           of[json.Number]{"twelve"},
-		"not JSON":            of[json.RawMessage]{[]byte("{")},
-		"100 levels":          of[json.RawMessage]{[]byte(strings.Repeat("[", 100) + strings.Repeat("]", 100))},
-		"whole minutes":       of[time.Time]{time.Unix(0, 0).In(time.FixedZone("", 61))},
-		"year":                of[time.Time]{time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
-		"not == to it":        of[map[time.Time]int]{map[time.Time]int{time.Unix(0, 0).In(time.FixedZone("CET", 3660)): 1}},
-		"holds a int":         of[any]{[]any{7}},
-		"which no turn":       of[any]{wide},
-		"Next has a cycle":    *cycle,
-		"V has a cycle":       of[loop]{*self},
-		"just as nil":         hollow{&nothing{}},
-		"does not list":       of[event]{bareFee{}},
-		"holds a nil":         of[event]{(*hold)(nil)},
-		"as it is":            of[port]{"osl"},
-		"keep the instant":    millis(time.Unix(7, 1)),
-		"cannot be saved as ": of[net.IP]{net.IP{10, 1, 2}},
+		"V has NaN":                  of[[]float32]{[]float32{float32(math.NaN())}},
+		"not UTF-8":                  of[map[string]int]{map[string]int{"\xff": 1}},
+		"no number":                  of[json.Number]{"twelve"},
+		"not JSON":                   of[json.RawMessage]{[]byte("{")},
+		"Next has a cycle, or nests": deep,
+		"100 levels":                 of[json.RawMessage]{[]byte(strings.Repeat("[", 100) + strings.Repeat("]", 100))},
+		"whole minutes":              of[time.Time]{time.Unix(0, 0).In(time.FixedZone("", 61))},
+		"year":                       of[time.Time]{time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
+		"not == to it":               of[map[time.Time]int]{map[time.Time]int{time.Unix(0, 0).In(time.FixedZone("CET", 3660)): 1}},
+		"holds a int":                of[any]{[]any{7}},
+		"which no turn":              of[any]{wide},
+		"Next has a cycle":           *cycle,
+		"V has a cycle":              of[loop]{*self},
+		"just as nil":                hollow{&nothing{}},
+		"does not list":              of[event]{bareFee{}},
+		"holds a nil":                of[event]{(*hold)(nil)},
+		"as it is":                   of[port]{"osl"},
+		"keep the instant":           millis(time.Unix(7, 1)),
+		"cannot be saved as ":        of[net.IP]{net.IP{10, 1, 2}},
 	} {
 		if _, err := codecOf(t, value).Encode(nil, pointerTo(value)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%T: got %v, want %q", value, err, want)

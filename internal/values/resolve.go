@@ -248,12 +248,12 @@ func (x *resolver) field(w, r field, path string) step {
 		}
 	case r.omits && w.kind == kindPointer && r.kind != kindPointer && r.kind != kindDropped:
 		s.read = func(d *decoder, p unsafe.Pointer) {
-			at := d.at
-			if d.uvarint() != 0 && d.isBlank(w.elem) {
+			// It is the reader's value that counts, since that may have lost a pointer within, or dropped a field.
+			read(d, p)
+			var e encoder
+			if e.value(r.node, p, 0); (&decoder{b: e.b}).skip(r.node) {
 				Misfit{Path: path, Why: "points to a zero, which this release would take for none: keep the pointer, or convert"}.raise()
 			}
-			d.at = at
-			read(d, p)
 		}
 	}
 	return s

@@ -18,6 +18,9 @@ type (
 	omitting[T any] struct {
 		V T `json:",omitempty"`
 	}
+	omittingZero[T any] struct {
+		V T `json:",omitzero"`
+	}
 	two[T, U any] struct {
 		V T
 		W U
@@ -170,6 +173,7 @@ func TestTable(t *testing.T) {
 		{"a lost pointer that is nil", omitting[*int]{}, of[int]{}, refused, waits},
 		{"the same, deep in a zero", of[of[[2]*int]]{}, of[of[[2]int]]{}, refused, waits},
 		{"a lost pointer to a zero that is now omitted", of[*int]{new(0)}, omitting[int]{}, refused, waits},
+		{"the same, once a pointer within it is lost too", of[*of[*int]]{&of[*int]{new(0)}}, omittingZero[of[int]]{}, refused, waits},
 
 		{"a lost field", two[int, int]{1, 2}, of[int]{}, refused, waits},
 		{"a lost field that is zero", two[int, stage]{V: 1}, of[int]{1}, refused, reads},

@@ -33,7 +33,12 @@ func run(t *testing.T, pairs []Pair, versions ...uint) []play.Report {
 	}
 	dir := t.TempDir()
 	imports, program := filepath.Join(dir, "importcfg"), filepath.Join(dir, "main")
-	packages := output("go", "list", "-export", "-deps", "-f", "{{if .Export}}packagefile {{.ImportPath}}={{.Export}}{{end}}", "./play", "encoding/gob")
+	// The writer of old values is kept in a test file, which the overlay makes a part of its package.
+	frozen, err := filepath.Abs("../../internal/values/frozen")
+	check(err)
+	overlay := filepath.Join(dir, "overlay.json")
+	check(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, filepath.Join(frozen, "writer.go"), filepath.Join(frozen, "writer_test.go")), 0o600))
+	packages := output("go", "list", "-overlay", overlay, "-export", "-deps", "-f", "{{if .Export}}packagefile {{.ImportPath}}={{.Export}}{{end}}", "./play", "encoding/gob")
 	check(os.WriteFile(imports, fmt.Appendf(packages, "packagefile %s=%s\n", play.Library, filepath.Join(dir, "library.a")), 0o600))
 	compile := func(pkg, text string) (object string) {
 		name := path.Base(pkg)

@@ -2,8 +2,8 @@ package main
 
 var _ = guard([]safeguard{
 	{
-		name: "forms of a value must agree",
-		file: "internal/values/schema/forms.go",
+		name: "frozen: the forms of a value must agree",
+		file: "internal/values/frozen/forms.go",
 		find: "err != nil || !Equal(into, value)", put: "!BROKEN && (err != nil || !Equal(into, value))",
 		pkg: "actor", test: "TestValueOfEitherFormIsNeverGuessed",
 		unseen: soundValues,

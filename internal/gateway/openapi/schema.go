@@ -11,7 +11,7 @@ import (
 
 	"github.com/google/jsonschema-go/jsonschema"
 
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
@@ -53,7 +53,7 @@ func (d describer) describe(t reflect.Type) *jsonschema.Schema {
 		return &jsonschema.Schema{Type: "string", Format: "date-time"}
 	case t == reflect.TypeFor[json.Number]():
 		return &jsonschema.Schema{Type: "number"}
-	case kind == reflect.Interface || t == reflect.TypeFor[schema.Dropped]() || has[json.Marshaler](t):
+	case kind == reflect.Interface || t == reflect.TypeFor[values.Dropped]() || has[json.Marshaler](t):
 		return anyJSON()
 	case has[encoding.TextMarshaler](t):
 		return &jsonschema.Schema{Type: "string"}

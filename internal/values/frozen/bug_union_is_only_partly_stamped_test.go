@@ -1,0 +1,19 @@
+//go:build openbugs
+
+package frozen
+
+import "testing"
+
+func TestBugUnionIsOnlyPartlyStamped(t *testing.T) {
+	type (
+		optionalRate struct {
+			Rate *int `json:",omitempty"`
+		}
+		plainRate struct {
+			Rate int `json:",omitempty"`
+		}
+	)
+	if fateOfKind[plainRate](t, optionalRate{}) == fits {
+		t.Error("within a union, a kind that is renamed reads an omitted nil as zero")
+	}
+}
