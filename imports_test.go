@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing"},
 	{"internal/transport/keys", "internal/admission"},
 	{"internal/values/gate"},
-	{"internal/values/schema"},
+	{"internal/values/clientjson", "internal/values/frozen"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},
 	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake"},

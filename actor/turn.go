@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Turn is one actor's handling of one message. It is valid until the handler
@@ -213,7 +213,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		if in.Stored { // an actor asked, whose sequel will read the reply back
 			out.Reply, err = k.program.replies[app.TypeOf(reply)].encodeMessage(reply)
 		} else {
-			out.Reply, err = schema.Show(reply)
+			out.Reply, err = clientjson.Show(reply)
 		}
 		if err != nil {
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)

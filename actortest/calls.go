@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // Provide says what is behind the services that the actors call, in place of
@@ -104,7 +104,7 @@ func (w *World) AnswerCall(c Call, answer any) {
 	if refusal, ok := answer.(*actor.Refusal); ok {
 		w.end(a, app.Result{Ending: app.Refused, Data: []byte(refusal.Reason)})
 	} else {
-		reply, err := schema.EncodeRequest(answer)
+		reply, err := clientjson.EncodeRequest(answer)
 		w.must(err)
 		result, err := w.serviceOf(a).Reply(reply)
 		w.must(err)

@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // maxTurns is how many turns may follow one another with the clock standing
@@ -123,7 +123,7 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
 	name, err := w.names.Message(w.types[to.Type].State, m)
 	w.must(err)
-	body, err := schema.EncodeRequest(m)
+	body, err := clientjson.EncodeRequest(m)
 	w.must(err)
 	if len(body) > limits.Body {
 		w.t.Fatalf("actortest: %q is %d bytes, and a node takes at most %d from a client", name, len(body), limits.Body)

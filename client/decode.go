@@ -8,7 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // outlineTries is how often a node's outlines are fetched for one answer. During a deploy, a
@@ -19,7 +19,7 @@ const outlineTries = 6
 // zero whose value the node keeps under another name: see package members.
 func decode[T any](ctx context.Context, c *Client, from ident.Actor, outline string, data []byte, into *T) error {
 	own := members.Of(reflect.TypeFor[T]())
-	if err := schema.DecodeResponse(data, into); err != nil || !own.Ambiguous(data) {
+	if err := clientjson.DecodeResponse(data, into); err != nil || !own.Ambiguous(data) {
 		return err
 	}
 	check := func(p *members.Program) error {

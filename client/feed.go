@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 const (
@@ -144,7 +144,7 @@ func changesOf[S any](page FeedPage) (Changes[S], error) {
 		change.Key, change.StatePosition, change.Ended = actor.Key[S](a.Key), uint64(a.StatePosition), a.Ended
 		if len(a.State) == 0 {
 			continue
-		} else if err := schema.DecodeResponse(a.State, &change.State); err != nil {
+		} else if err := clientjson.DecodeResponse(a.State, &change.State); err != nil {
 			return Changes[S]{}, fmt.Errorf("decoding the state of %s/%s: %w", a.Type, a.Key, err)
 		}
 	}

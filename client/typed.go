@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // ErrBadReply means that a question was applied and saved, but that its reply
@@ -65,7 +65,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	body, err := schema.EncodeRequest(m)
+	body, err := clientjson.EncodeRequest(m)
 	if err != nil {
 		return Message{}, fmt.Errorf("encoding the message %q: %w", name, err)
 	}

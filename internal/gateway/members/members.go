@@ -19,7 +19,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Outline has the names that a Go type's JSON may have, at any depth. Its first
@@ -60,7 +60,7 @@ func (d *describer) describe(t reflect.Type) int {
 	if i, known := d.at[t]; known {
 		return i
 	}
-	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[schema.Dropped]()}
+	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped]()}
 	d.at[t], d.parts = i, append(d.parts, p)
 	switch kind := t.Kind(); {
 	case has[json.Marshaler](t), has[json.Unmarshaler](t), has[encoding.TextMarshaler](t):

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/values/schema"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 type (
@@ -47,7 +47,7 @@ func TestAMovedFieldIsToldFromAnAddedOne(t *testing.T) {
 			Fees   []fee
 		}](), `{"Amount":900,"Fees":[]}`, `no field "cents"`},
 		{"renamed, with the old name dropped", outline[invoice](), outline[struct {
-			Cents  schema.Dropped
+			Cents  values.Dropped
 			Amount int
 			Fees   []fee
 		}](), `{"Amount":900,"Fees":[]}`, `no field "cents"`},
@@ -83,7 +83,7 @@ func TestMostAnswersNeedNoOutline(t *testing.T) {
 		invoice
 		When time.Time      `json:"when"`
 		More map[string]any `json:"more"`
-		Fax  schema.Dropped `json:"fax,omitzero"`
+		Fax  values.Dropped `json:"fax,omitzero"`
 	}
 	for _, data := range []string{
 		`{"Fees":[{"Kind":"toll"}],"more":{"any":{"thing":1}}}`,
