@@ -216,6 +216,9 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.Experimental.SpanPolicyFunc = endAtPartitions
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// But Pebble reads the bottom level's filters only if asked to. That makes a miss five times as fast while
+	// they fit in the cache, and every read two to four times as slow once they do not (journal/189).
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.Levels[0].BlockSize = 8 << 10
 	// A large row begins a block, however empty the last. Or to read its small neighbours would be to read it too.
 	o.Levels[0].BlockSizeThreshold = 1
