@@ -16,7 +16,7 @@ import (
 )
 
 // job is a message on its way to a turn. It has one of three sources, or is
-// an attempt, an order or a visit.
+// an attempt, an order or an errand.
 type job struct {
 	message string
 	body    []byte
@@ -60,8 +60,6 @@ type job struct {
 	attempt *attempt  // at the call that timer holds, or that order names; this job takes no turn
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
-
-	visit *journal.Visit // of the sweep; it takes no turn
 
 	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
 	errand func(*activation, *job) error

@@ -98,7 +98,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 	case a.idleAt != nil:
 		sh.rouse(a)
 	}
-	a.onlyVisited = a.onlyVisited && jobs[0].visit != nil
+	a.onlyVisited = a.onlyVisited && class == admission.Background
 	for _, j := range jobs {
 		j.to, j.held = a, sh.Memory.Claim(caller)
 		j.held.Set(j.cost())

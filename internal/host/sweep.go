@@ -21,9 +21,7 @@ type sweeper struct {
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
-	for _, job := range []*journal.SweepJob{journal.MailRowsJob()} {
-		s.sweeps = append(s.sweeps, sh.session.NewSweep(job, s.step))
-	}
+	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step)}
 	return s
 }
 
@@ -57,7 +55,8 @@ func (s *sweeper) try(visits []*journal.Visit) (again []*journal.Visit) {
 	var all sync.WaitGroup
 	all.Add(len(visits))
 	for i, v := range visits {
-		s.accept(v.Actor, admission.Background, &job{visit: v, done: func(_ api.Ack, err error) {
+		visit := func(a *activation, j *job) error { return a.receiveVisit(j, v) }
+		s.accept(v.Actor, admission.Background, &job{errand: visit, done: func(_ api.Ack, err error) {
 			outcomes[i] = err
 			all.Done()
 		}})
@@ -74,16 +73,16 @@ func (s *sweeper) try(visits []*journal.Visit) (again []*journal.Visit) {
 }
 
 // receiveVisit is the worker's part. The actor's next turn waits for it, as for any job.
-func (a *activation) receiveVisit(j *job) error {
+func (a *activation) receiveVisit(j *job, v *journal.Visit) error {
 	saved := make(chan error, 1)
 	a.whenSaved(func(err error) { saved <- err })
 	if <-saved != nil {
 		return journal.ErrEnded
-	} else if err := a.reserve(j, j.visit.Bytes); err != nil {
+	} else if err := a.reserve(j, v.Bytes); err != nil {
 		return err
 	}
 	answer := func() { a.shard.answer(j, api.Ack{}, nil) }
-	change, err := j.visit.Plan(a.journal)
+	change, err := v.Plan(a.journal)
 	if err != nil {
 		return err
 	} else if change == nil {

@@ -125,6 +125,6 @@ func (d *Draft) Append(done func(error)) {
 			b.entry.Waivers = append(b.entry.Waivers, d.waiver)
 		}
 		b.appends = append(b.appends, appended{d.rows, done})
-		return d.Weight() + d.carrySchemas(b)
+		return d.Weight() + d.carrySchemas(b) + d.reopenIfOld(b)
 	})
 }

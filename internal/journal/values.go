@@ -81,6 +81,7 @@ func eachSlot(m codec.Message, visit func(slot)) {
 		visit(slot{data: &m.Body, role: roleMessage, name: m.Message})
 		visit(slot{data: &m.Request, role: roleRequest, service: m.Service})
 		replied(m.Result, m.Message)
+		replied(m.Call.GetStop(), m.Message)
 	case *pb.Mail:
 		if m.Ending == 0 {
 			visit(slot{data: &m.Body, role: roleMessage, name: m.Message})

@@ -78,6 +78,10 @@ func mortal(p sandbox.Program, kill func()) sandbox.Program {
 			defer catch(&err)
 			return original.ViewItem(collection, value)
 		}
+		typ.RewriteState = func(s app.State) (_ app.State, err error) {
+			defer catch(&err)
+			return original.RewriteState(s)
+		}
 		typ.Handlers = map[string]*app.Handler{}
 		for message, original := range original.Handlers {
 			handler := *original

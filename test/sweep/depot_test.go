@@ -37,7 +37,7 @@ type (
 		Seal  seal
 	}
 
-	// seal takes a moment to read, so that a sweep lasts long enough to be disturbed.
+	// seal is slow to read for half of the crates, so that a sweep lasts long enough to be disturbed.
 	seal struct{ text string }
 )
 
@@ -50,7 +50,11 @@ func (s *seal) UnmarshalText(text []byte) error {
 	return nil
 }
 
-var onSeal = func(string) { time.Sleep(100 * time.Millisecond) }
+var onSeal = func(text string) {
+	if odd := text[len(text)-1]%2 == 1; odd && time.Now().Before(mended) {
+		time.Sleep(2 * time.Second)
+	}
+}
 
 const (
 	lines actor.Collection[crate, string, line] = "lines"

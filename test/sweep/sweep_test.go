@@ -237,13 +237,13 @@ func (c *curse) UnmarshalText(text []byte) error {
 }
 
 func TestWhatCannotBeReadIsListedAndKeptForALaterBuild(t *testing.T) {
-	for cause, bad := range map[string]actor.Definition{"Origin": actor.Define[namedRelic]("relic"), "process": actor.Define[cursedRelic]("relic"), "has no state/1": actor.Define[relic]("antique")} {
+	for cause, bad := range map[string]actor.Definition{"Origin": actor.Define[namedRelic]("relic"), "crash": actor.Define[cursedRelic]("relic"), "has no state/1": actor.Define[relic]("antique")} {
 		t.Run(cause, func(t *testing.T) {
 			inWorld(t, bad, func(w *world) {
 				w.Mortal = true
 				w.upgrade()
-				if deaths := w.Supervise(2 * time.Minute); deaths > 3 {
-					w.t.Errorf("nodes have died %d times", deaths)
+				if w.deaths += w.Supervise(2 * time.Minute); w.deaths > 3 {
+					w.t.Errorf("nodes have died %d times", w.deaths)
 				}
 				w.awaitAllButTheAnswer(relics)
 				w.freeTheAnswer()
@@ -275,4 +275,27 @@ func TestWhatCannotBeReadIsListedAndKeptForALaterBuild(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Commits are slow, so that some of the sweep's visits come between a turn and its commit.
+func TestSweepDoesNotUndoATurnThatIsNotYetSaved(t *testing.T) {
+	inWorld(t, relicType, func(w *world) {
+		w.Net.SetConditions(memnet.Conditions{Delay: 40 * time.Millisecond})
+		fees := map[int]int{}
+		var senders sync.WaitGroup
+		for i := range crates {
+			fees[i] = 1
+			senders.Go(func() {
+				time.Sleep(time.Duration(i) * 20 * time.Millisecond)
+				w.send(fmt.Sprint("crate/", i, "/fee"), "fee", `{"Line": "000"}`)
+			})
+		}
+		w.upgrade()
+		senders.Wait()
+		w.awaitAllButTheAnswer(0)
+		w.Net.SetConditions(memnet.Conditions{})
+		w.freeTheAnswer()
+		w.await("the sweep's end", w.swept)
+		w.finish(fees)
+	})
 }

@@ -49,6 +49,7 @@ type world struct {
 	bank     teller
 	services []actor.Provider
 	migrated atomic.Int64
+	deaths   int // by package fatal
 	through  *memcluster.Node
 }
 
@@ -84,7 +85,7 @@ func (w *world) add() *memcluster.Node {
 	services, err := actor.Services(w.services...)
 	w.Must(err)
 	n := w.Add()
-	n.Config.Services = services
+	n.Config.Services, n.Config.TurnTimeout = services, 30*time.Second
 	n.Tune = func(e *env.Env) { e.Log = slog.New(slog.DiscardHandler) } // the depot's handlers and bank fail all the time
 	return n
 }
@@ -158,7 +159,7 @@ func get[T any](w *world, path string) (value T) {
 			w.Must(json.Unmarshal(body, &value))
 			return value
 		}
-		time.Sleep(time.Second)
+		w.deaths += w.Supervise(time.Second)
 	}
 	w.t.Fatalf("%s: %d %s", path, status, body)
 	return value
@@ -166,7 +167,7 @@ func get[T any](w *world, path string) (value T) {
 
 func (w *world) await(what string, done func() bool) {
 	w.t.Helper()
-	for deadline := time.Now().Add(8 * time.Minute); !done(); time.Sleep(500 * time.Millisecond) {
+	for deadline := time.Now().Add(8 * time.Minute); !done(); w.deaths += w.Supervise(time.Second) {
 		if time.Now().After(deadline) {
 			w.t.Fatalf("waited in vain for %s; the sweep stands at %+v, and has left %+v", what, w.report(), w.leftovers())
 		}

@@ -1,0 +1,62 @@
+package main
+
+const noOldValues = "its clusters have no values of an earlier release"
+
+var _ = guard([]safeguard{
+	{
+		name: "schema's row with its first use",
+		file: "internal/journal/schemas.go",
+		find: "known.saved[at/64]&(1<<(at%64)) != 0 {", put: "known.saved[at/64]&(1<<(at%64)) != 0 || BROKEN {",
+		test:   "TestBackupHasEachValuesSchema",
+		unseen: "the checker would see only a value that waits",
+	},
+	{
+		name: "schema's row is counted on only once committed",
+		file: "internal/journal/schemas.go",
+		find: "if row := b.entry.SliceRows[i];", put: "if BROKEN { known.saved[at/64] |= 1 << (at % 64) }; if row := b.entry.SliceRows[i];",
+		test:   "TestSchemaOfADroppedOrLostTurnIsNotCountedOn",
+		unseen: "one host's entries reach the log in order",
+	},
+	{
+		name: "delta from the state as it is stored",
+		file: "internal/journal/state.go",
+		find: "whole != nil && a.parted", put: "whole != nil && a.parted && !BROKEN",
+		test:   "TestLargeStateChangesByDeltasAcrossSchemas",
+		unseen: "a delta seldom copies from a state's last bytes",
+	},
+	{
+		name: "sweep waits for unsaved turns",
+		file: "internal/host/sweep.go",
+		find: "a.whenSaved(func(err error) { saved <- err })", put: "if BROKEN { saved <- nil } else { a.whenSaved(func(err error) { saved <- err }) }",
+		pkg: "test/sweep", test: "TestSweepDoesNotUndoATurnThatIsNotYetSaved",
+		unseen: noOldValues,
+	},
+	{
+		name: "sweep brings no trimmed mail back",
+		file: "internal/journal/machine.go",
+		find: "case w.Replaces:", put: "case w.Replaces && !BROKEN:",
+		test:   "TestSweepDoesNotBringBackMailThatWasTrimmedMeanwhile",
+		unseen: noOldValues,
+	},
+	{
+		name: "old value reopens its slice",
+		file: "internal/journal/old_values.go",
+		find: "!d.keepsOld || d.sweeps", put: "!d.keepsOld || d.sweeps || BROKEN",
+		test:   "TestOldMailThatIsParkedAfterTheSweepIsRewritten",
+		unseen: noOldValues,
+	},
+	{
+		name: "sweep does not close a slice that was reopened",
+		file: "internal/journal/sweep_progress.go",
+		find: "if !p.touched[changed[0]] {", put: "if !p.touched[changed[0]] || BROKEN {",
+		test:   "TestRowWrittenBehindTheSweepReopensItsSlice",
+		unseen: noOldValues,
+	},
+	{
+		name: "recovery takes back that the sweep has ended",
+		file: "internal/cluster/placement/swept.go",
+		find: "for _, s := range t.Shards {", put: "for _, s := range t.Shards { if BROKEN { break }",
+		test:   "TestOnlyARecoveryTakesBackThatTheSweepHasEnded",
+		unseen: noOldValues,
+	},
+})
