@@ -161,7 +161,7 @@ func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Clust
 	var v api.Vitals
 	_ = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
 	gap := "\n"
-	if sweep := v.Sweep(); sweep != (api.SweepReport{}) {
+	if sweep := v.Sweep(); cluster.Sweeping || sweep != (api.SweepReport{}) {
 		fmt.Fprintf(w, "\n%s See `keelhaul sweep`.\n", describeSweep(cluster.Sweeping, sweep))
 	}
 	for _, n := range cluster.Nodes {

@@ -37,8 +37,6 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 		return false, j.errand(a, j)
 	case j.attempt != nil:
 		return false, a.noteAttempt(j)
-	case j.visit != nil:
-		return false, a.receiveVisit(j)
 	default:
 		owed, err = a.screenTimer(j, now)
 	}
