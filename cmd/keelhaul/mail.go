@@ -22,6 +22,8 @@ type forgottenMail struct {
 	Uncounted bool            `json:"uncounted"`
 	Mail      []api.Forgotten `json:"mail"`
 	More      bool            `json:"more"` // than Mail has
+	// Parked counts the messages that are parked for each kind.
+	Parked map[string]int `json:"parked"`
 }
 
 func (m *forgottenMail) add(f api.Forgotten, limit int) {
@@ -38,22 +40,45 @@ func (m *forgottenMail) add(f api.Forgotten, limit int) {
 	}
 }
 
-func (m *forgottenMail) writeCounts(w io.Writer) {
+func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 	untraced := fmt.Sprint(m.Untraced)
 	if m.Uncounted {
-		untraced += " or more"
+		untraced = "unknown"
 	}
-	row(w, "Traced:", m.Traced, "applied, and forgotten by the sender; an equal repeat is dropped, and a possible one parked")
-	row(w, "Untraced:", untraced, "likewise, but a repeat would not be known, so all mail of recovered shards is parked")
-	row(w, "Lost:", m.Lost, "forgotten by the receiver, and not sent again")
+	row(w, "KIND", "FORGOTTEN", "PARKED FOR IT", "MEANING")
+	if traced {
+		row(w, api.Traced, m.Traced, m.Parked[api.Traced], "applied, and forgotten by its sender; an equal repeat is dropped, and a possible one parked")
+	}
+	row(w, api.Untraced, untraced, m.Parked[api.Untraced], "applied, but a repeat would not be known; all mail of recovered shards is parked")
+	row(w, api.Lost, m.Lost, m.Parked[api.Lost], "forgotten by its receiver, and not sent again")
+}
+
+// countDoubts counts the parked messages that may be repeats.
+func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
+	counts := map[string]int{}
+	for after := ""; ; {
+		var page api.StuckList
+		err := c.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page)
+		for _, m := range page.Messages {
+			if m.Doubt != "" {
+				counts[m.Doubt]++
+			}
+		}
+		if after = page.Next; after == "" || err != nil {
+			return counts, err
+		}
+	}
 }
 
 // forgotten reads all pages, or with a release takes them off the list.
 func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int) (*forgottenMail, error) {
-	all := &forgottenMail{Mail: []api.Forgotten{}}
+	parked, err := c.countDoubts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := &forgottenMail{Mail: []api.Forgotten{}, Parked: parked}
 	for after := ""; ; {
 		var page api.ForgottenList
-		var err error
 		if release == nil {
 			err = c.get(ctx, "/v1/mail?after="+url.QueryEscape(after), &page)
 		} else {
@@ -83,11 +108,11 @@ func (c *cli) mailCommand() *cobra.Command {
 				return err
 			}
 			return c.print(all, func(w io.Writer) {
-				if len(all.Mail) == 0 {
+				if len(all.Mail)+len(all.Parked) == 0 {
 					fmt.Fprintln(w, "No mail is forgotten.")
 					return
 				}
-				all.writeCounts(w)
+				all.writeCounts(w, true)
 				fmt.Fprintln(w)
 				row(w, "KIND", "FROM", "TO", "MESSAGE", "COUNT")
 				for _, f := range all.Mail {
@@ -131,10 +156,11 @@ list, so its repeats are still dropped or parked. Without --yes, this only count
 			}
 			if !order.Traced {
 				all.Traced = 0
+				delete(all.Parked, api.Traced)
 			}
 			if err := c.print(all, func(w io.Writer) {
-				fmt.Fprintln(w, map[bool]string{true: "Released. These are off the list:", false: "A release takes these off the list:"}[yes])
-				all.writeCounts(w)
+				fmt.Fprintln(w, map[bool]string{true: "Released. What was parked for this is applied within seconds:", false: "A release applies what is parked for this:"}[yes])
+				all.writeCounts(w, order.Traced)
 			}); err != nil || yes {
 				return err
 			}

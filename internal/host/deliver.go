@@ -131,20 +131,20 @@ func (j *job) piece() journal.Piece {
 }
 
 // doubts says why mail is in doubt, as an operator is told.
-var doubts = map[pb.Doubt]string{
-	pb.Doubt_LISTED_ROOT: "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
-		"see `keelhaul mail` and this actor's history, and skip it if it is a repeat, or retry it if it is news",
-	pb.Doubt_UNTRACED: "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
-		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`",
-	pb.Doubt_BEHIND_GAP: "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
-		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through",
+var doubts = map[pb.Doubt]struct{ kind, reason string }{
+	pb.Doubt_LISTED_ROOT: {api.Traced, "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
+		"see `keelhaul mail` and this actor's history, and skip it if it is a repeat, or retry it if it is news"},
+	pb.Doubt_UNTRACED: {api.Untraced, "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
+		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
+	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
+		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through"},
 }
 
 // parkDoubtful parks mail that only a person can tell from a repeat.
 func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
-	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt]
+	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt].reason
 	sh.complaint.Do(func() {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})

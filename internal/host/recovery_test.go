@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -659,5 +660,76 @@ func TestScanMissesNoLateDelivery(t *testing.T) {
 		s.relayInherited(1, "late")
 		s.play("a")
 		s.want("after the late deliveries", "x")
+	})
+}
+
+// Nothing is left of such a recovery but the shard's epoch. A restore moves that on too, and casts no doubt.
+func TestMailOfAShardThatWasRecoveredBeforeTheUpgradeWaitsForARelease(t *testing.T) {
+	for epoch, before := range map[uint32]string{1: "x", api.RecoveriesPerRestore: "x y", api.RecoveriesPerRestore + 1: "x"} {
+		t.Run(fmt.Sprint("epoch ", epoch), func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: y")
+				s.receive(s.at("0other"), s.at("1"), &pb.Mail{Number: 1, Ending: uint32(app.Replied), Exchange: "late"})
+				s.Must(<-s.post(s.at("1"), "task", "x", task{t.Name(), "x"}))
+				s.mu.Lock()
+				s.all[shop].desc.Epoch = epoch - 1
+				s.mu.Unlock()
+				s.recover(replica{shop, [][]byte{codec.Encode(&pb.Entry{Fence: &pb.Fence{AtLeast: uint64(epoch) * api.TokensPerRecovery}})}})
+				s.play("a")
+				s.failOver(shop)
+				time.Sleep(time.Minute)
+				s.want("before the release", before)
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				time.Sleep(5 * time.Second)
+				s.want("after it", "x y")
+			})
+		})
+	}
+}
+
+// Mail from before the upgrade has no root, and gives what comes of it one. That is the same if the
+// mail comes again. It says nothing if the shard has gone back so far that a client's message may.
+func TestWorkFromBeforeTheUpgradeIsTracedFromThereOn(t *testing.T) {
+	for _, sinceTheUpgrade := range []bool{true, false} {
+		t.Run(fmt.Sprint(sinceTheUpgrade), func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x")
+				survivor := s.copyOf(shop)
+				if !sinceTheUpgrade {
+					survivor.entries = [][]byte{codec.Encode(&pb.Entry{Fence: new(pb.Fence)})}
+				}
+				inherited := func() {
+					time.Sleep(time.Second)
+					s.receive(s.at("2"), s.at("0"), &pb.Mail{Number: 1, Message: "task", Body: fmt.Appendf(nil, `{"Story":%q,"Name":"a"}`, t.Name())})
+					time.Sleep(time.Second)
+				}
+				inherited()
+				if s.recover(survivor); sinceTheUpgrade {
+					inherited()
+					s.wantParked(0)
+				} else {
+					s.play("a")
+					s.wantParked(1)
+				}
+				s.want("after the repeat", "x")
+			})
+		})
+	}
+}
+
+func TestReleaseDoesNotOutlastTheNextRecovery(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.recover(s.copyOf(ledger))
+		time.Sleep(time.Second)
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		s.set("x: pay; b: beat>tick; tick: x")
+		s.play("b")
+		survivor := s.copyOf(ledger)
+		time.Sleep(6 * time.Second)
+		s.recover(survivor)
+		time.Sleep(10 * time.Second)
+		if parked := s.wantParked(1); parked[0].Doubt != api.Lost {
+			s.t.Errorf("%+v is parked", parked)
+		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-const KindReceipt = byte(kindReceipt)
+const KindReceipt, KindSent, KindErasure = byte(kindReceipt), byte(kindSent), byte(kindErasure)
 
 // GrowOlder adds to the shard's age. Nothing else may use the session meanwhile.
 func (s *Session) GrowOlder(by time.Duration) { s.bornAge += by }

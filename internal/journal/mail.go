@@ -148,7 +148,7 @@ func (a *Actor) DoubtOver(from string, number uint64) (bool, error) {
 	if _, err := a.lookup(kindReceived, from, &count); count.Doubt == pb.Doubt_NO_DOUBT || count.ParkedNumber != number {
 		return false, err
 	}
-	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.scan().GetReleased(), nil
+	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.released(), nil
 }
 
 // Readmit drops the parked copy of a piece, so that its sender delivers it anew.

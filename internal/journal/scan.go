@@ -33,6 +33,9 @@ const scanRetry = 250 * time.Millisecond
 
 func (s *Session) scan() *pb.Scan { return s.meta.Load().Scan }
 
+// released reports whether an operator has released the shard's mail since its last recovery.
+func (s *Session) released() bool { return s.scan().GetReleased() && s.scan().Epoch == s.desc.Epoch }
+
 // scanned reports whether a shard has listed all the mail that it has sent and forgotten.
 func scanned(meta *pb.Meta, epoch uint32) bool {
 	return meta.Scan == nil || meta.Scan.Epoch == epoch && meta.Scan.Stage != pb.Scan_PIECES
@@ -111,7 +114,7 @@ func (sc Scanner) endStage(step *pb.ScanStep) {
 		}
 		scan.Inherited, scan.Unscanned = false, false
 	}
-	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > pb.Scan_LOSSES {
+	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > pb.Scan_LOSSES || scan.Released {
 		scan.Stage = pb.Scan_DONE
 	}
 }

@@ -122,4 +122,18 @@ var _ = guard([]safeguard{
 		pkg: "test/memcluster", test: "TestForgottenMailIsKnownAfterARestore",
 		unseen: noForcedRecovery,
 	},
+	{
+		name: "mail of a shard that was recovered before the upgrade is parked",
+		file: "internal/journal/scan.go",
+		find: "if scan.Unscanned {", put: "if !BROKEN && scan.Unscanned {",
+		pkg: "internal/host", test: "TestMailOfAShardThatWasRecoveredBeforeTheUpgradeWaitsForARelease",
+		unseen: "it never upgrades",
+	},
+	{
+		name: "and of one that goes back to before it",
+		file: "internal/journal/scan.go",
+		find: "&& scan.Inherited {", put: "&& !BROKEN && scan.Inherited {",
+		pkg: "internal/host", test: "TestWorkFromBeforeTheUpgradeIsTracedFromThereOn",
+		unseen: "it never upgrades",
+	},
 })

@@ -19,6 +19,8 @@ type Stuck struct {
 	Node     string         `json:"node"`    // where that was
 	TimeMs   int64          `json:"time_ms"` // when it was parked or refused
 	Tries    int            `json:"tries,omitempty"`
+	// Doubt is set for mail that has not failed, but may be a repeat. It is the kind of [Forgotten] mail that it is parked for.
+	Doubt string `json:"doubt,omitempty"`
 	// Lists leave these out.
 	Body   json.RawMessage `json:"body,omitempty"`
 	Result *Resumed        `json:"result,omitempty"`

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+func TestMailIsCountedOverAllPagesAndReleasedOnlyWithYes(t *testing.T) {
+	var releases atomic.Int64
+	url := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		first := r.URL.Query().Get("after") == ""
+		if r.Method == http.MethodPost {
+			first = releases.Add(1) == 1
+		}
+		switch {
+		case r.URL.Path == "/v1/parked":
+			_, _ = io.WriteString(w, `{"messages": [{"doubt": "untraced"}, {"doubt": "untraced"}, {}]}`)
+		case first:
+			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "from": "a/\u001b", "to": "b/1", "count": 3}], "next": "n"}`)
+		default:
+			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "count": 4}, {"kind": "lost", "count": 5}]}`)
+		}
+	})
+	expect(t, "--url "+url+" mail --limit 1", exitOK, `untraced +7 +2 .*lost +5 +0 [^\x1b]*raise --limit`)
+	expect(t, "--url "+url+" mail release", exitUsage, `again with --yes`)
+	if releases.Load() > 0 {
+		t.Fatal("mail was released without --yes")
+	}
+	expect(t, "--url "+url+" mail release --yes", exitOK, `Released.*untraced +7 +2 `)
+	if releases.Load() != 2 {
+		t.Errorf("%d of 2 pages were released", releases.Load())
+	}
+}
+
+func TestNoMailIsReleasedWhileAShardScans(t *testing.T) {
+	url := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			t.Error("some was")
+		}
+		failing(api.CodeUnavailable)(w, r)
+	})
+	expect(t, "--url "+url+" --timeout 200ms mail release --yes", exitUnavailable, `scripted`)
+}
