@@ -203,7 +203,7 @@ func (d *diagnosis) work() {
 	}
 	if parked > 0 {
 		d.add("parked", api.Warning, nil, fmt.Sprintf("Parked after failing repeatedly: %s.", count(parked, "message")),
-			"Later mail from the same sender waits. See `keelhaul parked`; mend the handler and deploy, or skip the message.")
+			"Later mail from the same sender waits. See `keelhaul parked`; mend the handler and deploy, or skip the message. After a forced recovery, see `keelhaul mail` too.")
 	}
 	d.crashes()
 	d.mailBacklogs()
