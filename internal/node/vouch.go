@@ -33,7 +33,9 @@ func (c cluster) Vouch() error {
 
 // VouchAll goes through the cluster's own network, since an operator may reach only a load balancer.
 func (c cluster) VouchAll(ctx context.Context, request api.VouchAll) api.Vouchers {
-	nodes := slices.DeleteFunc(c.life.members.View().Members(), func(m membership.Member) bool { return !m.Enrolled() })
+	nodes := slices.DeleteFunc(c.life.members.View().Members(), func(m membership.Member) bool {
+		return !m.Enrolled() || c.History().Differs(m.History)
+	})
 	question, _ := json.Marshal(request) // a plain struct
 	answers := make([]api.Voucher, len(nodes))
 	var asking sync.WaitGroup

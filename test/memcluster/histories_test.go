@@ -261,7 +261,7 @@ func TestTokensAbove(t *testing.T) {
 		if status, body := twinsAsk(c, n, "POST", "/v1/cluster/recover", "", fmt.Sprintf(`{"tokens_above": %d}`, 1<<53-1)); status != http.StatusBadRequest {
 			t.Errorf("a token that leaves no room gets %d %s", status, body)
 		}
-		const above = 1<<53 - 1<<45
+		const above = api.MaxTokensAbove
 		if plan := recoverWith(t, c, n, api.Recover{TokensAbove: above}); len(plan.Shards) > 0 || plan.Directory || plan.TokenFloor <= above {
 			t.Errorf("the plan is %+v", plan)
 		}

@@ -53,7 +53,7 @@ func (s *Survey) Plan(request api.Recover, now time.Time) (*Plan, error) {
 	}
 	var err error
 	p.floor, err = TokenFloor(now, known)
-	return p, cmp.Or(err, p.checkSeatless(), p.checkVersions(), p.checkDoubted(), p.checkForks(), p.checkRestoring())
+	return p, cmp.Or(api.CheckTokensAbove(request.TokensAbove), err, p.checkSeatless(), p.checkVersions(), p.checkDoubted(), p.checkForks(), p.checkRestoring())
 }
 
 func conflict(format string, args ...any) error { return api.Errorf(api.CodeConflict, format, args...) }
@@ -158,7 +158,7 @@ func (p *Plan) checkRestoring() error {
 // Describe is the plan as an operator sees it. Its Confirm changes with what would be lost or given up.
 func (p *Plan) Describe() api.Recovery {
 	t, request := p.Next, p.request
-	if len(p.Rescues) == 0 && request.TokensAbove <= t.Descent.TokenFloor {
+	if len(p.Rescues) == 0 && request.TokensAbove < max(t.Descent.TokenFloor, 1) {
 		return api.Recovery{}
 	}
 	plan := api.Recovery{

@@ -16,15 +16,15 @@ const (
 
 	// TokensPerSecond is more fences than any shard goes through.
 	TokensPerSecond = 1 << 20
-	// MaxKnownToken is the highest that a floor can be put above. It leaves a million recoveries below 2^53.
-	MaxKnownToken = 1<<53 - 1<<40
+	// lastFloor leaves a thousand seconds' worth below 2^53.
+	lastFloor = 1<<53 - 1<<30
 )
 
 // TokenFloor is where the tokens of every shard begin after a recovery or a restore. It is above those that
 // followed the known ones, and above those of any recovery that is not known if that was earlier by the clocks.
 func TokenFloor(now time.Time, known ident.Token) (ident.Token, error) {
-	if known > MaxKnownToken {
-		return 0, api.Errorf(api.CodeInvalid, "tokens stay below 2^53, so they cannot be put above %d; the most is %d", known, ident.Token(MaxKnownToken))
+	if known > lastFloor {
+		return 0, api.Errorf(api.CodeInvalid, "tokens stay below 2^53, and there is no room above %d", known)
 	}
 	seconds := now.Unix() - time.Date(tokenYear, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
 	byDate := api.DatedTokens + ident.Token(min(max(seconds, 0), lastSecond))*TokensPerSecond

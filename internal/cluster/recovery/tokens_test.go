@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -23,9 +24,9 @@ func TestTokenFloor(t *testing.T) {
 	}
 	for _, year := range []int{1, 1970, 2027, 2200, 100_000} {
 		floor(now.AddDate(year-now.Year(), 0, 0), 0)
-		floor(now.AddDate(year-now.Year(), 0, 0), MaxKnownToken)
+		floor(now.AddDate(year-now.Year(), 0, 0), floor(now, api.MaxTokensAbove)) // the highest that an operator may name bars no later recovery
 	}
-	if _, err := TokenFloor(now, MaxKnownToken+1); err == nil {
+	if _, err := TokenFloor(now, 1<<53-1); err == nil {
 		t.Error("a token that leaves no room is taken")
 	}
 }
