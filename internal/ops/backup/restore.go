@@ -118,6 +118,9 @@ func recoveriesAfter(n uint32, above ident.Token) uint32 {
 // found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
 // It returns the name that the nodes know the restore by.
 func (t Target) found(ctx context.Context, m *Manifest) (name string, err error) {
+	if err := api.CheckTokensAbove(t.TokensAbove); err != nil {
+		return "", err
+	}
 	highest, recoveries := t.TokensAbove, uint32(0)
 	for _, s := range m.Shards {
 		highest, recoveries = max(highest, s.Token), max(recoveries, s.Recoveries)
