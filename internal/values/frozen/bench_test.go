@@ -1,107 +1,92 @@
-package frozen
+package frozen_test
 
 import (
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/values"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
-// shipment has the fields of Parcelwise's.
-type shipment struct {
-	Events         int64  `json:"events"`
-	Status         string `json:"status"`
-	Fees           int64  `json:"fees"`
-	FeesCents      int64  `json:"fees_cents"`
-	PaidCents      int64  `json:"paid_cents"`
-	DeadlinesFired int64  `json:"deadlines_fired"`
+func shipmentOf(size int) *freight.Shipment {
+	s := &freight.Shipment{Events: 1234, Status: "out_for_delivery", Fees: 12, FeesCents: 10800, PaidCents: 9900, DeadlinesFired: 1}
+	for i := range int64(size / 100) {
+		s.Manifest = append(s.Manifest, freight.Line{Marks: fmt.Sprintf("ACME-%06d", i), Goods: "bicycle frames", Pieces: 1 + i%40, Grams: 12500 + i, ValueCents: 189900 + i})
+	}
+	return s
 }
 
-// BenchmarkTurn reads and writes a state, as each turn does: with no checks, with those
-// that its type calls for, and with all of them.
-func BenchmarkTurn(b *testing.B) {
-	type scan struct {
-		At    time.Time
-		Place string
-		Kilos float64
+// BenchmarkOldAgainstNew saves and reads values as encoding/json alone does, as cluster version 10 did, and as package values does.
+func BenchmarkOldAgainstNew(b *testing.B) {
+	type (
+		scan struct {
+			At    time.Time
+			Place string
+			Kilos float64
+			Grade oldStage
+		}
+		voyage struct {
+			Scans  []scan
+			Total  *big.Int
+			ByPort map[string]int64
+		}
+		charge struct {
+			Shipment string `json:"shipment"`
+			Cents    int64  `json:"cents"`
+		}
+	)
+	mixed := &voyage{Total: big.NewInt(1e15), ByPort: map[string]int64{}}
+	for i := range 20 {
+		mixed.Scans = append(mixed.Scans, scan{At: time.Unix(1.8e9+int64(i), 0).UTC(), Place: "Rotterdam", Kilos: 12.5, Grade: oldStage(i % 2)})
+		mixed.ByPort[fmt.Sprint("port", i)] = int64(i)
 	}
-	one := shipment{1234, "out_for_delivery", 12, 10800, 9900, 1}
-	many, scans := map[string]shipment{}, []scan{}
-	for i := range 100 {
-		many[fmt.Sprint("box", i)] = one
-		scans = append(scans, scan{time.Unix(int64(i), 0).UTC(), "Rotterdam", 12.5})
-	}
-	benchmarkTurn(b, "shipment", one)
-	benchmarkTurn(b, "100 shipments", many)
-	benchmarkTurn(b, "100 shipments and a nil", struct {
-		Many map[string]shipment
-		None []string
-	}{Many: many})
-	benchmarkTurn(b, "100 scans", scans)
-	benchmarkTurn(b, "marshaler", of[wrapped]{wrapped{900, "duty"}})
+	compareForms(b, "shipment", shipmentOf(0), true)
+	compareForms(b, "2kB", shipmentOf(2000), true)
+	compareForms(b, "64kB", shipmentOf(64000), true)
+	compareForms(b, "2kB-words", mixed, true)
+	compareForms(b, "mail", &charge{"box-0001234", 900}, false)
 }
 
-func benchmarkTurn[T any](b *testing.B, name string, state T) {
-	everything := *schemaOf(reflect.TypeFor[T]())
-	everything.traits = traits{true, true, true, true, true, true, true, true, true}
-	data, _ := json.Marshal(state)
+func compareForms[T any](b *testing.B, name string, value *T, state bool) {
+	codec, err := values.For(reflect.TypeFor[T]())
+	if err != nil {
+		b.Fatal(err)
+	}
 	for _, way := range []struct {
-		name   string
-		decode func([]byte, any) error
-		encode func(any) ([]byte, error)
+		name string
+		save func(any) ([]byte, error)
+		read func([]byte, any) error
 	}{
-		{"unchecked", json.Unmarshal, json.Marshal},
-		{"by type", Decode, Encode},
-		{
-			"everything",
-			func(data []byte, into any) error { _, err := everything.decode(data, into, stored); return err },
-			func(state any) ([]byte, error) {
-				data, _, _, err := everything.encode(reflect.ValueOf(state).Elem())
-				return data, err
-			},
-		},
-	} {
-		b.Run(name+"/"+way.name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				var state T
-				if err := way.decode(data, &state); err != nil {
-					b.Fatal(err)
-				} else if _, err := way.encode(&state); err != nil {
-					b.Fatal(err)
-				}
+		{"json", json.Marshal, json.Unmarshal},
+		{"old", func(v any) ([]byte, error) { return frozen.EncodeAsVersion(10, v, state, nil) }, frozen.DecodeState},
+		{"new", func(v any) ([]byte, error) {
+			var shown []byte
+			if !state {
+				shown, _ = clientjson.Show(v)
 			}
-		})
-	}
-}
-
-// BenchmarkSave writes a state with all its marks or digests, and reports how large it then is.
-func BenchmarkSave(b *testing.B) {
-	one, line := shipment{1234, "out_for_delivery", 12, 10800, 9900, 1}, shownLine{"duty", 900, 3, true}
-	for _, c := range []struct {
-		name  string
-		state any
-	}{
-		{"plain", &one},
-		{"wrapped", &own[shipment]{one}},
-		{"100 wrapped", &own[[]shipment]{slices.Repeat([]shipment{one}, 100)}},
-		{"enum", &gradedFewer{1}},
-		{"3 derived", &line},
-		{"100 with 3 derived", new(slices.Repeat([]shownLine{line}, 100))},
-		{"binary", &books{900, 7}},
+			return codec.Encode(shown, v)
+		}, func(data []byte, v any) error { return codec.Decode(data, 0, v) }},
 	} {
-		b.Run(c.name, func(b *testing.B) {
-			b.ReportAllocs()
-			var data []byte
-			for b.Loop() {
-				var err error
-				if data, err = EncodeState(c.state); err != nil {
-					b.Fatal(err)
+		data, _ := way.save(value)
+		for step, do := range map[string]func() error{
+			"save": func() error { _, err := way.save(value); return err },
+			"read": func() error { return way.read(data, new(T)) },
+		} {
+			b.Run(name+"/"+way.name+"/"+step, func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					if err := do(); err != nil {
+						b.Fatal(err)
+					}
 				}
-			}
-			b.ReportMetric(float64(len(data)), "stored-bytes")
-		})
+				b.ReportMetric(float64(len(data)), "stored")
+			})
+		}
 	}
 }
