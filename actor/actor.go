@@ -40,12 +40,11 @@
 //
 // # State
 //
-// State is stored as JSON, by the rules of [encoding/json], unless a pointer to
-// it implements both [encoding.BinaryMarshaler] and [encoding.BinaryUnmarshaler].
-// Readers see JSON either way. A turn fails rather than save what would not come
-// back as it is. Fields may be added at any time; any other change fails the turns
-// that would lose a value by it, until [Migrate], [Convert] or [Dropped] says what
-// is to become of that value.
+// State is stored by its fields, under their JSON names, and readers see it as JSON.
+// A type with marshalers says what those are for, with [ByFields] or [ByMethods].
+// A turn fails rather than save what would not come back as it is. Fields may be
+// added at any time; a release with any other change is refused, until [Migrate],
+// [Convert] or [Dropped] says what is to become of the stored values.
 //
 // What grows without bound belongs in a [Collection], and
 // an actor whose work is done frees its space with [Turn.End].

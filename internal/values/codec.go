@@ -205,7 +205,7 @@ func (s schema) choose(writer schema, reads []resolution) []int {
 		}
 	}
 	// A writer that did not know of the conversion may have come after it. So may one whose schema fits both, if they differ only in a word's type.
-	if best != 0 && reads[0].distance()[0] == 0 && (writer.blind && !isWriter(best) || resolve(s.forms[best].node, s.forms[0].node, "").retypesWord) {
+	if best != 0 && reads[0].distance()[0] == 0 && (writer.blind && (!isWriter(best) || isWriter(0)) || resolve(s.forms[best].node, s.forms[0].node, "").retypesWord) {
 		return []int{best, 0}
 	}
 	return []int{best}

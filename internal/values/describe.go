@@ -213,7 +213,8 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 				n.hollow = append(n.hollow, hollow{at.through(f.Type.Elem()), from, len(n.fields)})
 			}
 		case stored == "" && (hidden || !f.IsExported()):
-			d.refuse("%s is hidden from JSON: tag it `store:\"name\"` to store it, or `store:\"-\"` to have it zero at each turn", path)
+			d.refuse("%s is hidden from JSON: tag it `store:\"name\"` to store it, or `store:\"-\"` to have it zero at each turn; "+
+				"or if you cannot change the type, declare it actor.ByMethods", path)
 		default:
 			// JSON never takes a struct or an array for empty.
 			empty := slices.Contains(options[1:], "omitempty") && f.Type.Kind() != reflect.Struct && f.Type.Kind() != reflect.Array
@@ -221,7 +222,9 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 			if n.find(added.name) >= 0 {
 				d.refuse("%s is stored as %q, and so is another field: give one another name", path, added.name)
 			}
-			if len(at.hops) > 0 && added.kind != kindDropped {
+			if added.kind == kindDropped {
+				added.offset = 0 // it may lie beyond an embedded pointer
+			} else if len(at.hops) > 0 {
 				added.node, added.offset = &node{kind: kindPointer, elem: added.node, layout: layout{embedded: &at}}, 0
 			}
 			n.fields, direct = append(n.fields, added), direct || added.kind != kindDropped

@@ -52,12 +52,22 @@ func (n *node) roundTrip(p unsafe.Pointer) ([]byte, reflect.Value, error) {
 	return data, back, (&comparison{binary: n.isBinary()}).check(n.at(p), back.Elem())
 }
 
+// roundTripOfZero takes a panic for a refusal. Under omitempty nothing else ever gives the methods a zero, so they need not expect one.
+func (n *node) roundTripOfZero(p unsafe.Pointer) (data []byte, back reflect.Value, err error) {
+	defer func() {
+		if recover() != nil {
+			err = errors.New("it panicked")
+		}
+	}()
+	return n.roundTrip(p)
+}
+
 func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
-	var flags uint64
+	flags, roundTrip := uint64(0), (*node).roundTrip
 	if n.at(p).IsZero() {
-		flags = wasZero
+		flags, roundTrip = wasZero, (*node).roundTripOfZero
 	}
-	data, back, err := n.roundTrip(p)
+	data, back, err := roundTrip(n, p)
 	if err != nil && flags == wasZero {
 		e.b = append(e.b, 0)
 		return

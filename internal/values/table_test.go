@@ -3,9 +3,11 @@ package values
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"math/big"
 	"net/netip"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -275,5 +277,65 @@ func TestSchemaDoesNotDependOnGoTypes(t *testing.T) {
 	}
 	if got, want := Describe(codecOf(t, tree{}, of[bool]{}).Schema()), "{kids? [](as the whole), Ports map[string with marshalers]*int8}, converted from {V bool}"; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// rank counts from 1, and its marshaler expects no 0.
+type rank int
+
+func (r rank) MarshalText() ([]byte, error) { return []byte(stages[r-1]), nil }
+func (r *rank) UnmarshalText(text []byte) error {
+	*r = rank(1 + slices.Index(stages, string(text)))
+	return nil
+}
+
+func TestZeroThatHasNoTextIsSaved(t *testing.T) {
+	change{"an enum", two[rank, rank]{W: 2}, two[rank, rank]{W: 2}, admitted, reads}.check(t)
+}
+
+func TestChoiceAmongForms(t *testing.T) {
+	type (
+		bare  struct{ V int }
+		cents two[int, int]
+		fee   struct{ V, Fee int }
+		twin  fee
+	)
+	blind := func(value any) []byte {
+		c, _ := ForUnknownReader(reflect.TypeOf(value))
+		data, _ := c.Encode(nil, pointerTo(value))
+		return data
+	}
+	for _, c := range []struct {
+		name    string
+		data    []byte
+		earlier []any // of a fee
+		want    []int
+	}{
+		{"the present type", save(t, fee{}, cents{}), []any{cents{}}, []int{0}},
+		{"an earlier one", save(t, cents{}), []any{cents{}}, []int{1}},
+		{"from before either field", save(t, bare{}), []any{cents{}}, []int{1}},
+		{"from between the two", save(t, bare{}, cents{}), []any{cents{}}, []int{0}},
+		{"from a writer that could not say which", blind(bare{}), []any{cents{}}, []int{1, 0}},
+		{"the same, with a conversion of its own", blind(bare{}), []any{cents{}, bare{}}, []int{2}},
+		{"from a later release", save(t, struct{ V, W, Fee int }{}), []any{cents{}}, []int{0}},
+		{"from before a twin", save(t, twin{}), []any{twin{}}, []int{1}},
+		{"from after it", save(t, fee{}, twin{}), []any{twin{}}, []int{0}},
+		{"from either", blind(fee{}), []any{twin{}}, []int{1, 0}},
+	} {
+		if got, err := codecOf(t, fee{}, c.earlier...).Forms(c.data); err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, %v, want %v", c.name, got, err, c.want)
+		}
+	}
+}
+
+// Values and receipts outlive the code, so these bytes must never change.
+func TestStoredFormIsPinned(t *testing.T) {
+	value := fuzzed{All: anything(), Events: []event{scan{new(1)}, &hold{"toll"}}, Sealed: wrapped[int]{7}, Names: [2]port{"OSL"}}
+	c := codecOf(t, value, of[int]{})
+	data, err := c.Encode([]byte("{}"), &value)
+	digest, _ := c.Digest(&value)
+	pinned, _ := os.ReadFile("testdata/pinned.txt")
+	if got := fmt.Sprintf("%x\n%x\n%x\n", data, ID(c.Schema()), digest); err != nil || got != string(pinned) {
+		t.Errorf("the value, its schema's id and its digest are\n%s%v", got, err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // The oracle answers two questions, from Go values and the generator's tags alone. What has a reader lost of a value?
-// And do "Changing a type" in docs/actors.md, and docs/stored-values.md, promise that it can be read? Any other refusal is allowed.
+// And does docs/stored-values.md promise that it can be read? Any other refusal is allowed.
 
 // lost says where a value that was read differs from what was written, or returns "".
 func lost(path string, wrote, read reflect.Value) string {
