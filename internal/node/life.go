@@ -92,7 +92,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
 	}
 	l.directory, err = directory.New(directory.Config{
-		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, ScopesVersion: journal.ScopesVersion,
+		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,
 		MostReplicas: memory.replicas(), Baseline: journal.Baseline, Rewound: l.rewound,
 	})
 	if err != nil {

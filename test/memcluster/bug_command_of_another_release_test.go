@@ -3,7 +3,6 @@ package memcluster_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -38,21 +36,16 @@ func TestBugOldCommandRestoresAndPaysTwice(t *testing.T) {
 
 // That command leaves the lineage out of a backup too. Only a cluster whose id is its lineage can do without.
 func TestBugOldCommandBacksUpAndPaysTwice(t *testing.T) {
-	for version, want := range map[uint32]int{journal.ScopesVersion - 1: http.StatusOK, journal.ScopesVersion: http.StatusConflict} {
-		t.Run(fmt.Sprint("founded with version ", version), func(t *testing.T) {
-			withFlows(t, 3, func(t *testing.T, b *flowBooks) {
-				b.speak(version)
-				b.Found(3, `"shards": 1`)
-				var host api.Placement
-				_, body := b.Nodes[0].Get("/v1/actors/shipment/0/placement")
-				b.Must(json.Unmarshal([]byte(body), &host))
-				i := slices.IndexFunc(b.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == host.Host })
-				if status, answer := paysTwiceAsk(b.Cluster, b.Nodes[i], "POST", "/v1/backup/mark", "", `{"slice": 0, "epoch": 0}`); status != want {
-					t.Errorf("the old command's first request gets %d, and not %d: %s", status, want, answer)
-				}
-			})
-		})
-	}
+	withFlows(t, 3, func(t *testing.T, b *flowBooks) {
+		b.Found(3, `"shards": 1`)
+		var host api.Placement
+		_, body := b.Nodes[0].Get("/v1/actors/shipment/0/placement")
+		b.Must(json.Unmarshal([]byte(body), &host))
+		i := slices.IndexFunc(b.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == host.Host })
+		if status, answer := paysTwiceAsk(b.Cluster, b.Nodes[i], "POST", "/v1/backup/mark", "", `{"slice": 0, "epoch": 0}`); status != http.StatusConflict {
+			t.Errorf("the old command's first request gets %d: %s", status, answer)
+		}
+	})
 }
 
 // The first release's nodes refuse a member that they do not know.

@@ -159,6 +159,7 @@ func (s *site) upgradeFolders() {
 	s.start(s.program, s.Nodes...)
 	s.awaitWhole()
 	s.audit()
+	s.run(s.oldCommand, "backup", filepath.Join(t.TempDir(), "backup")) // a schedule may still run that command
 
 	t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders) })
 }
