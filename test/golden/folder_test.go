@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -119,15 +118,12 @@ func readFolder(t *testing.T, c *memcluster.Cluster, archive string, zipped []by
 	expect("/v1/parked", `"messages":[]`)
 
 	// Before version 8 a shard did not note whose ids expire, so a doubt from that time cannot be settled.
-	var version int
-	_, err := fmt.Sscanf(filepath.Base(archive), "folder-v%d.zip", &version)
-	must(t, err)
 	request, _ := http.NewRequest("POST", n.URL+"/v1/actors/diary/a/note", strings.NewReader(`{"Line":"late"}`))
 	request.Header = http.Header{api.HeaderID: {"never came"}, api.HeaderDoubt: {"3000000"}}
 	response, err := c.HTTP.Do(request)
 	must(t, err)
 	defer response.Body.Close()
-	if want := map[bool]int{true: http.StatusGone, false: http.StatusOK}[version < 8]; response.StatusCode != want {
+	if want := map[bool]int{true: http.StatusGone, false: http.StatusOK}[versionOf(t, archive) < 8]; response.StatusCode != want {
 		t.Errorf("a message that has been in doubt since before the upgrade got %d, want %d", response.StatusCode, want)
 	}
 }

@@ -2,7 +2,9 @@ package golden
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -44,9 +46,31 @@ func TestGoldenSchema(t *testing.T) {
 	Same(t, current, written, string(Keep(t, current, func() []byte { return []byte(written) })))
 	for path, kept := range versions(t, "testdata/schema-v*.txt") {
 		for line := range strings.Lines(string(kept)) {
-			if !slices.Contains(lines, line) {
+			if !slices.Contains(lines, line) && (versionOf(t, path) >= journal.Baseline || !retired(line)) {
 				t.Errorf("%s: %q is gone or has changed. %s", path, strings.TrimSpace(line), advice(t, path))
 			}
 		}
 	}
+}
+
+// onlySent matches a field of a message that is never stored, and gives the message and the number.
+var onlySent = regexp.MustCompile(`^(keelhaul\.(?:directory\.(?:Request|Answer)|(?:membership|router)\.\w+))\.\w+ = (\d+) `)
+
+// retired reports whether a line is such a field, whose number is now reserved. No node below the baseline can send it any more.
+func retired(line string) bool {
+	found := onlySent.FindStringSubmatch(line)
+	if found == nil {
+		return false
+	}
+	number, _ := strconv.Atoi(found[2])
+	m, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName(found[1]))
+	return err == nil && m.Descriptor().ReservedRanges().Has(protoreflect.FieldNumber(number))
+}
+
+// versionOf reads the cluster version in a golden file's name.
+func versionOf(t *testing.T, path string) (version int) {
+	_, suffix, _ := strings.Cut(path, "-v")
+	_, err := fmt.Sscanf(suffix, "%d", &version)
+	must(t, err)
+	return version
 }
