@@ -187,7 +187,7 @@ var _ = guard([]safeguard{
 	{
 		name: "forks: an upper half begins in its shard's term",
 		file: "internal/replication/givenup.go",
-		find: "if !l.g.store.partsHistories() {", put: "if BROKEN || !l.g.store.partsHistories() {",
+		find: "{ return l.g.leaptTerm() }", put: "{ if BROKEN { return 0 }; return l.g.leaptTerm() }",
 		test:   "TestBugSplitAfterAVouchForks",
 		unseen: onlyTrueVouches,
 	},

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -55,6 +56,8 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 			s.fees = inBackup
 			s.restore(backup)
 			s.audit()
+			s.awaitSweep()
+			s.audit()
 			if release.ClusterVersion >= api.LineageVersion {
 				s.send(http.StatusOK, "late", "pay", "pay", depot.Pay{})
 				s.await("that call to be made again", func() bool { return s.state("late").Paid > 0 })
@@ -94,6 +97,20 @@ func (s *site) start(program string, nodes ...*cluster.Node) {
 func (s *site) awaitWhole() {
 	s.t.Helper()
 	must(s.t, s.AwaitWhole(s.t.Context()))
+}
+
+// awaitSweep waits until every old value has been rewritten.
+func (s *site) awaitSweep() {
+	s.t.Helper()
+	s.await("the sweep to end", func() bool {
+		var view api.Cluster
+		s.get("/v1/cluster", &view)
+		return !view.Sweeping
+	})
+	var left struct{ Values []json.RawMessage }
+	if s.get("/v1/values/old", &left); len(left.Values) > 0 {
+		s.t.Errorf("the sweep has left %s", left.Values)
+	}
 }
 
 // wantRefusal starts a program that must exit, say why, and leave the folder as it was.
@@ -158,6 +175,7 @@ func (s *site) upgradeFolders() {
 	s.wantRefusal(s.oldProgram, s.killed(last), "run the version that wrote it")
 	s.start(s.program, s.Nodes...)
 	s.awaitWhole()
+	s.awaitSweep()
 	s.audit()
 	s.run(s.oldCommand, "backup", filepath.Join(t.TempDir(), "backup")) // a schedule may still run that command
 
