@@ -29,8 +29,7 @@ import (
 // Nobody has then said which is to go on. The leader counts no such acknowledgement either, and once it has committed
 // an entry without that follower, a majority has its log and it overrules the follower.
 //
-// If the vouch was true nothing is contradicted, and it has cost an election. No earlier program reads the term of
-// an acknowledgement, or names one, so only a split's first term and overruling wait for a cluster version.
+// If the vouch was true nothing is contradicted, and it has cost an election.
 
 // leap is more terms than a group goes through between a copy of its disks and their return.
 const leap = 1 << 24
@@ -46,8 +45,6 @@ func (g *group) termAfterVouch() uint64 {
 // vouchedBetween reports whether a leap lies between two terms. Without one, nobody has said which of two histories is to go on.
 func vouchedBetween(earlier, later uint64) bool { return later >= earlier+leap }
 
-func (s *Store) partsHistories() bool { return s.PartsHistories == nil || s.PartsHistories() }
-
 // leaptTerm is the replica's term if its group was ever vouched for, and otherwise zero.
 func (g *group) leaptTerm() uint64 {
 	g.mu.Lock()
@@ -59,12 +56,7 @@ func (g *group) leaptTerm() uint64 {
 }
 
 // firstTermOfHalf tells the rows that an upper half begins with from those of one that was given up.
-func (l *Lead) firstTermOfHalf() uint64 {
-	if !l.g.store.partsHistories() {
-		return 0
-	}
-	return l.g.leaptTerm()
-}
+func (l *Lead) firstTermOfHalf() uint64 { return l.g.leaptTerm() }
 
 // acknowledgedTerm is the term of the entry that an answer to an append accepts. It is zero if
 // the answer has waited for its sync while a later leader came, who may have replaced that entry.
@@ -86,7 +78,7 @@ func (g *group) acknowledgesGivenUp(p *peer, w *pb.Message) bool {
 	}
 	committed, _ := g.entries.Term(g.hard.commit) // it is in the log
 	own := g.appendAfter(min(w.Index, g.entries.last), w.From, nil)
-	own.Overrules = committed == g.hard.term && g.store.partsHistories()
+	own.Overrules = committed == g.hard.term
 	if own.Overrules || vouchedBetween(w.LogTerm, w.Term) {
 		g.store.post(p.node, own)
 	}

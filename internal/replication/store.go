@@ -37,9 +37,6 @@ type Config struct {
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool
-	// PartsHistories, unless nil, reports whether every member knows of a split's first term, and of
-	// appends that overrule: see givenup.go. It must not block.
-	PartsHistories func() bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.

@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // flowBooks plays flows, each as a message to one shipment.
@@ -186,22 +188,19 @@ func TestGeneratedWorkflowsAreAppliedOnceThroughARecovery(t *testing.T) {
 	recoveredAndSentAgain(t, true, func(ledger string) []flow { return drawFlows(3, 25, ledger) })
 }
 
-// speak has the nodes speak no newer cluster version than that from their next start, or with 0 their own.
-func (b *flowBooks) speak(version uint32) {
-	for _, n := range b.Nodes {
-		n.Config.ClusterVersion = version
-	}
+// foundWithoutScopes gives a cluster the lineage of one that was founded before there were scopes: its first id.
+func (b *flowBooks) foundWithoutScopes(settings ...string) {
+	b.Found(3, settings...)
+	b.startOver(b.backUpAs(func(m *backup.Manifest) { m.Lineage = must.Get(strconv.ParseUint(m.Cluster, 16, 64)) }))
 }
 
 // A cluster that was founded before there were scopes cannot know when a lost turn was taken.
 func TestTurnsFromBeforeScopesKeepTheirKeys(t *testing.T) {
 	withFlows(t, 3, func(_ *testing.T, b *flowBooks) {
-		b.speak(journal.ScopesVersion - 1)
-		b.Found(3, `"shards": 4`)
+		b.foundWithoutScopes(`"shards": 4`)
 		flows := []flow{chain(b.ledger), chain(b.ledger, byMail), chain(b.ledger, byCall, byMail)}
 		store := b.backUp()
 		b.play("a", flows...)
-		b.speak(0)
 		for range 2 {
 			b.startOver(store)
 			store = b.backUp()

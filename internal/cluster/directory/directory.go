@@ -60,8 +60,6 @@ type Config struct {
 	MayJoin func(*placement.Table) error
 	// Baseline is the cluster version that every node speaks which can still take part.
 	Baseline uint32
-	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
-	ScopesVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
 	// Rewound is called as the node enters a history that was planned from its old folder. The disk is current in that.

@@ -168,7 +168,7 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if len(founders) < nodes {
 		return nil, tooFew(len(founders), nodes)
 	}
-	if charter.Backup == "" && version >= d.ScopesVersion {
+	if charter.Backup == "" {
 		charter.Ancestor = cluster.ScopedLineage()
 	}
 	charter.History = d.drawHistory()
