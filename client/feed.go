@@ -3,11 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -41,7 +44,8 @@ type FeedOptions struct {
 	Part string
 	// States adds its actor's latest state to each turn.
 	States bool
-	// Limit is the most records in a page; 1,000 if zero.
+	// Limit is the most records in a page; 10,000 if zero. A busy cluster is slow
+	// to answer whatever the size, so a reader of small pages may not keep up with it.
 	Limit int
 	// UntilCaughtUp ends the sequence with the first page that is CaughtUp, in place of waiting for more.
 	UntilCaughtUp bool
@@ -58,7 +62,7 @@ type FeedPage = api.FeedPage
 // the retention, or from before a restore or a forced recovery. Begin again then, with [FromCopy].
 func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.Seq2[FeedPage, error] {
 	return func(yield func(FeedPage, error) bool) {
-		request := api.FeedRequest{Types: types, Part: o.Part, Cursor: o.Cursor, Start: o.Start, States: o.States, Limit: new(cmp.Or(o.Limit, api.DefaultFeedLimit))}
+		request := api.FeedRequest{Types: types, Part: o.Part, Cursor: o.Cursor, Start: o.Start, States: o.States, Limit: new(cmp.Or(o.Limit, api.MaxFeedLimit))}
 		// Any node will do. To keep to one spares the others from watching every shard.
 		near := ident.Slice(c.jitter(ident.Slices))
 		for {
@@ -80,17 +84,26 @@ func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.S
 
 func (c *Client) fetchFeed(request api.FeedRequest, page *FeedPage) attempt {
 	return func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
-		body, err := json.Marshal(request)
+		body, err := api.Encode(request)
 		if err != nil {
 			return 0, err
 		}
 		extra := feedWork + time.Duration(request.WaitMs)*time.Millisecond
 		advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, func(answer []byte) error {
-			*page = FeedPage{}
-			return api.DecodeAnswer(answer, page)
+			return decodeFeedPage(answer, page)
 		})
 		return advice.retryAfter, err
 	}
+}
+
+// decodeFeedPage is [api.DecodeAnswer] at twice the speed, since decoding is most of what a reader costs.
+func decodeFeedPage(answer []byte, page *FeedPage) error {
+	*page = FeedPage{}
+	err := json.Unmarshal(answer, page, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // a body may have either
+	if err == nil && (page.Cursor == "" || page.Turns == nil) {
+		return errors.New(`it has no "cursor", or no "turns"`)
+	}
+	return err
 }
 
 // Change is a record in the feed of the actors whose state is S.

@@ -57,7 +57,7 @@ that it has printed, so if it is killed it may print that page again, and never 
 	flags.StringVar(&o.Part, "part", "", "only one `part` of the actors: 2/8 is the second of eight")
 	flags.BoolVar(&o.States, "states", false, "add its actor's latest state to each turn")
 	flags.BoolVar(&follow, "follow", false, "wait for more turns, and outlast any outage")
-	flags.IntVar(&o.Limit, "limit", api.DefaultFeedLimit, "the most records in a page")
+	flags.IntVar(&o.Limit, "limit", api.MaxFeedLimit, "the most records in a page")
 	return cmd
 }
 

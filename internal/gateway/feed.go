@@ -73,13 +73,12 @@ func (f *feedRoute) serve(x *exchange) error {
 	if err := mayRead(x, q.Types); err != nil { // after all waiting, so that it sees no turn that came after its revocation
 		return err
 	}
-	body := parts{last: []byte(`{`)}
+	body := parts{last: strconv.AppendBool([]byte(`{"cursor":"`+page.Cursor+`","caught_up":`), page.CaughtUp)}
 	if len(page.Actors) > 0 {
 		f.actors.Add(body.addRecords("actors", page.Actors))
 	}
 	f.turns.Add(body.addRecords("turns", page.Turns))
-	body.last = strconv.AppendBool(append(body.last, `"caught_up":`...), page.CaughtUp)
-	x.respondInParts(body, `,"cursor":"`+page.Cursor+"\"}\n")
+	x.respondInParts(body, "}\n")
 	return nil
 }
 
@@ -136,7 +135,7 @@ func (f *feedRoute) errUnrecorded(name string) error {
 
 // addRecords adds a member that lists them, and returns their number.
 func (p *parts) addRecords(name string, records []api.FeedRecords) (count float64) {
-	p.last = append(p.last, `"`+name+`":[`...)
+	p.last = append(p.last, `,"`+name+`":[`...)
 	for i, r := range records {
 		if i > 0 {
 			p.last = append(p.last, ',')
@@ -144,6 +143,6 @@ func (p *parts) addRecords(name string, records []api.FeedRecords) (count float6
 		p.addJSON(r.JSON)
 		count += float64(r.Count)
 	}
-	p.last = append(p.last, "],"...)
+	p.last = append(p.last, ']')
 	return count
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,24 +21,28 @@ import (
 const (
 	// feedTailPart is how many times larger a shard's budget is than the tail of its feed may grow.
 	feedTailPart = 4
-	// readsPerFeedPage is how many reads of the disk a host allows for each page of the feed that it makes at a time.
-	readsPerFeedPage = 8
-	// minFeedWork is what any page is charged at, in bytes, since it may search much and find nothing.
-	minFeedWork = 16 << 10
+	// coresPerFeedPage is how many processors a node has for each page of either sort that it makes at a time.
+	coresPerFeedPage = 4
+	// usualFeedRecord is a guess at the bytes of a turn as JSON, which saves most of a page's growing.
+	usualFeedRecord = 400
 )
 
 // Feeds is a host's side of the feed. It keeps no place and no queue for a reader, so there is nothing
 // for a slow one to fill, and nothing for a failover to lose.
+//
+// Pages are made as background work, a millisecond at a time, so readers get the processors' spare time and a small share
+// always. One made in a piece would hold up the admission queue's round, and with that every send (journal/203).
 type Feeds struct {
 	host *Host
-	// making has a place for each page that may be under way. So however many read, they
-	// leave processors and reads of the disk to the turns, and few states are in memory uncounted.
-	making chan struct{}
+	// Each has a place for every page that may be under way, and so bounds the memory that is not yet counted.
+	// Readers that keep up have their own, so that they never wait behind one that reads the disk.
+	following, catchingUp chan struct{}
 }
 
 // NewFeeds is called once for a host.
 func NewFeeds(h *Host) *Feeds {
-	return &Feeds{h, make(chan struct{}, max(cap(h.reads)/readsPerFeedPage, 1))}
+	pages := max(runtime.GOMAXPROCS(0)/coresPerFeedPage, 1)
+	return &Feeds{h, make(chan struct{}, pages), make(chan struct{}, pages)}
 }
 
 // fedTypes lists the types for which a program declares a feed.
@@ -75,11 +80,12 @@ func (f *Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBoun
 
 // Turns returns the turns that follow a place.
 func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, err error) {
-	page.FeedRecords, page.Bounds, err = f.makePage(ctx, q.From.Range.Start, func(p *feedPage) error {
+	page.FeedRecords, page.Bounds, err = f.makePage(ctx, q.From.Range.Start, q.From.Next, func(p *feedPage) error {
 		turns, next, err := p.session.ReadFeed(q)
 		if page.Next = next; err != nil {
 			return feedError(err)
 		}
+		p.text.Grow(min(len(turns)*usualFeedRecord, q.Bytes))
 		states := map[ident.Actor]api.FeedActor{}
 		for _, turn := range turns {
 			if p.full(q.Bytes) {
@@ -106,8 +112,8 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 
 // Actors returns the states of a type's actors, from a place in their list up to the end of its shard at most.
 func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedActors, err error) {
-	page.FeedRecords, _, err = f.makePage(ctx, journal.Cursor(q.From).Slice(), func(p *feedPage) error {
-		listed, next, err := p.session.Actors(ctx, q.Type, q.From, q.Limit)
+	page.FeedRecords, _, err = f.makePage(ctx, journal.Cursor(q.From).Slice(), 0, func(p *feedPage) error {
+		listed, next, err := p.session.Actors(ctx, q.Type, q.From, min(q.Limit, api.MaxListed))
 		if page.Next = next; err != nil {
 			return feedError(err)
 		}
@@ -131,18 +137,23 @@ func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedAc
 }
 
 // makePage has fill make a page after the barrier of a slice's shard, and has that counted until ctx ends.
-func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, fill func(*feedPage) error) (_ api.FeedRecords, bounds api.FeedBounds, err error) {
+// from is the number that it begins at, or 0 for a copy.
+func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fill func(*feedPage) error) (_ api.FeedRecords, bounds api.FeedBounds, err error) {
 	h := f.host
-	p := &feedPage{shard: h.shardOf(slice)}
+	p := &feedPage{shard: h.shardOf(slice), pace: admission.Slicer{Queue: h.Queue}}
 	if p.shard == nil {
 		return api.FeedRecords{}, bounds, ErrNotHost
 	}
 	if bounds, err = p.session.FeedBounds(ctx); err != nil {
 		return api.FeedRecords{}, bounds, feedError(err)
 	}
+	places := f.catchingUp
+	if p.session.FeedInMemory(from) {
+		places = f.following
+	}
 	select {
-	case f.making <- struct{}{}:
-		defer func() { <-f.making }()
+	case places <- struct{}{}:
+		defer func() { <-places }()
 	case <-ctx.Done():
 		return api.FeedRecords{}, bounds, admission.ErrProcessors
 	}
@@ -159,7 +170,6 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, fill func(*feed
 		return api.FeedRecords{}, bounds, h.shed()
 	}
 	keep(ctx, work)
-	h.charge(ctx, admission.Client, max(p.text.Len(), minFeedWork))
 	return api.FeedRecords{JSON: bytes.TrimSuffix(p.text.Bytes(), []byte(",")), Count: p.count}, bounds, nil
 }
 
@@ -169,6 +179,7 @@ type feedPage struct {
 	text    bytes.Buffer
 	encoder *json.Encoder
 	count   int
+	pace    admission.Slicer
 	due     time.Time // when it is cut short, if its states are slow to show
 }
 
@@ -178,6 +189,7 @@ func (p *feedPage) full(bytes int) bool {
 }
 
 func (p *feedPage) add(record any) error {
+	p.pace.Step()
 	if err := p.encoder.Encode(record); err != nil {
 		return api.Errorf(api.CodeHandlerFailed, "a record of the feed cannot be shown as JSON: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -24,7 +25,7 @@ const (
 type feedTail struct {
 	mu     sync.Mutex
 	runs   []*feedRun
-	bytes  int64
+	bytes  atomic.Int64 // of those; every turn that leaves its actor idle asks
 	wanted time.Time
 	grown  chan struct{} // if not nil, closed when the feed next grows
 }
@@ -74,7 +75,7 @@ func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
 		t.grown = nil
 	}
 	if erases || len(v.Turns) > 0 || budget == nil || time.Since(t.wanted) > tailLife {
-		t.runs, t.bytes = nil, 0
+		t.drop(len(t.runs))
 	} else if fed > 0 {
 		t.add(newFeedRun(e, v.Meta.Fed+1-uint64(fed), fed), budget())
 	}
@@ -93,31 +94,44 @@ func newFeedRun(e *pb.Entry, first uint64, fed int) *feedRun {
 
 func (t *feedTail) add(run *feedRun, budget int64) {
 	if n := len(t.runs); n > 0 && t.runs[n-1].end() != run.first { // after an entry whose end is not known
-		t.runs, t.bytes = nil, 0
+		t.drop(len(t.runs))
 	}
-	t.runs, t.bytes = append(t.runs, run), t.bytes+run.bytes
-	for t.bytes > budget {
-		t.bytes -= t.runs[0].bytes
-		t.runs[0], t.runs = nil, t.runs[1:]
+	t.runs = append(t.runs, run)
+	for t.bytes.Add(run.bytes); t.bytes.Load() > budget; {
+		t.drop(1)
 	}
 }
+
+// drop lets so many of the oldest runs go.
+func (t *feedTail) drop(runs int) {
+	for _, run := range t.runs[:runs] {
+		t.bytes.Add(-run.bytes)
+	}
+	clear(t.runs[:runs])
+	t.runs = t.runs[runs:]
+}
+
+func (t *feedTail) has(number uint64) bool { return len(t.runs) > 0 && number >= t.runs[0].first }
 
 // from returns the runs from a number on, or none if the tail does not have that number.
 func (t *feedTail) from(number uint64) []*feedRun {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.runs) == 0 || number < t.runs[0].first {
+	if !t.has(number) {
 		return nil
 	}
 	return slices.Clone(t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].end() > number }):])
 }
 
-// FeedBytes is the memory that the shard's feed takes.
-func (s *Session) FeedBytes() int64 {
+// FeedInMemory reports whether the turns from a number on can just now be read without the disk.
+func (s *Session) FeedInMemory(number uint64) bool {
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
-	return s.tail.bytes
+	return s.tail.has(number) || number > s.meta.Load().Fed
 }
+
+// FeedBytes is the memory that the shard's feed takes.
+func (s *Session) FeedBytes() int64 { return s.tail.bytes.Load() }
 
 func (r *feedRead) readTail(runs []*feedRun) error {
 	for _, run := range runs {

@@ -16,7 +16,7 @@ export interface FeedOptions extends CallOptions {
   part?: string;
   /** Adds its actor's latest state to each turn. */
   states?: boolean;
-  /** The most records in a page: 1,000 by default. */
+  /** The most records in a page: 10,000 by default. */
   limit?: number;
   /** Ends with the first page that is `caught_up`, in place of waiting for more. */
   untilCaughtUp?: boolean;
@@ -52,7 +52,7 @@ interface Answer<State> {
 export async function* pages<State>(
   nodes: Nodes,
   types: readonly string[],
-  { cursor, start, part, states, limit, untilCaughtUp, signal, timeoutMs }: FeedOptions & { timeoutMs: number },
+  { cursor, start, part, states, limit = 10_000, untilCaughtUp, signal, timeoutMs }: FeedOptions & { timeoutMs: number },
 ): AsyncGenerator<FeedPage<State>, void> {
   // Any node will do. To keep to one spares the others from watching every shard.
   const slice = Math.floor(Math.random() * 2 ** 14);

@@ -28,7 +28,7 @@ func TestTurnsAreAsInTheHistory(t *testing.T) {
 	tell(t, fed, func(t *testing.T, s *story) {
 		s.Found(1, `"replicas": 1`)
 		n := s.Nodes[0]
-		if _, answer := s.post(n, "/v1/feed", `{"types": ["box"], "cursor": ""}`); !regexp.MustCompile(`^\{"turns":\[\],"caught_up":true,"cursor":"[\w-]+"\}\n$`).Match(answer) {
+		if _, answer := s.post(n, "/v1/feed", `{"types": ["box"], "cursor": ""}`); !regexp.MustCompile(`^\{"cursor":"[\w-]+","caught_up":true,"turns":\[\]\}\n$`).Match(answer) {
 			t.Errorf("an empty feed is %s", answer)
 		}
 		s.put("<a/b>", put{Filling: 1})

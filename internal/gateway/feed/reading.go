@@ -18,6 +18,8 @@ import (
 const (
 	// fanOut is how many shards one page asks at a time.
 	fanOut = 32
+	// fullShare is enough turns to be worth the seeks of a read from the disk. A larger page has several hosts work at once.
+	fullShare = 2500
 	// gatherTime lets more turns come after the one that has ended a wait. A page has a cost for each
 	// shard, which a reader that keeps up would otherwise pay for every turn or two.
 	gatherTime = 50 * time.Millisecond
@@ -253,13 +255,13 @@ func (r *reading) read(ctx context.Context) (final error) {
 	return final
 }
 
-// share divides the page among the places that have a backlog. If that is too much for it, they take turns, a page each
-// if need be, since few large reads cost less than many small ones. The next page begins after the last that is served.
+// share divides the page among the places that have a backlog. If that is too much for it, they take turns,
+// since few large reads cost less than many small ones. The next page begins after the last that is served.
 func (r *reading) share() (served []int, shares map[int]int) {
 	shares, room := map[int]int{}, r.limit-r.count
 	for _, i := range r.inTurn(func(p *place) bool { return p.backlog > 0 }) {
 		if room > 0 {
-			shares[i], served = min(r.places[i].backlog, room), append(served, i)
+			shares[i], served = min(r.places[i].backlog, room, fullShare), append(served, i)
 			room, r.cursor.first = room-shares[i], r.places[i].Range.End%ident.Slices
 		}
 	}

@@ -60,7 +60,7 @@ class Client:
         start: Literal["oldest", "now", "copy"] = "oldest",
         part: str = "1/1",
         states: bool = False,
-        limit: int = 1000,
+        limit: int = 10_000,
         until_caught_up: bool = False,
         timeout: float | None = None,
     ) -> Iterator[FeedPage]:
