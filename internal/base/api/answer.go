@@ -79,8 +79,6 @@ func requiredMembers(document any) []string {
 		return []string{"position", "state"}
 	case *History:
 		return []string{"turns"}
-	case *FeedPage:
-		return []string{"turns", "cursor"}
 	case *ActorList:
 		return []string{"actors"}
 	case *Items:
