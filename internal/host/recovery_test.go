@@ -320,7 +320,7 @@ func TestLostAndKeptTurnsInEveryOrder(t *testing.T) {
 		for time.Sleep(time.Minute); len(s.list(journal.ParkedList)) > 0; time.Sleep(time.Minute) {
 			for _, p := range s.list(journal.ParkedList) {
 				a, _ := ident.ParseActor(p.Actor)
-				whole, err := s.host.Load().Parked(t.Context(), a, p.ID)
+				whole, err := s.host.Load().Parked(s.t.Context(), a, p.ID)
 				var m task
 				var c clerk
 				s.Must(errors.Join(err, json.Unmarshal(whole.Body, &m)))
@@ -631,7 +631,7 @@ func TestScanGoesOnThroughFailoversSplitsAndRecoveries(t *testing.T) {
 				if holds := s.host.Load().MailHolds(); len(holds) != 1 || holds[0].Reason != api.HeldForScan || holds[0].Error == "" {
 					s.t.Fatalf("the host says %+v", holds)
 				}
-				if _, err := s.host.Load().Mark(t.Context(), api.Mark{Epoch: 1}); !errors.Is(err, journal.ErrScanning) {
+				if _, err := s.host.Load().Mark(s.t.Context(), api.Mark{Epoch: 1}); !errors.Is(err, journal.ErrScanning) {
 					s.t.Errorf("a backup in the middle of the scan gets %v", err)
 				}
 				upset(s, survivor)
