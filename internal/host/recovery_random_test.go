@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -102,25 +101,22 @@ func (s *shards) booked() map[leaf]int {
 	return leaves
 }
 
-// noteLosses notes the roots that have lost a turn, and with true those for which that was a turn for mail.
-func (s *shards) noteLosses(lost [][]byte, roots map[int]bool) {
+// countLosses counts the turns in some entries, and the leaves that were to come of those for mail.
+func (s *shards) countLosses(lost [][]byte, leaves map[leaf]int) (turns int) {
 	for _, command := range lost {
 		var e pb.Entry
 		s.Must(e.UnmarshalVT(command))
 		for _, turn := range e.Turns {
 			var r pb.Record
-			var body struct {
-				Root int
-				Then *itinerary
+			var p itinerary
+			if s.Must(r.UnmarshalVT(turn.Record)); r.From != "" && r.Message == "plan" {
+				s.Must(json.Unmarshal(r.Body, &p))
+				p.count(leaves)
 			}
-			if s.Must(r.UnmarshalVT(turn.Record)); turn.Aside {
-				continue
-			} else if s.Must(json.Unmarshal(app.Unmarked(r.Body), &body)); body.Then != nil {
-				body.Root = body.Then.Root
-			}
-			roots[body.Root] = roots[body.Root] || r.From != "" && r.Result == nil
+			turns++
 		}
 	}
+	return turns
 }
 
 // Shards are recovered again and again, from replicas of any age, in the middle of work and of each other's scans.
@@ -143,8 +139,8 @@ func playRecoveries(s *shards, r *rand.Rand, wild bool) {
 	send := func(i int) <-chan error {
 		return s.post(ident.Actor{Type: "planner", Key: fmt.Sprint("shipment", i%5)}, "plan", fmt.Sprint(i), plans[i])
 	}
-	lostTurns, kept := map[int]bool{}, map[int]replica{}
-	for range 1 + r.IntN(4) {
+	recoveries, lostTurns, lostMail, kept := 1+r.IntN(4), 0, map[leaf]int{}, map[int]replica{}
+	for range recoveries {
 		for range 3 + r.IntN(15) {
 			switch shard := r.IntN(len(s.all)); r.IntN(20) {
 			case 0:
@@ -163,12 +159,12 @@ func playRecoveries(s *shards, r *rand.Rand, wild bool) {
 			survivor, cutOff := kept[shard]
 			if !cutOff {
 				survivor = s.failOver(shard)
-				survivor.entries = survivor.entries[:r.IntN(len(survivor.entries)+1)]
+				survivor.entries = survivor.entries[:len(survivor.entries)-r.IntN(1+min(len(survivor.entries), []int{3, 10, 1000}[r.IntN(3)]))]
 			}
 			survivors = append(survivors, survivor)
 		}
 		clear(kept)
-		s.noteLosses(s.recover(survivors...), lostTurns)
+		lostTurns += s.countLosses(s.recover(survivors...), lostMail)
 	}
 	for i := range plans {
 		s.retry(func() error { return <-send(i) })
@@ -181,14 +177,16 @@ func playRecoveries(s *shards, r *rand.Rand, wild bool) {
 			s.t.Errorf("%+v was booked %d times, and planned %d", l, n, want[l])
 		}
 	}
-	if untraced := s.forgotten(pb.ScanQuestion_LIST)[pb.Forgotten_UNTRACED]; untraced > 0 {
+	listed := s.forgotten(pb.ScanQuestion_LIST)
+	if untraced := listed[pb.Forgotten_UNTRACED]; untraced > 0 {
 		s.t.Errorf("%d pieces could not be traced", untraced)
 	}
-	if len(lostTurns) == 0 && len(parked) > 0 {
+	if lostTurns == 0 && len(parked) > 0 {
 		s.t.Errorf("no turn was lost, and %+v is parked", parked)
 	}
 
-	// Once all is let through, nothing may be missing but for a turn of mail that a recovery has lost.
+	// Once all is let through, nothing may be missing but what was to come of a turn for mail that a recovery has lost.
+	// The scan names that loss, unless another recovery has made the sender forget the mail too.
 	s.forgotten(pb.ScanQuestion_FORGET)
 	for time.Sleep(20 * time.Second); ; time.Sleep(20 * time.Second) {
 		left := s.list(journal.ParkedList)
@@ -201,7 +199,7 @@ func playRecoveries(s *shards, r *rand.Rand, wild bool) {
 	}
 	booked := s.booked()
 	for l, n := range want {
-		if booked[l] < n && !lostTurns[l.root] {
+		if booked[l] < n-lostMail[l] || booked[l] < n && recoveries == 1 && listed[pb.Forgotten_LOST] == 0 {
 			s.t.Errorf("%+v was booked %d times, and planned %d", l, booked[l], n)
 		}
 	}

@@ -733,3 +733,16 @@ func TestReleaseDoesNotOutlastTheNextRecovery(t *testing.T) {
 		}
 	})
 }
+
+// The second survivor knows nothing of the first recovery, whose mail had the numbers that it would choose.
+func TestMailIsNumberedAboveThatOfARecoveryWhichIsLost(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x; b: y")
+		survivor := s.copyOf(shop)
+		s.recover(survivor)
+		s.play("a")
+		s.recover(survivor)
+		s.play("b a")
+		s.want("after both", "x y")
+	})
+}

@@ -56,7 +56,7 @@ var _ = guard([]safeguard{
 		name: "and above that of a recovery which is lost",
 		file: "internal/journal/scan.go",
 		find: "uint64(max(scan.Series, 1))", put: "uint64(map[bool]uint32{false: max(scan.Series, 1), true: 1}[BROKEN])",
-		pkg: "internal/host", test: "TestRandomProgramsApplyNoMailTwiceThroughRecoveries",
+		pkg: "internal/host", test: "TestMailIsNumberedAboveThatOfARecoveryWhichIsLost",
 		unseen: noForcedRecovery,
 	},
 	{
