@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // heldNotice follows every restore and recovery.
@@ -239,6 +241,14 @@ func (c *cli) currentHold(ctx context.Context) (string, error) {
 	return page.Hold, err
 }
 
+// releaseCalls keeps trying while the hold stands, since a recovery takes a moment to restart its shards.
 func (c *cli) releaseCalls(ctx context.Context, hold string) error {
-	return c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: hold}, nil)
+	for deadline := time.Now().Add(c.timeout); ; {
+		err := c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: hold}, nil)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != hold || !transient(err) && !api.HasCode(err, api.CodeConflict) || !wake.After(ctx, initPoll) {
+			return err
+		}
+	}
 }

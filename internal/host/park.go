@@ -142,6 +142,9 @@ func (a *activation) turnAway(j *job, why error) {
 		p.Tries++
 	}
 	p.Record.Node, p.Record.Reason, p.Crash = sh.Name, failure.Detail, cmp.Or(j.crash, p.Crash)
+	if own := sh.Quarantine.Executable(); j.crash != "" && j.service != "" && j.result == nil && !slices.Contains(p.CrashedIn, own) {
+		p.CrashedIn = append(p.CrashedIn, own)
+	}
 	if a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, why) }) != nil {
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	}
@@ -178,6 +181,8 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, a.noteRetry(j)
 	case call && a.shard.awaitRetry(j):
 		return false, nil
+	case call && !j.order.skip && slices.Contains(p.CrashedIn, a.shard.Quarantine.Executable()):
+		return false, j.providerFailed(errCrashesThis)
 	case call && !j.order.skip:
 		a.shard.retryCall(j)
 		return false, nil

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -28,6 +29,8 @@ type callRetry struct {
 }
 
 var errCalledOff = api.Errorf(api.CodeUnavailable, "the call was not tried, since it was about to be skipped or cancelled; see whether it is still parked")
+
+var errCrashesThis = errors.New("it has crashed this executable, and is not tried again until another is deployed; see the log of the node that died")
 
 var errCallsHeld = api.Errorf(api.CodeConflict, "the call was not tried, since calls are held after a restore or a recovery; see `keelhaul calls`")
 

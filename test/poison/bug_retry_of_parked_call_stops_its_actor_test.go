@@ -31,11 +31,16 @@ func withSilentService(t *testing.T, keys string, story func(t *testing.T, w wor
 		c.Mortal = true
 		c.Found(1, `"replicas": 1`, `"shards": 1`)
 		w := world{c, t}
-		w.supervising(time.Minute, func() {
-			for _, key := range keys {
-				w.send(string(key), "1", Later{By: "call"})
+		for i, key := range keys {
+			if i > 0 { // or the provider would be held for its crashes
+				w.restartAs(0)
 			}
-		})
+			w.supervising(5*time.Second, func() { w.send(string(key), "1", Later{By: "call"}) })
+		}
+		time.Sleep(time.Until(mendedAt))
+		w.Must(w.Nodes[0].Stop())
+		w.Nodes[0].Config.Executable++
+		w.Nodes[0].Start()
 		for end := time.Now().Add(10 * time.Minute); requests.Load() == 0; time.Sleep(100 * time.Millisecond) {
 			if time.Now().After(end) {
 				t.Fatal("the call is not tried again")

@@ -73,13 +73,19 @@ func message(key, name, body string) api.Send {
 	return api.Send{Type: "box", Key: key, Message: name, ID: body, Body: []byte(body)}
 }
 
+type realCrash struct{ by, reason, crash string }
+
 func TestRealCrashesAreParkedAndShown(t *testing.T) {
-	cli := clustertest.Build(t, "cmd/keelhaul")
-	for bug, c := range map[Bug]struct{ by, reason, crash string }{
+	parkedAndShown(t, map[Bug]realCrash{
 		"overflow":    {"timer", "stack overflow", "poison_test.recurse"},
-		"exit":        {"call", "exit status 1", "the tariff is missing"},
+		"exit":        {"timer", "exit status 1", "the tariff is missing"},
 		"stray panic": {"mail", "exit status 2", "on another goroutine"},
-	} {
+	})
+}
+
+func parkedAndShown(t *testing.T, crashes map[Bug]realCrash) {
+	cli := clustertest.Build(t, "cmd/keelhaul")
+	for bug, c := range crashes {
 		t.Run(string(bug), func(t *testing.T) {
 			s := supervise(t)
 			s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": %q}`, c.by, bug)))
@@ -110,9 +116,13 @@ func TestRealCrashesAreParkedAndShown(t *testing.T) {
 }
 
 // The message passes its rehearsal, so only Go's report of the crash can say that it is the culprit.
-func TestRealCrashThatNoSandboxRepeatsIsParked(t *testing.T) {
+func TestRealCrashThatNoSandboxRepeatsIsParked(t *testing.T) { parkedByGosReport(t, "timer") }
+
+func TestRealCrashOfAProviderIsParked(t *testing.T) { parkedByGosReport(t, "call") }
+
+func parkedByGosReport(t *testing.T, by string) {
 	s := supervise(t)
-	s.send(200, message("a", "later", `{"By": "timer", "Bug": "overflow in a node"}`))
+	s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": "overflow in a node"}`, by)))
 	s.until(func(n *cluster.Node) error {
 		var list api.StuckList
 		if err := n.Get(t.Context(), "/v1/parked", &list); err != nil || len(list.Messages) != 1 {

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -108,7 +109,11 @@ func (w world) supervising(d time.Duration, do func()) (deaths int) {
 }
 
 func TestAFatalMessageIsParkedOnceAMajorityHasDied(t *testing.T) {
-	for _, by := range []string{"timer", "mail", "call"} {
+	parkedOnceAMajorityHasDied(t, "timer", "mail")
+}
+
+func parkedOnceAMajorityHasDied(t *testing.T, ways ...string) {
+	for _, by := range ways {
 		for _, nodes := range []int{1, 3, 5} {
 			t.Run(fmt.Sprint(by, "/", nodes), func(t *testing.T) {
 				play(t, nodes, func(t *testing.T, w world) {
@@ -139,6 +144,67 @@ func TestAFatalMessageIsParkedOnceAMajorityHasDied(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No sandbox runs a provider. Go's report names the call, and it is not tried again before a deploy.
+func TestACallThatCrashesItsNodeIsParkedOnceAMajorityHasDied(t *testing.T) {
+	for _, nodes := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			play(t, nodes, func(t *testing.T, w world) {
+				deaths := w.supervising(20*time.Second, func() { w.want(200, "")(w.send("a", "1", Later{"call", "die for now", 0})) })
+				w.restartAs(0)
+				deaths += w.Supervise(6 * time.Minute)
+				if parked := w.parked(); deaths < 1 || deaths > nodes/2+1 || len(parked) != 1 || len(w.Nodes[0].Calls().Calls) != 1 {
+					t.Fatalf("%d deaths, and parked: %+v", deaths, parked)
+				}
+				w.want(200, "")(w.send("a", "2", Do{}))
+				w.restartAs(1)
+				if box := w.box("a"); w.Supervise(time.Minute) > 0 || box.Done+box.Replies != 2 || len(w.parked()) > 0 {
+					t.Errorf("once mended: %+v, and parked: %+v", box, w.parked())
+				}
+			})
+		})
+	}
+}
+
+func TestParkedCallIsHeldAfterARestoreAndCanBeAnswered(t *testing.T) {
+	play(t, 3, func(t *testing.T, w world) {
+		w.supervising(3*time.Minute, func() { w.want(200, "")(w.send("a", "1", Later{"call", "die for now", 0})) })
+		store, err := backup.OpenStore(t.TempDir())
+		w.Must(err)
+		_, err = backup.Take(t.Context(), &backup.Cluster{URLs: []string{w.Nodes[0].URL}, HTTP: w.HTTP}, store, backup.Options{})
+		w.Must(err)
+		for _, n := range w.Nodes {
+			n.PowerOff()
+		}
+		for _, n := range w.Nodes {
+			n.Config.Executable++
+		}
+		w.RestoreHeld(store)
+		m := w.parked()[0]
+		w.want(409, "calls are held")(w.post("/v1/parked/retry", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
+		time.Sleep(6 * time.Minute)
+		calls := w.Nodes[0].Calls().Calls
+		if len(calls) != 1 || !calls[0].Parked || !calls[0].Held || w.box("a").Replies != 0 {
+			t.Fatalf("the calls are %+v", calls)
+		}
+		w.want(200, "")(w.post("/v1/calls/answer", "", api.EndCall{Actor: m.Actor, ID: calls[0].ID, Reply: []byte(`"paid"`)}))
+		if time.Sleep(time.Second); w.box("a").Replies != 1 || len(w.parked()) > 0 {
+			t.Errorf("%+v, and parked: %+v", w.box("a"), w.parked())
+		}
+	})
+}
+
+// restartAs stops all nodes in good order, which ends their holds, and starts an executable on them.
+func (w world) restartAs(executable uint64) {
+	for _, n := range w.Nodes {
+		w.Must(n.Stop())
+	}
+	for _, n := range w.Nodes {
+		n.Config.Executable = executable
+		n.Start()
+	}
+	time.Sleep(5 * time.Second)
 }
 
 // shy is a network on which a process can be dialled at once, and cannot dial until later.

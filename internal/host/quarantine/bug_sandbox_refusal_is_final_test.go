@@ -1,12 +1,10 @@
 package quarantine
 
 import (
-	"context"
 	"log/slog"
 	"net"
 	"path/filepath"
 	"runtime/debug"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,40 +47,6 @@ func TestBugSlowSetupStallsAHandler(t *testing.T) {
 		}
 		if rehearsed != 11 { // from 20 s to 30 s
 			t.Errorf("its probation lasted for %d calls, a second apart", rehearsed)
-		}
-	})
-}
-
-// A service answers all requests under a key as it did the first, so that must not be a sandbox's.
-func TestKillsLetNoSandboxReachAService(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var requests atomic.Int32
-		q := withSandbox(t, func(func()) sandbox.Program {
-			return sandbox.Program{Services: app.Services{"bank": {Timeout: time.Second, Try: func(ctx context.Context, _ string, _ []byte) (app.Result, error) {
-				if ctx.Err() == nil {
-					requests.Add(1)
-				}
-				return app.Result{}, ctx.Err()
-			}}}}
-		})
-		pay := func(number uint64) *Call {
-			c := call(number)
-			c.Code = sandbox.Code{Role: sandbox.Provider, Name: "bank"}
-			return c
-		}
-		q.learn(diedAt(pay(1)), diedAt(pay(2)))
-		if !inNode(t, q, pay(1)) || !unrehearsed(t, q, pay(3)) || requests.Load() > 0 {
-			t.Errorf("a call was held up, or a sandbox has made %d requests", requests.Load())
-		}
-
-		// This is how it looks when the service's answer is deadly.
-		q.learn(diedAt(pay(2)))
-		began := time.Now()
-		if !inNode(t, q, pay(2)) || requests.Load() != 1 || time.Since(began) > 0 {
-			t.Errorf("once a call has died twice, it must be rehearsed in full; there were %d requests", requests.Load())
-		}
-		if !inNode(t, q, pay(4)) || requests.Load() != 1 || time.Since(began) != headStart {
-			t.Errorf("another call went on after %v, and there were %d requests", time.Since(began), requests.Load())
 		}
 	})
 }

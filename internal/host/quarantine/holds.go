@@ -23,13 +23,13 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 	relapses := streak(s.relapses(id.code))
 	switch own := blamedOn(deaths, id); {
 	case s.bearsAny(own): // one is enough, since the news of a second may come only after a third
-		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node, though it crashes no sandbox, and is not run again until this node has been restarted")
+		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node, and no sandbox has shown why; it is not run again until this node has been restarted")
 		f.Stack = "Go's report of the crash is in the log of each node that died."
 		return f
 	case serving(deaths, refuseDeaths, now) && age(deaths[0], now) < longestDoubt && s.bearsAny(deaths):
 		return sandbox.Failuref(sandbox.Held, "it was running at %d deaths of a node, and is held for now", len(deaths))
 	case serving(crashes, refuseDeaths, now) && s.bearsAny(crashes):
-		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
+		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, and no sandbox has shown why; it is held for now", len(crashes))
 	case s.strayProof(id.code) != nil && s.onProbation(id.code):
 		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox by two calls at once, or by a goroutine that it leaves behind, and is held until that stops")
 	case serving(relapses, refuseDeaths, now) && s.bearsAny(relapses):

@@ -46,7 +46,7 @@ func (q *Quarantine) overranInSandbox(c *Call) {
 	}
 	remand, proof := q.suspects.weighOverrun(id, now)
 	// A provider has no inquest, since the service would see it.
-	inquire := !proof && c.Role != sandbox.Provider && q.inquests.admit(id, deaths[0].TimeMs, now)
+	inquire := !proof && q.inquests.admit(id, deaths[0].TimeMs, now)
 	q.mu.Unlock()
 
 	if proof {

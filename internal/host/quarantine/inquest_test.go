@@ -150,12 +150,10 @@ func TestAnInquestFindsTheCulpritAmongBystanders(t *testing.T) {
 }
 
 func TestACallHasOneInquestForADeath(t *testing.T) {
-	pay := call(1)
-	pay.Code = sandbox.Code{Role: sandbox.Provider, Name: "bank"}
 	for _, c := range []struct {
 		*Call
 		inquests int
-	}{{call(1), 1}, {callThat(1, "slow"), 1}, {pay, 0}} {
+	}{{call(1), 1}, {callThat(1, "slow"), 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			r := rig(t)
 			r.learn(diedAt(c.Call))

@@ -1,76 +1,47 @@
 package quarantine
 
 import (
-	"cmp"
-	"context"
+	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/host/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 )
 
-// A provider's crash may need its service's answer, which only a full rehearsal gets. That is a race:
-// the provider's other calls ask the same service from the node, and the node takes its sandbox with it.
+// A provider is never rehearsed. Its request might lack what only a node loads, and the service would remember
+// it under the call's key. A cancelled context does not prevent that, since a provider need not pass it on.
+// So a deadly provider is contained by holds alone, which cost time and never an answer.
 
-const (
-	// headStart is the first part of a provider's probation, during which only calls that get a full rehearsal go on.
-	headStart = 3 * time.Second
-	// inFullPoll is how often the others then look whether those have ended.
-	inFullPoll = 100 * time.Millisecond
-	// maxProvidersApart may have sandboxes of their own on suspicion alone. Each repeats the program's
-	// set-up, with all the memory that it takes, and kills make suspects of all busy providers at once.
-	maxProvidersApart = 2
-)
-
-// providerPool says where a provider is rehearsed. Providers share a sandbox, other than that of the handlers, so that
-// no turn waits for a slow service. The first few that get a full rehearsal are set apart, so that a crash names them.
-// The caller holds q.mu.
-func (q *Quarantine) providerPool(c sandbox.Code, inFull bool) *sandbox.Pool {
-	group := q.groupPool(codeID(c))
-	if inFull && group == nil && q.pool != nil && q.apart[c] == nil && len(q.apart) < maxProvidersApart && q.life.Err() == nil {
-		q.apart[c] = q.newPool()
+// holdsProvider says why none of a provider's calls may run, or is nil. [suspects.holds] stops one call that ends
+// the process without a report, as log.Fatal does. But if every call does that, each would first take its three deaths.
+//
+// Kills look the same. So the deaths of the call that has met most do not count, and the others only
+// once a second call has met three. A sound provider has those only if its service leaves calls waiting through many kills.
+func (s *suspects) holdsProvider(code uint64, now time.Time) *sandbox.Failure {
+	metMost := func(d *pb.Death) (most []*pb.Death) { // the deaths of one of its calls
+		for i, call := range d.Calls {
+			if d.Codes[i] == code && call != code && len(s.calls[call]) > len(most) {
+				most = s.calls[call]
+			}
+		}
+		return most
 	}
-	return cmp.Or(q.apart[c], group, q.providers)
-}
-
-// giveHeadStart waits for that, and then for the provider's full rehearsals, but no longer than its
-// probation, since the service may be sound and slow. It reports false if ctx ends first.
-func (q *Quarantine) giveHeadStart(ctx context.Context, code uint64) bool {
-	q.mu.Lock()
-	onProbation := q.suspects.onProbation(code)
-	began := q.suspects.onTrial[code]
-	q.mu.Unlock()
-	if !onProbation {
-		return true
-	}
-	for pause := headStart - time.Since(began); wake.After(ctx, pause); pause = inFullPoll {
-		if q.countInFull(code, 0) == 0 || time.Since(began) >= probation {
-			return true
+	var worst []*pb.Death
+	deaths := s.unexplained(s.codes[code])
+	for _, d := range deaths {
+		if own := metMost(d); len(own) > len(worst) {
+			worst = own
 		}
 	}
-	return false
-}
-
-func (q *Quarantine) countInFull(code uint64, delta int) int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.inFull[code] += delta
-	return q.inFull[code]
-}
-
-// blameProvider has all of a provider's calls rehearsed in full, on every node, once a sandbox that ran nothing else has crashed.
-// That cannot wait for the proof against one call, which takes a further answer for each round of repeats.
-// Like a remand, it is a proof that is dated back, and so lapses in minutes unless the real one follows.
-func (q *Quarantine) blameProvider(c sandbox.Code, end *sandbox.Failure) {
-	code, now := codeID(c), q.env.Now()
-	q.mu.Lock()
-	moot := q.fickle || q.suspects.shown(code, now)
-	q.mu.Unlock()
-	if c.Role == sandbox.Provider && !end.Killed && !moot {
-		q.tell(&pb.Death{Id: blameID(code), TimeMs: now.Add(-remandAge).UnixMilli(), Proven: true, Codes: []uint64{code}, Calls: []uint64{0}})
+	deaths = slices.DeleteFunc(deaths, func(d *pb.Death) bool { return slices.Contains(worst, d) })
+	for len(deaths) > 0 && len(metMost(deaths[len(deaths)-1])) < refuseDeaths {
+		deaths = deaths[:len(deaths)-1] // the oldest
 	}
+	if deaths = streak(deaths); serving(deaths, 1, now) && age(deaths[0], now) < longestDoubt && s.bearsAny(deaths) {
+		return sandbox.Failuref(sandbox.Held, "several calls of its provider were each running at %d deaths of a node, and all are held for now", refuseDeaths)
+	}
+	return nil
 }
 
-// blameID is that of neither of the code's proofs, nor of its remand.
-func blameID(code uint64) uint64 { return code + 2 }
+// Executable is [Config.Executable]. The journal keeps it with a call that has crashed, since a node forgets its holds.
+func (q *Quarantine) Executable() uint64 { return q.suspects.executable }

@@ -127,7 +127,6 @@ type Quarantine struct {
 
 	readers *readers // nil if bodies are not vetted
 
-	providers *sandbox.Pool // in place of pool; see [Quarantine.providerPool]
 	crashers  *sandbox.Pool // likewise, for other calls that are known to crash, so that no sound one is repeated behind them
 	launch    sandbox.Launch
 	inquiring chan struct{}   // held by the inquest that is under way
@@ -147,10 +146,8 @@ type Quarantine struct {
 	suspects *suspects
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
-	inFull   map[uint64]int                 // by provider, the rehearsals under way that may reach its service
-	apart    map[sandbox.Code]*sandbox.Pool // for a few providers
-	groups   map[groupID]*sandbox.Pool      // for code that has shared a crash which no call explains
-	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
+	groups   map[groupID]*sandbox.Pool // for code that has shared a crash which no call explains
+	fickle   bool                      // this program's sandboxes end by themselves, so such a crash says nothing
 }
 
 // crash is a call that has ended a sandbox of its own.
@@ -165,7 +162,7 @@ type crash struct {
 func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
-		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{}, groups: map[groupID]*sandbox.Pool{}, inFull: map[uint64]int{},
+		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, groups: map[groupID]*sandbox.Pool{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
 		launch: c.Launch, inquiring: make(chan struct{}, 1), comparing: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
@@ -174,7 +171,7 @@ func Open(c Config) *Quarantine {
 	}
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
-		q.pool, q.providers, q.crashers = q.newPool(), q.newPool(), q.newPool()
+		q.pool, q.crashers = q.newPool(), q.newPool()
 		q.readers = newReaders(c.Cores)
 	}
 	q.recorder = newRecorder(mapFile(c))
@@ -226,16 +223,12 @@ func (q *Quarantine) Close() {
 	q.archive.close()
 	q.mu.Lock()
 	q.suspects.hangs.stop()
-	for _, pool := range q.apart {
-		pool.Close()
-	}
 	for _, pool := range q.groups {
 		pool.Close()
 	}
 	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
-		q.providers.Close()
 		q.crashers.Close()
 	}
 }

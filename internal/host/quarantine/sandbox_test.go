@@ -1,12 +1,8 @@
 package quarantine
 
 import (
-	"context"
-	"errors"
 	"log/slog"
 	"net"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -188,35 +184,6 @@ func TestWithoutASandboxKillsHoldACallUpOnlyBriefly(t *testing.T) {
 			if time.Sleep(time.Second); !inNode(t, q, call(1)) {
 				t.Errorf("it did not run after %v", term)
 			}
-		}
-	})
-}
-
-func TestSlowProvidersHoldUpNoTurnAfterACrash(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := withSandbox(t, func(crash func()) sandbox.Program {
-			p := handling(func(app.Input) error { crash(); return errors.New("dead") })
-			p.Services = app.Services{"slow": {Timeout: time.Minute, Try: func(_ context.Context, key string, _ []byte) (app.Result, error) {
-				if key == "fatal" {
-					time.Sleep(time.Second)
-					crash()
-				}
-				time.Sleep(30 * time.Second)
-				return app.Result{}, nil
-			}}}
-			return p
-		})
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		for _, key := range strings.Fields("a b c fatal") {
-			c := &Call{Call: sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: "slow"}, Key: key}, Source: key, Crashed: true}
-			calls.Go(func() { _ = q.Vet(t.Context(), c, time.Minute) })
-		}
-		time.Sleep(3 * time.Second)
-		began, turn := time.Now(), call(1)
-		turn.Crashed = true
-		if err := q.Vet(t.Context(), turn, time.Second); !sandbox.Is(err, sandbox.Crashed) || time.Since(began) > 5*time.Second {
-			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }

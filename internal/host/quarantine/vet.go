@@ -20,14 +20,14 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 	id := c.id()
 	f := q.look(c, id)
 	switch {
+	case c.Role == sandbox.Provider:
+		return q.held(c, id)
 	case f.verdict == trusted:
 		return nil
 	case f.crash != nil:
 		return f.crash // Two crashes can take longer than a client waits. Its retry gets the answer at once.
 	case q.pool == nil:
 		return q.unrehearsed(c, f.verdict, errors.New("the program has not set Node.Isolate"))
-	case c.Role == sandbox.Provider && !f.rehearsesProvider:
-		return q.held(c, id)
 	}
 	// Every busy handler is on probation after two kills. Its actors must not stand still while a program starts.
 	if err := f.pool.Ready(ctx, startPatience[0]); err != nil {
@@ -39,12 +39,8 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		}
 	}
 
-	if c.Role == sandbox.Provider && f.reachesService {
-		q.countInFull(id.code, +1)
-		defer q.countInFull(id.code, -1)
-	}
 	rehearsal := c.Call
-	rehearsal.Linger, rehearsal.Follow, rehearsal.Cancelled = f.linger, f.follow, !f.reachesService
+	rehearsal.Linger, rehearsal.Follow = f.linger, f.follow
 	err := f.pool.Run(ctx, &rehearsal, 2*timeout) // a call that is eating memory is given the time to show it
 	if errors.Is(err, sandbox.ErrUnavailable) {
 		return q.unrehearsed(c, f.verdict, err)
@@ -63,14 +59,6 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		}
 		return failure
 	}
-	if c.Role == sandbox.Provider && !f.reachesService && f.grave {
-		// Its crash may need the service's answer. A call that has died of that gets a head start to show it.
-		if !q.giveHeadStart(ctx, id.code) {
-			return ctx.Err()
-		} else if q.look(c, id).reachesService {
-			return q.Vet(ctx, c, timeout)
-		}
-	}
 	// Whether it succeeded, refused or panicked there says nothing of what it will do here.
 	return q.held(c, id)
 }
@@ -87,15 +75,9 @@ type findings struct {
 	deadlyState bool             // reading a state of its type has done so
 	slight      bool             // its code was busy at what may have been kills, and that is all
 	patience    time.Duration    // of a slight suspect; see [startPatience]
-	grave       bool             // its code is on probation for more than that
 	linger      bool             // see [sandbox.Call]
 	follow      bool             // likewise
 	pool        *sandbox.Pool
-
-	// A provider's rehearsal is not without effect. The service would remember its request, which may lack
-	// what only a node loads, and answer the node's by that. So it is rehearsed only for a reason of its own,
-	// and with its context cancelled, unless that very call has died twice or the provider is known to be deadly.
-	rehearsesProvider, reachesService bool
 }
 
 func (q *Quarantine) look(c *Call, id callID) (f findings) {
@@ -122,17 +104,8 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	}
 	f.linger = c.Crashed || s.mayStray(id, c.isRead(), now)
 	f.follow = f.linger || grave
-	f.reachesService = c.Crashed || len(deaths) >= 2 || len(blamedOn(deaths, id)) > 0 || s.shown(id.code, now)
-	f.grave = grave && s.onProbation(id.code)
-	f.rehearsesProvider = singledOut || f.reachesService || f.grave
-
-	switch {
-	case c.Role == sandbox.Provider:
-		f.pool = q.providerPool(c.Code, f.reachesService)
-	case c.Crashed:
+	if f.pool = cmp.Or(q.groupPool(id.code), q.pool); c.Crashed {
 		f.pool = q.crashers
-	default:
-		f.pool = cmp.Or(q.groupPool(id.code), q.pool)
 	}
 	return f
 }
@@ -158,6 +131,9 @@ func (q *Quarantine) blamesSandbox(id callID, overrun *sandbox.Failure) bool {
 func (q *Quarantine) held(c *Call, id callID) error {
 	q.mu.Lock()
 	why := q.suspects.holds(id, q.env.Now())
+	if why == nil && c.Role == sandbox.Provider {
+		why = q.suspects.holdsProvider(id.code, q.env.Now())
+	}
 	q.mu.Unlock()
 	if why == nil {
 		return nil
@@ -171,9 +147,6 @@ func (q *Quarantine) newPool() *sandbox.Pool {
 	pool.Crashed = func(ran []sandbox.Code, end *sandbox.Failure) {
 		q.sandboxCrashed(ran, end)
 		q.noteClue(ran, end)
-		if len(ran) == 1 {
-			q.blameProvider(ran[0], end)
-		}
 	}
 	pool.Unexplained = func(ran []sandbox.Code, age time.Duration) { q.strayCrash(pool, ran, age) }
 	return pool
@@ -191,11 +164,11 @@ func (q *Quarantine) sandboxCrashed(ran []sandbox.Code, end *sandbox.Failure) {
 }
 
 // noteClue records a crash before its calls are repeated, if the node may not live to see the end of that: when
-// nodes have crashed outside any call, or when providers were there, whose repeats wait for a service.
+// nodes have crashed outside any call.
 func (q *Quarantine) noteClue(ran []sandbox.Code, end *sandbox.Failure) {
 	q.mu.Lock()
 	urgent := !end.Killed && !q.fickle && slices.ContainsFunc(ran, func(c sandbox.Code) bool {
-		return c.Role == sandbox.Provider && len(ran) > 1 || len(q.suspects.ownerless(q.suspects.crashes[codeID(c)])) > 0
+		return len(q.suspects.ownerless(q.suspects.crashes[codeID(c)])) > 0
 	})
 	q.mu.Unlock()
 	if urgent {

@@ -67,8 +67,6 @@ type Call struct {
 	Linger bool
 	// Follow has the call last until the goroutines that it has started have ended, or for up to a second if they do not.
 	Follow bool
-	// Cancelled gives a provider a context that is over already, so that it does not reach its service.
-	Cancelled bool
 	// BodyOnly has a handler read its body, and not take the turn.
 	BodyOnly bool
 }
@@ -86,7 +84,7 @@ type Program struct {
 	Services app.Services
 }
 
-// has reports whether the program has some code. The zero Code does nothing, and is always there.
+// has reports whether the program has some code for a child to run. The zero Code does nothing, and is always there.
 func (p Program) has(c Code) bool {
 	switch typ := p.Types[c.Name]; c.Role {
 	case Handler:
@@ -94,7 +92,7 @@ func (p Program) has(c Code) bool {
 	case View, ViewItems:
 		return typ != nil
 	case Provider:
-		return p.Services[c.Name] != nil
+		return false // its request would reach the service
 	case Rewriter:
 		return p.CanRewrite(c)
 	}

@@ -70,20 +70,12 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	if r.Lacks = !s.program.has(b.Code); r.Lacks {
 		return
 	}
-	if b.Code.Role == Provider {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.program.Services[b.Code.Name].Timeout)
-		defer cancel()
-		if b.Cancelled {
-			cancel()
-		}
-	}
 	if b.Follow > 0 && s.offspring != nil {
 		defer s.offspring.follow(number, b.Follow)()
 	}
 	rows := &parentRows{server: s, number: number}
-	_, err := s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, BodyOnly: b.BodyOnly, Items: b.Items, Input: app.Input{
-		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, State: b.State, Result: b.Result,
+	_, err := s.program.Run(ctx, &Call{Code: b.Code, BodyOnly: b.BodyOnly, Items: b.Items, Input: app.Input{
+		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, State: b.State, Result: b.Result, Beat: b.Beat,
 		Rows: rows, Renew: rows.renew, Rand: s.random,
 	}})
 	r.Failure, _ = err.(*Failure)

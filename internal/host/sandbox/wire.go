@@ -24,19 +24,18 @@ type request struct {
 // begin is a [Call] without the parts that cannot travel: the child makes its own
 // randomness, and asks for rows as it needs them.
 type begin struct {
-	Code      Code
-	Key       string
-	Cancelled bool
-	BodyOnly  bool
-	Follow    time.Duration // how long to wait for its goroutines
-	Items     []app.Row
-	Actor     ident.Actor
-	Position  ident.Position
-	Now       time.Time
-	Body      []byte
-	Stored    bool
-	State     app.State
-	Result    app.Result
+	Code     Code
+	BodyOnly bool
+	Follow   time.Duration // how long to wait for its goroutines
+	Items    []app.Row
+	Actor    ident.Actor
+	Position ident.Position
+	Now      time.Time
+	Body     []byte
+	Stored   bool
+	State    app.State
+	Result   app.Result
+	Beat     app.Beat
 }
 
 // response comes from the child. It asks for rows, or else ends a call. What the call
