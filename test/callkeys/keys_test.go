@@ -23,11 +23,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// The paths of the messages that were sent before the backup, whose work it has in the middle, and after it.
-var (
-	pathsBefore = []string{"cw", "2cw", "mcw", "cwm", "2mcwm", "Mw2", "down"}
-	pathsAfter  = []string{"", "2", "f", "n", "c", "cc", "m", "mf", "mm", "2m", "2m2", "2mt", "M", "MM", "s", "2s", "t", "tf", "T", "Tm", "tmt", "r", "rm", "a", "2a", "q", "2q", "qm", "mar"}
-)
+// pathsAfter are those of the messages that are sent after the backup. It has the work of others in the middle: see record.sh.
+var pathsAfter = []string{"", "2", "f", "n", "c", "cc", "m", "mf", "mm", "2m", "2m2", "2mt", "M", "MM", "s", "2s", "t", "tf", "T", "Tm", "tmt", "r", "rm", "a", "2a", "q", "2q", "qm", "mar"}
 
 // provider notes the keys that it is given.
 type provider struct {

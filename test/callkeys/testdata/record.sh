@@ -10,6 +10,8 @@ cd "$old/test/callkeys"
 cp "$here/../program_test.go" .
 sed -e '/^func TestUnnamed/,$d' -e 's,internal/ops/backup,internal/backup,' "$here/../keys_test.go" >keys_test.go
 cat >>keys_test.go <<'GO'
+var pathsBefore = []string{"cw", "2cw", "mcw", "cwm", "2mcwm", "Mw2", "down"}
+
 func TestRecord(t *testing.T) {
 	for lineage, version := range map[string]uint32{"by-scope": 0, "by-cause": 6} {
 		t.Run(lineage, func(t *testing.T) {
