@@ -3,9 +3,12 @@
 package fatal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
+	"runtime/debug"
+	"sync"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -29,6 +32,7 @@ func Die() { panic(death{}) }
 func Arm(cfg *node.Config, kill func()) {
 	program, random := sandbox.Program{Types: cfg.Types, Services: cfg.Services}, cfg.Env.Rand
 	own := mortal(program, kill)
+	own.Services = mortal(program, reporting(&cfg.Env, kill)).Services
 	cfg.Types, cfg.Services = own.Types, own.Services
 	cfg.Sandbox = func() (sandbox.Process, error) {
 		near, far := net.Pipe()
@@ -38,6 +42,23 @@ func Arm(cfg *node.Config, kill func()) {
 			far.Close()
 		}), env.Seeded(random.Uint64(), 0))
 		return p, nil
+	}
+}
+
+// reporting has a death leave Go's report for the node's next process, as a stack overflow does. That is for providers,
+// which no sandbox runs. A handler's death leaves none, so that the sandbox has to find it.
+func reporting(e *env.Env, kill func()) func() {
+	var file []byte
+	e.KeepCrash = func(path string) (last string, err error) {
+		file, _, err = e.Map(path, 64<<10)
+		last = string(bytes.TrimRight(file, "\x00"))
+		clear(file)
+		return last, err
+	}
+	var first sync.Once
+	return func() {
+		first.Do(func() { copy(file, Report+"\n\n"+string(debug.Stack())) })
+		kill()
 	}
 }
 

@@ -2909,11 +2909,12 @@ type Stuck struct {
 	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // the mail's, the position that set the timer, or that of the refusal
 	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
 	// What a process printed when this message crashed it. It is retried only in a sandbox.
-	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
-	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`                                // an app.Cause
-	Doubt         Doubt  `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // why it is doubtful, from cluster version 11
-	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                         // it may have been applied in another form, so only an operator retries it
-	Scope         *Scope `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
+	Crash         string   `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
+	CrashedIn     []uint64 `protobuf:"fixed64,90,rep,packed,name=crashed_in,json=crashedIn,proto3" json:"crashed_in,omitempty"` // of a call, which no sandbox may try: the executables that it has crashed
+	Cause         []byte   `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`                                    // an app.Cause
+	Doubt         Doubt    `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`     // why it is doubtful, from cluster version 11
+	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                             // it may have been applied in another form, so only an operator retries it
+	Scope         *Scope   `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2981,6 +2982,13 @@ func (x *Stuck) GetCrash() string {
 		return x.Crash
 	}
 	return ""
+}
+
+func (x *Stuck) GetCrashedIn() []uint64 {
+	if x != nil {
+		return x.CrashedIn
+	}
+	return nil
 }
 
 func (x *Stuck) GetCause() []byte {
@@ -3832,13 +3840,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
-	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xa3\x02\n" +
+	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xc2\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
-	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
+	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x1d\n" +
+	"\n" +
+	"crashed_in\x18Z \x03(\x06R\tcrashedIn\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\fR\x05cause\x12-\n" +
 	"\x05doubt\x18i \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
