@@ -36,17 +36,15 @@ func (s *sweeper) run() {
 // step returns once the changes of some visits are saved. They take only time, memory and disk space that is spare.
 func (s *sweeper) step(visits []*journal.Visit) error {
 	ctx := s.session.Context()
-	for {
+	for wait := s.sweepPace.wait(s.requests.Load(), len(visits)); wake.After(ctx, wait); wait = retryFailed {
 		task := admission.Task{Flow: admission.Flow{Class: admission.Background}, Cost: 1 + len(visits)}
 		if _, refusal := s.Queue.Wait(ctx, task); refusal == nil && s.room() < ident.RoomSpent {
 			if visits = s.try(visits); len(visits) == 0 && ctx.Err() == nil {
 				return nil
 			}
 		}
-		if !wake.After(ctx, retryFailed) {
-			return journal.ErrEnded
-		}
 	}
+	return journal.ErrEnded
 }
 
 // try returns the visits that have not been made.

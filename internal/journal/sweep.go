@@ -66,7 +66,7 @@ func cutRow(key, value []byte) (address []byte, r sweptRow, ok bool) {
 
 // One step of a sweep ends once it has looked at so many rows or bytes, or has picked so many rows.
 // It is short, since turns wait behind its asides in the log and in each replica's applier.
-const stepRows, stepBytes, stepPicks = 4096, 256 << 10, 128
+const stepRows, stepBytes, stepPicks = 2048, 256 << 10, 32
 
 // Visit is a job's work on some of one actor's rows.
 type Visit struct {
