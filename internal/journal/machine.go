@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -265,7 +266,7 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 			a.set(o, expiringIDs(a.meta).at(a.meta.Era), nil, w.Name, w.Value)
 		case w.Delete:
 			a.delete(o, kind(w.Kind), w.Order, w.Name)
-		case w.Replaces:
+		case len(w.Replaces) > 0:
 			if err := a.replace(o, w); err != nil {
 				return err
 			}
@@ -276,16 +277,13 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 	return nil
 }
 
-// replace writes a row only if it was there before the entry. The entry's own trims come after its turns.
+// replace is compare-and-set, for a row that not only its actor's turns change. What else an entry does to it comes later.
 func (a *appender) replace(o owner, w *pb.Write) error {
-	_, closer, err := a.Read.Get(o.key(kind(w.Kind), w.Order, w.Name))
-	if errors.Is(err, disk.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
+	old, err := copyOf(a.Read, o.key(kind(w.Kind), w.Order, w.Name))
+	if old != nil && bytes.Equal(refOf(old), w.Replaces) {
+		a.set(o, kind(w.Kind), w.Order, w.Name, w.Value)
 	}
-	a.set(o, kind(w.Kind), w.Order, w.Name, w.Value)
-	return closer.Close()
+	return err
 }
 
 func (a *appender) set(o owner, k kind, order, name, value []byte) {

@@ -121,8 +121,8 @@ func (d *Draft) putRewritten(r sweptRow, m valueRow) {
 		d.putTimerRow(name, m)
 	case *pb.Stuck:
 		d.put(kindParked, name, m)
-	case *pb.Mail: // no turn deletes mail, so it may be gone by now
-		d.write(kindOutbox, r.order, r.name, codec.Encode(m), false).Replaces = true
+	case *pb.Mail: // it may since have been trimmed, or struck off as a repeat, by no turn
+		d.write(kindOutbox, r.order, r.name, codec.Encode(m), false).Replaces = refOf(r.value)
 	}
 }
 

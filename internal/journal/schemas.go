@@ -68,8 +68,10 @@ func (all *schemas) find(ref []byte) *schema {
 }
 
 // SchemaRef is what stands for a schema in a row. It is part of the disk format.
-func SchemaRef(schema []byte) []byte {
-	d := digest(nil, schema)
+func SchemaRef(schema []byte) []byte { return refOf(schema) }
+
+func refOf(data []byte) []byte {
+	d := digest(nil, data)
 	return slices.Concat(be64(d[0]), be64(d[1]))
 }
 

@@ -105,7 +105,7 @@ func TestSweepGoesOnWhereTheLastHostStopped(t *testing.T) {
 			asked.Add(1)
 			return strings.HasSuffix(name, "0"), false
 		})
-		const stepsAHost = 5
+		const stepsAHost = 20 // a sixth of them
 		for host := 1; ; host++ {
 			session, steps := s, 0
 			sweep := w.sweep(s, job, func([]*journal.Visit) {

@@ -34,7 +34,7 @@ var _ = guard([]safeguard{
 	{
 		name: "sweep brings no trimmed mail back",
 		file: "internal/journal/machine.go",
-		find: "case w.Replaces:", put: "case w.Replaces && !BROKEN:",
+		find: "case len(w.Replaces) > 0:", put: "case len(w.Replaces) > 0 && !BROKEN:",
 		test:   "TestSweepDoesNotBringBackMailThatWasTrimmedMeanwhile",
 		unseen: noOldValues,
 	},

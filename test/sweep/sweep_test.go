@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/memnet"
@@ -167,6 +168,15 @@ func TestSweepHasNotEndedOnceARecoveryBringsOldRowsBack(t *testing.T) {
 		for range 4 {
 			w.add()
 		}
+		behind := make(chan struct{}) // no state is rewritten until one replica has stayed behind
+		for _, n := range w.Nodes {
+			typ := n.Config.Types["crate"]
+			rewrite := typ.RewriteState
+			typ.RewriteState = func(old app.State) (app.State, error) {
+				<-behind
+				return rewrite(old)
+			}
+		}
 		w.restore()
 		replicas := get[api.Placement](w, "/v1/actors/crate/1/placement").Replicas
 		var laggard *memcluster.Node
@@ -182,6 +192,7 @@ func TestSweepHasNotEndedOnceARecoveryBringsOldRowsBack(t *testing.T) {
 			}
 		}
 		laggard.Kill()
+		close(behind)
 		w.awaitAllButTheAnswer(0)
 		w.freeTheAnswer()
 		w.await("the sweep's end", w.swept)
