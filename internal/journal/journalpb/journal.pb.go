@@ -943,8 +943,8 @@ type Write struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`   // goes after it
 	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	Delete        bool                   `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
-	Replaces      bool                   `protobuf:"varint,65,opt,name=replaces,proto3" json:"replaces,omitempty"` // it is void if the row is gone, as mail is once it has been trimmed
-	Expires       bool                   `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`    // a receipt that is not kept for the actor's life
+	Replaces      []byte                 `protobuf:"bytes,66,opt,name=replaces,proto3" json:"replaces,omitempty"` // unless empty, it is void if the row before the entry had not this digest
+	Expires       bool                   `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`   // a receipt that is not kept for the actor's life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,11 +1014,11 @@ func (x *Write) GetDelete() bool {
 	return false
 }
 
-func (x *Write) GetReplaces() bool {
+func (x *Write) GetReplaces() []byte {
 	if x != nil {
 		return x.Replaces
 	}
-	return false
+	return nil
 }
 
 func (x *Write) GetExpires() bool {
@@ -3650,15 +3650,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\vdrops_items\x18\r \x01(\bR\n" +
 	"dropsItems\x12\x12\n" +
 	"\x04feed\x18\x0e \x01(\bR\x04feed\x12\x1a\n" +
-	"\bheadless\x18\x0f \x01(\bR\bheadless\"\xa9\x01\n" +
+	"\bheadless\x18\x0f \x01(\bR\bheadless\"\xaf\x01\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x1a\n" +
-	"\breplaces\x18A \x01(\bR\breplaces\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\bR\aexpires\"l\n" +
+	"\breplaces\x18B \x01(\fR\breplaces\x12\x18\n" +
+	"\aexpires\x18\x06 \x01(\bR\aexpiresJ\x04\bA\x10B\"l\n" +
 	"\x04Trim\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
