@@ -187,7 +187,7 @@ doubt are PARKED. No call leaves until you have looked at the calls and released
 			"shards, so copy their data folders first if an earlier recovery gave up turns on them.\n", strings.Join(plan.Readmit, ", "))
 	}
 	if len(plan.Retire) > 0 {
-		fmt.Fprintf(w, "The old disks of %s can never rejoin. With an empty data folder those nodes can.\n"+
+		fmt.Fprintf(w, "These nodes lose their seats, and keep their disks: %s. With an empty data folder they can rejoin.\n"+
 			"If one has only stopped over a corrupt disk, start it first, so that what is sound on it counts.\n", strings.Join(plan.Retire, ", "))
 	}
 	if plan.Done {

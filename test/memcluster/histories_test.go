@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 // recoverWith confirms whatever plan a node makes.
@@ -271,5 +275,60 @@ func TestTokensAbove(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		recoverSide(t, c, n)
 		wantAbove(most, "second")
+	})
+}
+
+// The survivor's folder from before a recovery comes back. It has a seat, so it goes over, and only then is found to be old.
+// Its table then shows no recovery since, but its replicas do.
+func TestOldCopyFromBeforeARecoveryIsRebuiltAndKept(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		survivor, lost := c.Nodes[0], c.Nodes[1:]
+		payEachShipment(t, c, survivor, "before")
+		time.Sleep(time.Second)
+		snapshot := survivor.CopyDisk()
+		for _, n := range lost {
+			n.PowerOff()
+			n.FS = vfs.NewCrashableMem()
+			n.Start()
+		}
+		time.Sleep(15 * time.Second)
+		recoverSide(t, c, survivor)
+		payEachShipment(t, c, survivor, "since")
+		time.Sleep(time.Minute)
+
+		survivor.Kill()
+		survivor.FS = snapshot
+		survivor.Start()
+		time.Sleep(2 * time.Minute)
+		wantWhole(t, c, survivor, 3)
+		if stores, err := disk.ListCondemned(survivor.FS, memcluster.Data); len(stores) != 1 || stores[0].Superseded {
+			t.Errorf("the disks that were set aside are %+v: %v", stores, err)
+		}
+	})
+}
+
+// Until a node has gone over, it and those that have are apart. That must not cost the sound shards a failover's time.
+func TestSoundShardsHardlyNoticeARecovery(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Net.SetConditions(memnet.Conditions{Delay: 2 * time.Millisecond, Jitter: 10 * time.Millisecond})
+		c.Found(9, `"shards": 18`)
+		var payers sync.WaitGroup
+		var longest [9]time.Duration
+		for i, n := range c.Nodes {
+			payers.Go(func() {
+				for j, end := 0, time.Now().Add(5*time.Second); time.Now().Before(end); j++ {
+					began := time.Now()
+					twinsPay(t, c, n, 100*i+j%10, fmt.Sprint(j))
+					longest[i] = max(longest[i], time.Since(began))
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		recoverWith(t, c, c.Nodes[4], api.Recover{TokensAbove: 1 << 40})
+		payers.Wait()
+		if t.Log("the longest waits:", longest); slices.Max(longest[:]) > 2*time.Second {
+			t.Error("some are too long")
+		}
 	})
 }

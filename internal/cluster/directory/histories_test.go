@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +77,28 @@ func TestStoreCountsOnlyInAHistoryThatGoesOnFromItsOwn(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+// Those that removed it may have been copies, or be lost in their turn, and a later recovery may then readmit it.
+func TestRemovedNodeKeepsItsRows(t *testing.T) {
+	withFounded(t, 4, func(c *testCluster) {
+		removed := c.nodes[3]
+		c.mark()
+		time.Sleep(time.Second)
+		c.must(removed.sync())
+		had := slices.DeleteFunc(slices.Clone(c.marked), func(s ident.Slice) bool { return !removed.hasMark(s) })
+		removed.kill()
+		time.Sleep(15 * time.Second)
+		c.must(c.nodes[0].ChangeNode(c.Context(), api.NodeChange{Name: removed.name, Action: api.Remove}))
+		time.Sleep(time.Minute)
+
+		removed.start()
+		time.Sleep(time.Minute)
+		if len(had) == 0 || removed.Table().Seated(removed.Self.ID) {
+			t.Fatalf("the story failed: it had %d marks, or has not heard of its removal", len(had))
+		}
+		if slices.ContainsFunc(had, func(s ident.Slice) bool { return !removed.hasMark(s) }) {
+			t.Error("it has deleted its rows")
+		}
+	})
 }

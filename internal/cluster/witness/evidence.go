@@ -166,8 +166,11 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 			return fmt.Sprintf("%s saw syncs that it never made, so it may be a copy that has run elsewhere; "+
 				"start the other nodes, or if this is the disk that the cluster should go on with, run `keelhaul vouch` against this node", List(names))
 		}
-		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+Advice,
-			need, have, List(without), e.oneMayDo(t))
+		advice := Advice
+		if e.origin.Verdict == disk.PageAhead {
+			advice = "this machine saw its disk go further, so start those nodes to have it rebuilt, or " + oldFoldersAdvice
+		}
+		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s%s", need, have, List(without), e.oneMayDo(t), advice)
 	}
 
 	if e.origin.Verdict == disk.PageAhead {
