@@ -79,10 +79,10 @@ var _ = guard([]safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
-		name: "a disk that was given up deletes nothing",
+		name: "a disk that was removed deletes nothing",
 		file: "internal/cluster/directory/tidy.go",
 		find: "&& t.Seated(d.Self.ID) {", put: "&& (BROKEN || t.Seated(d.Self.ID)) {",
-		test:   "TestDiskThatARecoveryGaveUpKeepsItsRows",
+		test:   "TestRemovedNodeKeepsItsRows",
 		unseen: "it never recovers by force",
 	},
 	{
@@ -117,7 +117,7 @@ var _ = guard([]safeguard{
 		name: "nor if it saved that recovery's table",
 		file: "internal/cluster/directory/supersede.go",
 		find: "&& s.Epoch != r.Epoch", put: "&& !BROKEN && s.Epoch != r.Epoch",
-		pkg: "test/memcluster", test: "TestOldFolderIsNotClearedByAnEarlierRecovery",
+		pkg: "test/memcluster", test: "TestOldCopyFromBeforeARecoveryIsRebuiltAndKept",
 		unseen: "it never recovers by force",
 	},
 	{
