@@ -170,6 +170,7 @@ func TestSweepHasNotEndedOnceARecoveryBringsOldRowsBack(t *testing.T) {
 		}
 		behind := make(chan struct{}) // no state is rewritten until one replica has stayed behind
 		for _, n := range w.Nodes {
+			n.Config.RepairAfter = time.Hour // or that replica would be replaced
 			typ := n.Config.Types["crate"]
 			rewrite := typ.RewriteState
 			typ.RewriteState = func(old app.State) (app.State, error) {
