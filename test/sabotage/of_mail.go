@@ -1,6 +1,6 @@
 package main
 
-const noForcedRecovery = "it never recovers by force"
+const noForcedRecovery = "the checker's runs never recover by force"
 
 var _ = guard([]safeguard{
 	{
@@ -135,5 +135,12 @@ var _ = guard([]safeguard{
 		find: "&& scan.Inherited {", put: "&& !BROKEN && scan.Inherited {",
 		pkg: "internal/host", test: "TestWorkFromBeforeTheUpgradeIsTracedFromThereOn",
 		unseen: "it never upgrades",
+	},
+	{
+		name: "a recovered shard lists the mail that it has forgotten",
+		file: "internal/journal/scan.go",
+		find: "pair.Number > pair.Above {", put: "!BROKEN && pair.Number > pair.Above {",
+		pkg: "test/sim", test: "TestNoFeeIsChargedTwiceThroughRecklessRecoveries",
+		unseen: noForcedRecovery,
 	},
 })
