@@ -2,6 +2,7 @@ package keelhaul
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -33,7 +34,7 @@ type App struct {
 	Flags *flag.FlagSet
 	// Setup, if set, runs in each node's process once the flags are parsed. It
 	// may change the node, which starts next. It also runs in a node's sandbox, if that
-	// ever needs one, and should then open no port: see [Sandboxed].
+	// ever needs one, and for "schema check". It should then open no port: see [Sandboxed].
 	Setup func(*Node) error
 }
 
@@ -62,12 +63,12 @@ func (a App) Main() {
 					return err
 				}
 			}
-			err := cmd.ValidateRequiredFlags()
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			parsed = err == nil
 			return err
 		},
 	}
-	root.AddCommand(a.devCommand(), a.serveCommand(), program.VersionCommand())
+	root.AddCommand(a.devCommand(), a.serveCommand(), a.schemaCommand(), program.VersionCommand())
 	cmd, err := root.ExecuteContextC(ctx)
 	code := 0
 	if err != nil {

@@ -93,6 +93,8 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 		"POST /v1/restore/rows":               "11333333.",
 		"POST /v1/cluster/init":               "11333333.",
 		"POST /v1/cluster/nodes":              "11333333.",
+		"POST /v1/schemas/forget":             "11333333.",
+		"GET /v1/schemas":                     "11.33333.",
 		"POST /v1/cluster/recover":            "11333333.",
 		"POST /v1/cluster/vouch":              "11333333.",
 		"POST /v1/cluster/vouch-all":          "11333333.",

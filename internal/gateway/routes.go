@@ -84,6 +84,8 @@ func (g *Gateway) newRoutes() routes {
 			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(readers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
 			members.Path:            get("outlines", outlines(g.Types)).to(anyToken),
+			"/v1/schemas":           get("schemas", g.schemas).to(readers),
+			"/v1/schemas/forget":    post("schemas_forget", g.forgetSchema),
 			"/v1/keys":              get("keys", g.keys),
 			"/v1/feed":              post("feed", newFeedRoute(g).serve).to(anyToken), // its types are in its body
 		},

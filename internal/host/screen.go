@@ -8,13 +8,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // screen decides whether a job is owed a turn. If it is not, and there is no
 // error, then its answer has been arranged. This is where exactly-once is kept:
 // each source leaves a row with its turn, and here that row is looked for.
-func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
+func (a *activation) screen(w *worker, j *job, now time.Time) (owed bool, err error) {
 	if j.id != "" && time.Now().After(j.deadline) {
 		a.noteOverdue(j)
 		return false, errTooLate // its client has gone, or is about to retry
@@ -26,7 +25,7 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	}
 	switch {
 	case j.id != "":
-		return a.screenClient(j)
+		return a.screenClient(w, j)
 	case j.inquiry:
 		return false, a.screenInquiry(j, now)
 	case j.from != "":
@@ -46,39 +45,12 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	return owed && err == nil, err
 }
 
-func (a *activation) screenClient(j *job) (owed bool, err error) {
-	receipt, err := a.journal.Receipt(j.id)
-	repeats := false
-	if receipt != nil && err == nil {
-		repeats, err = a.repeats(j, receipt)
-	}
-	switch {
-	case err != nil:
+func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
+	if receipt, err := a.journal.Receipt(j.id); err != nil {
 		return false, err
-	case receipt == nil:
-	case !repeats:
-		if err := a.leaveLink(j); err != nil {
-			return false, err
-		}
-		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused,
-			"id %q has had its turn, with another message or body; if this is that event again, do not send it under a new id, and otherwise give each message an id of its own", j.id))
-		return false, nil
-	default:
-		if err := a.reserve(j, len(receipt.Reply)); err != nil {
-			return false, err
-		} else if err := a.leaveLink(j); err != nil {
-			return false, err
-		}
-		a.shard.charge(a.shard.session.Context(), j.class(), len(receipt.Reply))
-		a.shard.metrics.duplicates.Inc()
-		ack, err := journal.Answer(receipt)
-		if ack.Duplicate = receipt.Request != j.request; ack.Duplicate {
-			ack.TakenIn = j.sentIn.Earlier(receipt.Request)
-		}
-		a.answerWhenSaved(j, ack, err)
-		return false, nil
+	} else if receipt != nil {
+		return false, redelivery{w, a, j, receipt, a.typ.Handlers[j.message]}.answer()
 	}
-
 	if j.oldDoubt > 0 && a.shard.session.MayHaveForgotten(a.actor.Type, j.message, j.oldDoubt) {
 		a.answerWhenConfirmed(j, api.ErrOutlivedID)
 		return false, nil
@@ -91,27 +63,6 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return err == nil, err
 	}
 	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
-}
-
-// repeats reports whether a client's message is the one that got a receipt. Another release of
-// a typed client may write it in other bytes, which only the first body can show.
-func (a *activation) repeats(j *job, receipt *pb.Receipt) (bool, error) {
-	handler := a.typ.Handlers[j.message]
-	if same, err := a.journal.Repeats(j.message, j.body, receipt); same || err != nil || handler == nil || handler.Alike == nil {
-		return same, err
-	}
-	first := a.unsavedTurn(j.id) // before the history, which it may reach meanwhile
-	if first == nil {
-		var err error
-		if first, err = a.journal.TurnOf(receipt); first == nil {
-			return false, err
-		}
-	}
-	if err := a.reserve(j, len(j.body)+len(first.Body)); err != nil {
-		return false, err
-	}
-	a.shard.charge(a.shard.session.Context(), j.class(), len(first.Body))
-	return first.Message == j.message && handler.Alike(first.Body, j.body), nil
 }
 
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.

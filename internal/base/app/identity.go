@@ -6,6 +6,8 @@ type Identity struct {
 	Schema uint32
 	// Digest is that of the value. It is zero if the value has parts that no digest covers.
 	Digest [16]byte
+	// Misfit says that there is no value, since the body does not fit the schema.
+	Misfit bool
 }
 
 // Known reports whether there is a digest.

@@ -1,0 +1,59 @@
+package actor
+
+import (
+	"reflect"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+)
+
+// identifier says what a client's bodies mean as the message M, so that a redelivery is known however it is written.
+type identifier[M any] struct {
+	message *place
+	present values.Identifier
+	earlier []values.Identifier // beside message.earlier
+}
+
+func newIdentifier[M any](message *place) identifier[M] {
+	id := identifier[M]{message: message, present: message.codec.Identifier()}
+	for _, c := range message.earlier {
+		codec, _ := values.For(c.From) // which the message's own codec has described already
+		id.earlier = append(id.earlier, codec.Identifier())
+	}
+	return id
+}
+
+// read decodes a turn's message. A client's gets its identity now, before the handler can change it.
+func (id identifier[M]) read(in app.Input) (m M, identity app.Identity, err error) {
+	if in.BodyRead != nil {
+		defer in.BodyRead()
+	}
+	if in.Stored {
+		return m, identity, id.message.decode(in.Body, &m)
+	} else if err := decodeRequest(in.Body, &m, id.message.earlier); err != nil {
+		return m, app.Identity{Schema: id.present.Schema}, &app.BadMessage{Err: err}
+	}
+	identity = id.present.Of(&m)
+	id.message.codec.Loaded(&m)
+	return m, identity, nil
+}
+
+// identify is [app.Handler.Identify].
+func (id identifier[M]) identify(in app.Input, first uint32) app.Identity {
+	if in.BodyRead != nil {
+		defer in.BodyRead()
+		in.BodyRead = nil
+	}
+	for i, earlier := range id.earlier {
+		// A body that the present type takes may come from an upgraded client, which has left out a field that the first had.
+		if earlier.Schema == first && clientjson.DecodeRequest(in.Body, new(M)) != nil {
+			if old := reflect.New(id.message.earlier[i].From).Interface(); clientjson.DecodeRequest(in.Body, old) == nil {
+				return earlier.Of(old)
+			}
+		}
+	}
+	_, identity, err := id.read(in)
+	identity.Misfit = err != nil
+	return identity
+}

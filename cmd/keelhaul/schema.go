@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
+)
+
+func (c *cli) schemaCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "schema",
+		Short: "List or retire the schemas that releases were admitted with",
+		Long: `The cluster records the schema of each state, message, collection and request, and
+refuses a new release that could not read one of them. To ask that before a
+deploy, run the program's own "schema check".`,
+	}
+	cmd.AddCommand(c.schemaListCommand(), c.schemaForgetCommand())
+	return cmd
+}
+
+func (c *cli) schemaListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "Show the recorded schemas. With --json, print a file for `schema check --file`",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			record, err := c.schemas(cmd.Context(), http.MethodGet, "/v1/schemas", nil)
+			if err != nil {
+				return err
+			}
+			return c.print(record, func(w io.Writer) {
+				row(w, "SCHEMA", "FIRST BUILD", "FIELDS")
+				for _, e := range record.Schemas {
+					if !e.ReadOnly {
+						row(w, escapeControls(e.Name()), escapeControls(e.Build), escapeControls(e.Fields))
+					}
+				}
+			})
+		},
+	}
+}
+
+// returnsWithin is how long a running node takes to put a schema of its own back.
+const returnsWithin = time.Second
+
+func (c *cli) schemaForgetCommand() *cobra.Command {
+	var request api.Forget
+	cmd := &cobra.Command{
+		Use:   "forget SCHEMA",
+		Short: "Retire a schema, so that later releases need not be able to read it",
+		Long: `Forget takes a schema out of the record. That lets a release drop its actor.Convert or
+actor.Dropped. It changes no value: if one has the schema, and its host cannot
+read it, it waits. So it is refused if a sample finds such a value.`,
+		Example: "  keelhaul schema forget shipment/message/customs_fee@5e2f91ac",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx := cmd.Context()
+			request.Schema = args[0]
+			if _, err := c.schemas(ctx, http.MethodPost, "/v1/schemas/forget", request); err != nil {
+				return err
+			}
+			wake.After(ctx, returnsWithin)
+			record, err := c.schemas(ctx, http.MethodGet, "/v1/schemas", nil)
+			if err != nil {
+				return err
+			} else if i := slices.IndexFunc(record.Schemas, func(e gate.Entry) bool { return !e.ReadOnly && e.Name() == request.Schema }); i >= 0 {
+				return fmt.Errorf("a node with build %s still writes %s, and has recorded it again; finish the deploy first", record.Schemas[i].Build, request.Schema)
+			}
+			return c.print(map[string]string{"forgotten": request.Schema}, func(w io.Writer) { fmt.Fprintf(w, "Forgot %s.\n", request.Schema) })
+		},
+	}
+	cmd.Flags().BoolVar(&request.Force, "force", false, "retire it although stored values have it")
+	return cmd
+}
+
+func (c *cli) schemas(ctx context.Context, method, path string, request any) (record gate.Record, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	err = c.call(ctx, method, path, request, &record)
+	return record, err
+}

@@ -1,0 +1,180 @@
+package host
+
+import (
+	"cmp"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// A redelivery is a client's message whose id has a receipt. It is never applied, so all that is
+// decided here is its answer: the first one if it is that message again, and id_reused if it is another.
+//
+// Its bytes need not be the first one's, since a sender may order keys as it likes, and a later release writes
+// other fields. So messages are compared by the digests of their decoded values. The receipt has the first one's,
+// made under the schema of that day. A digest cannot be converted, so after a rename only the first body can decide,
+// and the history does not keep that for ever. What cannot be decided is said to be so: id_unverified.
+type redelivery struct {
+	w       *worker
+	a       *activation
+	j       *job
+	receipt *pb.Receipt
+	handler *app.Handler // nil if this program lacks the message
+}
+
+// likeness is how a redelivery compares with the message that got the receipt.
+type likeness uint8
+
+const (
+	undecided likeness = iota
+	sameMessage
+	otherMessage
+)
+
+func sameIf(equal bool) likeness {
+	if equal {
+		return sameMessage
+	}
+	return otherMessage
+}
+
+// answer gives the job its answer, unless it returns an error.
+func (r redelivery) answer() error {
+	a, j := r.a, r.j
+	like, err := r.compare()
+	if err == nil && like != otherMessage {
+		err = a.reserve(j, len(r.receipt.Reply))
+	}
+	if err == nil {
+		err = a.leaveLink(j)
+	}
+	if err != nil {
+		return err
+	}
+	if like == otherMessage {
+		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused, "id %q has had its turn, with another message or body; give each event an id of its own", j.id))
+		return nil
+	}
+	a.shard.charge(a.shard.session.Context(), j.class(), len(r.receipt.Reply))
+	if like == undecided {
+		a.answerWhenSaved(j, api.Ack{}, errUnverified(j.id, r.receipt))
+		return nil
+	}
+	a.shard.metrics.duplicates.Inc()
+	ack, err := journal.Answer(r.receipt)
+	if ack.Duplicate = r.receipt.Request != j.request; ack.Duplicate {
+		ack.TakenIn = j.sentIn.Earlier(r.receipt.Request)
+	}
+	a.answerWhenSaved(j, ack, err)
+	return nil
+}
+
+func (r redelivery) compare() (likeness, error) {
+	j, first := r.j, journal.Identity(r.receipt.Identity)
+	if same, err := r.a.journal.Repeats(j.message, j.body, r.receipt); same || err != nil {
+		return sameMessage, err
+	} else if first.OtherName(j.message) {
+		return otherMessage, nil
+	} else if r.handler == nil {
+		return undecided, nil
+	}
+
+	schema, hasDigest := first.Schema()
+	again, err := r.identify(j.body, schema)
+	if err != nil {
+		return undecided, err
+	}
+	sameDigest := first.SameValue(journal.IdentityOf(j.message, again))
+	if hasDigest && again.Schema == schema && (again.Known() || again.Misfit) { // the first body did fit that schema
+		return sameIf(sameDigest), nil
+	}
+
+	if like, err := r.compareBodies(again); like != undecided || err != nil {
+		return like, err
+	} else if sameDigest {
+		return sameMessage, nil
+	} else if hasDigest && again.Known() && r.a.shard.SameDigests(r.a.typ.Name, j.message, schema) {
+		return otherMessage, nil
+	}
+	return undecided, nil
+}
+
+// compareBodies reads the first body as this program would, with its conversions.
+func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
+	a, j := r.a, r.j
+	turn := a.unsavedTurn(j.id) // before the history, which it may reach meanwhile
+	if turn == nil {
+		if turn, err = a.journal.TurnOf(r.receipt); turn == nil {
+			return undecided, err
+		}
+	}
+	a.shard.charge(a.shard.session.Context(), j.class(), len(turn.Body))
+	if turn.Message != j.message {
+		return otherMessage, nil
+	} else if !again.Known() || len(turn.Body) > 4*len(j.body)+4<<10 { // the request was admitted by its own size, which must bound the work
+		return undecided, nil
+	}
+	first, err := r.identify(turn.Body, 0)
+	if err != nil || !first.Known() {
+		return undecided, err
+	}
+	return sameIf(first.Digest == again.Digest), nil
+}
+
+// identify decodes a body, under the schema with that id if the program still has it and the body fits.
+// That runs the application's unmarshalers, so it is guarded as a turn is. If they fail, there is no digest.
+func (r redelivery) identify(body []byte, schema uint32) (app.Identity, error) {
+	a, j, w := r.a, r.j, r.w
+	size := len(j.body) + len(body)
+	if len(body) > covered/copies && r.handler.Decoded != nil {
+		size += r.handler.Decoded(body)
+	}
+	if err := a.reserve(j, size); err != nil {
+		return app.Identity{}, err
+	}
+	hangs, resting := a.shard.hung.look(a.actor, j)
+	if resting {
+		return app.Identity{}, nil
+	}
+	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, app.Input{Actor: a.actor, Body: body})
+	w.call.BodyOnly, w.call.Schema, w.call.Hung = true, schema, hangs
+	out, err := w.run(a.shard, r)
+	switch {
+	case err == errOverran:
+		return app.Identity{}, err
+	case a.shard.session.Context().Err() != nil:
+		return app.Identity{}, journal.ErrEnded
+	case sandbox.Is(err, sandbox.Held):
+		return app.Identity{}, api.Errorf(api.CodeUnavailable, "id %q has had its turn, but this body cannot be compared with that one yet: %v; retry with the same id", j.id, err)
+	}
+	return out.Output.Identity, nil
+}
+
+func (r redelivery) hangs(delta int) { r.j.hangs(delta) }
+
+// takeOver is not the job's own, which would say that the message is not applied.
+func (r redelivery) takeOver(error) {
+	if err := r.a.leaveLink(r.j); err != nil {
+		r.a.turnAway(r.j, err)
+	} else {
+		r.a.answerWhenSaved(r.j, api.Ack{}, errUnverified(r.j.id, r.receipt))
+	}
+	r.a.shard.workers.work(r.a)
+}
+
+func errUnverified(id string, r *pb.Receipt) error {
+	err := api.Errorf(api.CodeIDUnverified, "id %q has had its turn, with a body that was written differently and can no longer be compared with this one; "+
+		"if this is that event again, take the first answer, and do not send it under a new id", id)
+	err.Position = ident.Position(r.Position)
+	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused}
+	if r.Refused {
+		err.First.Reason = string(r.Reply)
+	} else {
+		err.First.Reply = []byte(cmp.Or(string(r.Reply), "null"))
+	}
+	return err
+}

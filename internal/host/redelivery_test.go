@@ -1,0 +1,154 @@
+package host_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+type dues struct{ Cents int }
+
+type firstDue struct {
+	Cents int
+	Port  string
+}
+
+func (m firstDue) Apply(t *actor.Turn[dues]) error {
+	t.State.Cents += m.Cents
+	return nil
+}
+
+// laterDue has moved one field and added another.
+type laterDue struct {
+	Port  string
+	Cents int
+	Note  string
+}
+
+func (m laterDue) Apply(t *actor.Turn[dues]) error { return firstDue{m.Cents, m.Port}.Apply(t) }
+
+type dueRefund laterDue
+
+func (dueRefund) Apply(*actor.Turn[dues]) error { return nil }
+
+const (
+	firstDueBody = `{"Cents":900,"Port":"HAM"}`
+	laterDueBody = `{"Port":"HAM","Cents":900,"Note":""}`
+)
+
+func (w *world) beginDue(message, id, body string) <-chan answer {
+	w.requests++
+	answered := make(chan answer, 1)
+	s := &api.Send{Type: "dues", Key: "acme", Message: message, ID: id, Body: []byte(body)}
+	w.host.Load().Send(s, w.requests, time.Now().Add(5*time.Second), func(ack api.Ack, err error) { answered <- answer{ack, err} })
+	return answered
+}
+
+// chargeAndDeploy has the first release take a message under the id "old", and starts the later one.
+func (w *world) chargeAndDeploy() {
+	w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[firstDue]("due"))}
+	w.moveTo(w.Nodes[1])
+	w.Must((<-w.beginDue("due", "old", firstDueBody)).err)
+	w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[laterDue]("due"), actor.On[dueRefund]("refund"))}
+	w.moveTo(w.Nodes[2])
+}
+
+func TestRedeliveryByAnUpgradedClientGetsTheFirstAnswer(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.chargeAndDeploy()
+		if a := <-w.beginDue("due", "old", laterDueBody); a.err != nil || !a.Duplicate || a.Position != 1 {
+			t.Errorf("a redelivery gets %+v", a)
+		}
+		w.wantCode(<-w.beginDue("due", "old", `{"Port":"HAM","Cents":900,"Note":"more"}`), api.CodeIDReused)
+		w.wantCode(<-w.beginDue("refund", "old", laterDueBody), api.CodeIDReused)
+
+		unsaved, again := w.beginDue("due", "new", firstDueBody), w.beginDue("due", "new", laterDueBody)
+		w.Must((<-unsaved).err)
+		if a := <-again; a.err != nil || !a.Duplicate || a.Position != 2 {
+			t.Errorf("the redelivery of a message that was not yet saved gets %+v", a)
+		}
+	})
+}
+
+// Only the history has the first body. The receipt, which outlives it, has its digest.
+func TestRedeliveryAfterTheRetentionGetsTheFirstAnswer(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.retention = 70 * time.Second
+		w.chargeAndDeploy()
+		w.Must((<-w.beginDue("due", "old", laterDueBody)).err)
+		time.Sleep(3 * w.retention)
+		w.Must((<-w.beginDue("due", "old", firstDueBody)).err)
+		if a := <-w.beginDue("due", "old", laterDueBody); a.err != nil || !a.Duplicate {
+			t.Errorf("after the retention a redelivery gets %+v", a)
+		}
+	})
+}
+
+// port is a word that counts its readings, and that can hang or panic.
+type port string
+
+var portsRead atomic.Int32
+
+func (p port) MarshalText() ([]byte, error) { return []byte(p), nil }
+
+func (p *port) UnmarshalText(text []byte) error {
+	switch *p = port(text); *p {
+	case "hang":
+		time.Sleep(10 * time.Second)
+	case "panic":
+		panic("no such port")
+	case "counted":
+		portsRead.Add(1)
+	}
+	return nil
+}
+
+type routedDue struct{ Via []port }
+
+func (routedDue) Apply(*actor.Turn[dues]) error { return nil }
+
+type laterRoutedDue struct {
+	Via  []port
+	Note string
+}
+
+func (laterRoutedDue) Apply(*actor.Turn[dues]) error { return nil }
+
+// To call that a handler's failure would be to say that the message is not applied.
+func TestRedeliveryWhoseUnmarshalerFailsIsUnverified(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[routedDue]("due"))}
+		w.moveTo(w.Nodes[1])
+		w.Must((<-w.beginDue("due", "old", `{"Via":["HAM"]}`)).err)
+		for _, body := range []string{`{"Via":["panic"]}`, `{"Via":["hang"]}`} {
+			a := <-w.beginDue("due", "old", body)
+			if e, _ := errors.AsType[*api.Error](a.err); e == nil || e.Code != api.CodeIDUnverified || e.First.Position != 1 {
+				t.Errorf("%s gets %+v", body, a)
+			}
+		}
+		w.Must((<-w.beginDue("due", "next", `{}`)).err)
+		time.Sleep(time.Minute)
+	})
+}
+
+// A request is admitted by its own size, so that must bound the work of comparing it with the first.
+func TestTinyRedeliveryDoesNotDecodeALargeFirstBody(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[routedDue]("due"))}
+		w.moveTo(w.Nodes[1])
+		large := `{"Via":["counted"` + strings.Repeat(`,"HAM"`, 5000) + `]}`
+		w.Must((<-w.beginDue("due", "old", large)).err)
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[laterRoutedDue]("due"))}
+		w.moveTo(w.Nodes[2])
+		before := portsRead.Load()
+		if a := <-w.beginDue("due", "old", `{}`); a.err == nil || portsRead.Load() != before {
+			t.Errorf("a tiny body gets %+v, and has had the first read %d times", a, portsRead.Load()-before)
+		}
+		w.Must((<-w.beginDue("due", "old", large[:len(large)-1]+`,"Note":""}`)).err)
+	})
+}

@@ -1,0 +1,147 @@
+// Package gate stops a release that could not read what is stored, before it hosts anything.
+//
+// A [Record] has every schema that a cluster's releases were admitted with, by place. A release
+// is judged against it by [values.Compare], and so by the very rules that it would read by:
+//
+//   - A new schema must be able to read all the recorded ones of its place, or the release is refused.
+//   - A recorded schema is always admitted, with warnings, so that old nodes restart and a rollback works.
+//
+// No read depends on the record. Every value carries its schema, and waits if its reader would lose
+// something of it. So a record that is lost, or wrongly pruned, costs a refusal at the deploy and never a value.
+//
+// A [Gate] is one node's part in this. The same record, in a file, gives the same verdict without a cluster.
+package gate
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/values"
+)
+
+// recordFormat changes if an earlier program could misjudge by a later record. It is part of the disk format, as is the JSON.
+const recordFormat = 1
+
+// Record is the schemas that releases were admitted with. Its methods leave it as it is.
+type Record struct {
+	Format int `json:"format"`
+	// Swept says that the sweep of the values from before cluster version 11 has ended, or that there were
+	// none. It is kept here as well as in the table so that a restored cluster knows it before anything is hosted.
+	Swept   bool    `json:"swept"`
+	Schemas []Entry `json:"schemas"` // by place, and then oldest first
+}
+
+// Entry is one schema of one place.
+type Entry struct {
+	Place Place `json:"place"`
+	// ReadOnly marks the type of an earlier version of a state, in which the release wrote nothing.
+	ReadOnly bool `json:"read_only,omitempty"`
+	// Build is the first that was admitted with it. It is for people, as are Called and Fields, which only a file has.
+	Called string `json:"name,omitempty"`
+	Build  string `json:"build,omitempty"`
+	Fields string `json:"fields,omitempty"`
+	Schema []byte `json:"schema"`
+
+	judge func(value []byte) error // as in app.Place; only in a [Release]
+}
+
+// Name is what an operator calls a schema: its place, and the start of its id.
+func (e Entry) Name() string {
+	id := values.ID(e.Schema)
+	return string(e.Place) + "@" + hex.EncodeToString(id[:4])
+}
+
+func (e Entry) equals(other Entry) bool {
+	return e.Place == other.Place && e.ReadOnly == other.ReadOnly && bytes.Equal(e.Schema, other.Schema)
+}
+
+// Parse reads a record. An empty text is that of a cluster in which no release has registered.
+func Parse(text string) (r Record, _ error) {
+	if text == "" {
+		return r, nil
+	} else if err := json.Unmarshal([]byte(text), &r); err != nil {
+		return Record{}, fmt.Errorf("the record of schemas is not sound JSON: %w", err)
+	} else if r.Format != recordFormat {
+		return Record{}, fmt.Errorf("the record of schemas has format %d, and this program knows only %d", r.Format, recordFormat)
+	}
+	for _, e := range r.Schemas {
+		if len(values.IDs(e.Schema)) == 0 {
+			return Record{}, fmt.Errorf("the record has a damaged schema for %q", e.Place)
+		}
+	}
+	return r, nil
+}
+
+// String is the record as a cluster keeps it.
+func (r Record) String() string {
+	r.Format = recordFormat
+	text, _ := json.Marshal(r) // plain structs
+	return string(text)
+}
+
+// File is the record as it is committed. Each schema is spelt out too, so that a review can see what changes.
+func (r Record) File() []byte {
+	r.Format, r.Schemas = recordFormat, append([]Entry{}, r.Schemas...)
+	for i := range r.Schemas {
+		r.Schemas[i].Called, r.Schemas[i].Fields = r.Schemas[i].Name(), values.Describe(r.Schemas[i].Schema)
+	}
+	text, _ := json.MarshalIndent(r, "", "  ")
+	return append(text, '\n')
+}
+
+// Lacks lists those of a release's schemas that are not recorded.
+func (r Record) Lacks(release Release) []Entry {
+	return slices.DeleteFunc(slices.Clone(release), func(e Entry) bool { return slices.ContainsFunc(r.at(e.Place), e.equals) })
+}
+
+// With is the record with a release's schemas in it. It judges nothing.
+func (r Record) With(release Release) Record {
+	r.Schemas = slices.Concat(r.Schemas, r.Lacks(release))
+	slices.SortStableFunc(r.Schemas, func(a, b Entry) int { return strings.Compare(string(a.Place), string(b.Place)) })
+	return r
+}
+
+// Without is the record with no schema of that [Entry.Name].
+func (r Record) Without(name string) (Record, error) {
+	named := func(e Entry) bool { return !e.ReadOnly && e.Name() == name }
+	if !slices.ContainsFunc(r.Schemas, named) {
+		return r, api.Errorf(api.CodeNotFound, "no recorded schema is called %.200q; a name is a place, an @ and 8 digits, as a refusal or `keelhaul schema list` gives it", name)
+	}
+	r.Schemas = slices.DeleteFunc(slices.Clone(r.Schemas), named)
+	return r, nil
+}
+
+// at lists the entries of one place. A file may have been merged by hand, so it relies on no order.
+func (r Record) at(p Place) (entries []Entry) {
+	for _, e := range r.Schemas {
+		if e.Place == p {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// knows reports whether a schema has been admitted to its place, with no conversion that it now lacks.
+// So to delete a Convert is a change, although the type stays the same.
+// The old type of a Migrate is new whenever the state that it leads to is.
+func (r Record) knows(release Release, own Entry) bool {
+	if present, _ := release.state(own.Place); own.ReadOnly && !r.knows(release, present) {
+		return false
+	}
+	forms := values.IDs(own.Schema)
+	return slices.ContainsFunc(r.at(own.Place), func(e Entry) bool {
+		admitted := values.IDs(e.Schema)
+		return admitted[0] == forms[0] && own.ReadOnly == e.ReadOnly &&
+			!slices.ContainsFunc(admitted, func(id [16]byte) bool { return !slices.Contains(forms, id) })
+	})
+}
+
+// Knows reports whether all of a release's schemas have been admitted before. It then is again.
+func (r Record) Knows(release Release) bool {
+	return !slices.ContainsFunc(release, func(e Entry) bool { return !r.knows(release, e) })
+}

@@ -1,0 +1,66 @@
+package gate
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+)
+
+// Place is where values of one type are kept: an actor type's name, or "service:" and a service's, and then the name of an [app.Place].
+type Place string
+
+// PlaceOf is a place of an actor type.
+func PlaceOf(actorType, name string) Place { return Place(actorType + "/" + name) }
+
+// RequestsTo is the place of a service's requests.
+func RequestsTo(service string) Place { return Place("service:" + service + "/request") }
+
+// stateOf returns the actor type, if the place is a version of its state.
+func (p Place) stateOf() (actorType string, ok bool) {
+	actorType, name, _ := strings.Cut(string(p), "/")
+	return actorType, strings.HasPrefix(name, "state/") && !strings.HasPrefix(actorType, "service:")
+}
+
+// Release is a program's schemas, one for each place at which it reads.
+type Release []Entry
+
+// ReleaseOf leaves out the places at which replies are written. They are judged where a sequel
+// reads them, since only that can have a conversion, and a reply to a client is not stored in this form.
+func ReleaseOf(types app.Registry, services app.Services, build string) (r Release) {
+	for _, name := range slices.Sorted(maps.Keys(types)) {
+		for _, p := range types[name].Places {
+			if !strings.HasPrefix(p.Name, "reply/") {
+				r = append(r, Entry{Place: PlaceOf(name, p.Name), ReadOnly: !p.Written, Build: build, Schema: p.Schema, judge: p.Judge})
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(services)) {
+		for _, p := range services[name].Places {
+			if p.Name == "request" {
+				r = append(r, Entry{Place: RequestsTo(name), Build: build, Schema: p.Schema, judge: p.Judge})
+			}
+		}
+	}
+	return r
+}
+
+// At returns the schema with which the release reads a place, if it has one.
+func (r Release) At(p Place) (Entry, bool) {
+	if i := slices.IndexFunc(r, func(e Entry) bool { return e.Place == p }); i >= 0 {
+		return r[i], true
+	}
+	return Entry{}, false
+}
+
+// state returns the schema in which the release writes the state that a place is a version of.
+func (r Release) state(p Place) (Entry, bool) {
+	actorType, isState := p.stateOf()
+	for _, e := range r {
+		if of, ok := e.Place.stateOf(); isState && ok && of == actorType && !e.ReadOnly {
+			return e, true
+		}
+	}
+	return Entry{}, false
+}

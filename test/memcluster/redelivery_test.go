@@ -1,0 +1,210 @@
+package memcluster_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+type eventCount struct{ Events int }
+
+// event is a client's message that carries a V. Its reply counts the events.
+type event[V any] struct {
+	Is     V
+	Refuse bool `json:",omitzero"`
+}
+
+func (m event[V]) Answer(t *actor.Turn[eventCount]) (int, error) {
+	if t.State.Events++; m.Refuse {
+		return 0, errors.New("no such shipment")
+	}
+	return t.State.Events, nil
+}
+
+type otherEvent[V any] event[V]
+
+func (otherEvent[V]) Apply(*actor.Turn[eventCount]) error { return nil }
+
+func events[V any](options ...actor.Option) actor.Definition {
+	return actor.Define("box", actor.OnQuestion[event[V]]("event", options...), actor.On[otherEvent[V]]("other"))
+}
+
+// onlyEvents lacks the other message, which then needs no conversion.
+func onlyEvents[V any](options ...actor.Option) actor.Definition {
+	return actor.Define("box", actor.OnQuestion[event[V]]("event", options...))
+}
+
+// salted is stored in a form that is never the same twice.
+type salted struct{ Text string }
+
+func (s salted) MarshalJSON() ([]byte, error) { return json.Marshal([]string{s.Text, rand.Text()}) }
+
+func (s *salted) UnmarshalJSON(data []byte) error {
+	var parts [2]string
+	err := json.Unmarshal(data, &parts)
+	s.Text = parts[0]
+	return err
+}
+
+func init() { actor.ByMethods[salted]("salted-1") }
+
+const firstAnswer api.Code = "the first answer"
+
+func TestRedeliveries(t *testing.T) {
+	type (
+		Extra  struct{ Port string }
+		gained struct {
+			Note string
+			*Extra
+			Cents float64
+			Exact json.Number
+			When  time.Time
+		}
+		dropped struct {
+			Cents int
+			Note  actor.Dropped `json:",omitzero"`
+		}
+		unstored struct {
+			Cents int
+			Hint  string `store:"-"`
+		}
+	)
+	renamed := onlyEvents[asAmount](actor.Convert(func(m event[inCents]) (event[asAmount], error) {
+		return event[asAmount]{asAmount{m.Is.Cents}, m.Refuse}, nil
+	}))
+	narrowed := onlyEvents[inCents](actor.Convert(func(m event[withNote]) (event[inCents], error) { return event[inCents]{Is: inCents{m.Is.Cents}}, nil }))
+	const reused, unverified = api.CodeIDReused, api.CodeIDUnverified
+	type again struct {
+		value        string
+		soon, always api.Code // within the retention, and after it
+	}
+	for name, c := range map[string]struct {
+		releases []actor.Definition // the first message is sent under the last but one, if there are several
+		first    string
+		again    []again
+	}{
+		"raw JSON": {[]actor.Definition{events[json.RawMessage]()}, `{"a":1,"b":{"c":"é","d":[1,2]}}`, []again{
+			{`{"b": {"d":[1,2], "c":"\u00e9"}, "a":1}`, firstAnswer, firstAnswer},
+			{`{"a":1,"b":{"c":"é","d":[2,1]}}`, reused, reused},
+			{`{"a":1,"b":{"c":"é","d":[1,2]},"e":0}`, reused, reused},
+		}},
+		"one release": {[]actor.Definition{events[withNote]()}, `{"Cents":900,"Note":0}`, []again{
+			{`{"cents":900}`, firstAnswer, firstAnswer},
+			{`{"Note":900}`, reused, reused},
+			{`{"Cents":"x"}`, reused, reused},
+		}},
+		"new fields": {[]actor.Definition{events[inCents](), events[gained]()}, `{"Cents":900}`, []again{
+			{`{"Note":"","Port":"","Cents":900.0,"Exact":0,"When":"0001-01-01T00:00:00Z"}`, firstAnswer, firstAnswer},
+			{`{"Note":"","Cents":901}`, reused, reused},
+			{`{"Note":"more","Cents":900}`, reused, reused},
+		}},
+		"a rename": {[]actor.Definition{events[inCents](), renamed}, `{"Cents":900}`, []again{
+			{`{"Amount":900}`, firstAnswer, unverified},
+			{`{"Amount":901}`, reused, unverified},
+			{`{"cents":900}`, firstAnswer, firstAnswer},
+			{`{"Cents":901}`, reused, reused},
+		}},
+		"a dropped field": {[]actor.Definition{events[withNote](), events[dropped]()}, `{"Cents":900,"Note":1}`, []again{
+			{`{"Cents":900}`, firstAnswer, unverified},
+			{`{"Cents":901}`, reused, unverified},
+		}},
+		"a field that a Convert drops": {[]actor.Definition{events[withNote](), narrowed}, `{"Cents":900,"Note":1}`, []again{
+			{`{"Cents":900}`, firstAnswer, unverified},
+			{`{"Note":1,"Cents":900}`, firstAnswer, firstAnswer},
+		}},
+		"a rollback": {[]actor.Definition{events[inCents](), events[withNote](), events[inCents]()}, `{"Cents":900,"Note":0}`, []again{
+			{`{"Cents":900}`, firstAnswer, firstAnswer},
+			{`{"Note":0,"Cents":900}`, unverified, unverified},
+		}},
+		"a field that is not stored": {[]actor.Definition{events[unstored]()}, `{"Cents":900}`, []again{
+			{`{"Cents":900,"Hint":""}`, firstAnswer, firstAnswer},
+			{`{"Cents":900,"Hint":"x"}`, unverified, unverified},
+		}},
+		"a form that varies": {[]actor.Definition{events[salted]()}, `["a","1"]`, []again{
+			{`["a","2"]`, unverified, unverified},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, c.releases[:1], func(t *testing.T, cluster *memcluster.Cluster) {
+				cluster.Found(1, `"shards": 1`, `"retention_ms": 70000`)
+				n := cluster.Nodes[0]
+				send := func(message, value string) (client.Ack, error) {
+					return cluster.Client.Send(t.Context(), client.Message{Type: "box", Key: "b", Name: message, ID: "e", Body: []byte(`{"Is":` + value + `}`)})
+				}
+				for i, release := range c.releases {
+					if i > 0 {
+						cluster.Must(n.Stop())
+						n.Config.Types = must.Get(actor.Registry(release))
+						n.Start()
+						time.Sleep(5 * time.Second)
+					}
+					if i == max(len(c.releases)-2, 0) {
+						must.Get(send("event", c.first))
+					}
+				}
+				for _, late := range []bool{false, true} {
+					for _, a := range append(c.again, again{c.first, firstAnswer, firstAnswer}) {
+						want := map[bool]api.Code{false: a.soon, true: a.always}[late]
+						ack, err := send("event", a.value)
+						problem, _ := errors.AsType[*client.Error](err)
+						switch {
+						case want == firstAnswer && err == nil && ack.Duplicate && ack.Position == 1 && string(ack.Reply) == "1":
+						case want == reused && api.HasCode(err, want) && problem.First == nil:
+						case want == unverified && api.HasCode(err, want) && problem.First.Position == 1 && problem.First.Token > 0 && string(problem.First.Reply) == "1":
+						default:
+							t.Errorf("%s (after the retention: %t) gets %+v, %v; want %s", a.value, late, ack, err, want)
+						}
+					}
+					if _, err := send("other", c.first); n.Config.Types["box"].Handlers["other"] != nil && !api.HasCode(err, reused) {
+						t.Errorf("another message gets %v", err)
+					}
+					time.Sleep(4 * time.Minute)
+				}
+				if _, body := n.Get("/v1/actors/box/b"); !strings.Contains(body, `"position":1,`) {
+					t.Errorf("the actor is %s", body)
+				}
+			})
+		})
+	}
+}
+
+// The first answer crosses from the host to any node, alone or in a batch, and to a client that knows no such code.
+func TestUnverifiedIDShowsItsRefusalToEveryClient(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{events[salted]()}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3)
+		post := func(n *memcluster.Node, path, body string, headers ...string) string {
+			request := must.Get(http.NewRequest(http.MethodPost, n.URL+path, strings.NewReader(body)))
+			for i := 0; i < len(headers); i += 2 {
+				request.Header.Set(headers[i], headers[i+1])
+			}
+			response := must.Get(c.HTTP.Do(request))
+			defer response.Body.Close()
+			return string(must.Get(io.ReadAll(response.Body)))
+		}
+		const path, again = "/v1/actors/box/b/event", `{"Refuse":true,"Is":["a","2"]}`
+		post(c.Nodes[0], path, `{"Is":["a","1"],"Refuse":true}`, api.HeaderID, "e")
+		for _, n := range c.Nodes {
+			for answer, code := range map[string]api.Code{
+				post(n, path, again, api.HeaderID, "e"):                                                                               api.CodeIDUnverified,
+				post(n, path, again, api.HeaderID, "e", api.HeaderEcho, "1"):                                                          api.CodeIDReused,
+				post(n, "/v1/batch", fmt.Sprintf(`{"sends":[{"type":"box","key":"b","message":"event","id":"e","body":%s}]}`, again)): api.CodeIDUnverified,
+			} {
+				if !strings.Contains(answer, fmt.Sprintf(`"status":409,"code":%q`, code)) || !strings.Contains(answer, `"refused":true,"reason":"no such shipment"}`) {
+					t.Errorf("%s answers %s, want %s", n.Config.Name, answer, code)
+				}
+			}
+		}
+	})
+}
