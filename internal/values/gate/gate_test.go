@@ -55,7 +55,9 @@ func items[V any]() gate.Release {
 	return releaseOf(actor.Define("t", actor.Holds(actor.Collection[none, string, V]("c"))))
 }
 
-func reply[V any]() gate.Release { return releaseOf(actor.Define("t", actor.OnQuestion[ask[V]]("ask"))) }
+func reply[V any]() gate.Release {
+	return releaseOf(actor.Define("t", actor.OnQuestion[ask[V]]("ask")))
+}
 
 func request[V any]() gate.Release {
 	return releaseOf(actor.Define[none]("t"), actor.Service[V, none]("s").Provide(func(context.Context, string, V) (none, error) { return none{}, nil }, actor.Limits{}))
