@@ -34,6 +34,7 @@ func Main(types ...actor.Definition) { App{Types: types}.Main() }
 // Sandboxed reports whether this process is no node, but a sandbox that one has started
 // to rehearse suspect handlers and providers: see [Node.Isolate]. It must not take the node's
 // ports or files, or start work of its own. Nothing that a handler returns there is used.
+// It is also true during "schema check", which runs [App.Setup] only to learn the program's types.
 func Sandboxed() bool { return sandboxed }
 
 var sandboxed = sandbox.IsChild()

@@ -105,7 +105,8 @@ func TestEffects(t *testing.T) {
 		got.Timers[i].Body = app.Unstamped(got.Timers[i].Body)
 	}
 	want := app.Output{
-		State: app.State{Version: 1, Data: []byte(`{"Level":1}`)},
+		Identity: got.Identity,
+		State:    app.State{Version: 1, Data: []byte(`{"Level":1}`)},
 		Sends: []app.Send{
 			{To: ident.Actor{Type: "gauge", Key: "other"}, Message: "ping", Body: []byte(`{"Text":"first"}`)},
 			{To: ident.Actor{Type: "gauge", Key: "g"}, Message: "ping", Body: []byte(`{"Text":"second"}`)},
@@ -132,7 +133,7 @@ func TestSpoiltTurns(t *testing.T) {
 			return nil
 		}
 		out, err := compile(t, gauges).Handlers["script"].Run(input(`{}`, app.State{}))
-		if !strings.HasPrefix(ending(err), want) || !reflect.DeepEqual(out, app.Output{}) {
+		if !strings.HasPrefix(ending(err), want) || !reflect.DeepEqual(out, app.Output{Identity: out.Identity}) {
 			t.Errorf("got %q and %+v, want %q and nothing", ending(err), out, want)
 		}
 	}

@@ -23,7 +23,7 @@ func checkOpen(h *app.Handler, message *place) error {
 }
 
 // readsBodies gives a handler what the host needs to know of a client's body before the turn.
-func readsBodies[M any](h *app.Handler, message *place) {
+func readsBodies(h *app.Handler, message *place) {
 	forms := message.forms()
 	h.Decoded = func(body []byte) (size int) {
 		for _, form := range forms {
@@ -31,34 +31,12 @@ func readsBodies[M any](h *app.Handler, message *place) {
 		}
 		return size
 	}
-	h.Alike = func(a, b []byte) bool { return clientjson.Alike(forms, a, b) }
-	h.Digest = func(body []byte) ([16]byte, error) {
-		var m M
-		if err := decodeRequest(body, &m, message.earlier); err != nil {
-			return [16]byte{}, &app.BadMessage{Err: err}
-		}
-		return message.codec.Digest(&m)
-	}
 	if slices.ContainsFunc(forms, clientjson.HasUnmarshalers) {
-		h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), message.earlier) }
+		h.Unmarshals = true
 		if slices.ContainsFunc(forms, clientjson.HasBigNumbers) {
 			h.Vast = clientjson.HasVastExponents
 		}
 	}
-}
-
-func decodeMessage[M any](in app.Input, message *place) (m M, err error) {
-	if in.BodyRead != nil {
-		defer in.BodyRead()
-	}
-	if in.Stored {
-		err = message.decode(in.Body, &m)
-	} else if err = decodeRequest(in.Body, &m, message.earlier); err != nil {
-		err = &app.BadMessage{Err: err}
-	} else {
-		message.codec.Loaded(&m)
-	}
-	return m, err
 }
 
 // decodeRequest reads a client's body. A field that the message does not have is an error:

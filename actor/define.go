@@ -153,14 +153,17 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		if err := cmp.Or(err, o.conversions.check(h.Message, sig.takes), checkOpen(h, message)); err != nil {
 			return fmt.Errorf("message %q: %w", name, err)
 		}
-		readsBodies[M](h, message)
-		h.Schema, h.RewriteBody = message.codec.Schema(), message.rewriteMessage
+		readsBodies(h, message)
+		identifier := newIdentifier[M](message)
+		h.Identify, h.RewriteBody = identifier.identify, message.rewriteMessage
 		h.Run = func(in app.Input) (app.Output, error) {
-			m, err := decodeMessage[M](in, message)
+			m, identity, err := identifier.read(in)
 			if err != nil {
 				return app.Output{}, err
 			}
-			return run(k, m, func(m M, t *Turn[S]) (any, error) { return handler(m, t, result) }, in)
+			out, err := run(k, m, func(m M, t *Turn[S]) (any, error) { return handler(m, t, result) }, in)
+			out.Identity = identity
+			return out, err
 		}
 		k.handlers[name], k.places = h, append(k.places, message.listed("message/"+name))
 		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = message

@@ -65,6 +65,8 @@ func (v version[S]) decode(data []byte, into any) error {
 	return nil
 }
 
+func (v version[S]) judge(data []byte) error { return v.decode(data, reflect.New(v.typ).Interface()) }
+
 // version is the one that this code writes. Version 0 is an actor with no state.
 func (c *stateCodec[S]) version() uint32 { return uint32(len(c.earlier)) + 1 }
 
@@ -77,7 +79,7 @@ func (c *stateCodec[S]) at(number uint32) version[S] {
 
 func (c *stateCodec[S]) places() (places []app.Place) {
 	for n := uint32(1); n <= c.version(); n++ {
-		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version()})
+		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version(), Judge: c.at(n).judge})
 	}
 	return places
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // maxTurns is how many turns may follow one another with the clock standing
@@ -29,6 +30,7 @@ type World struct {
 	types    app.Registry
 	names    app.Names
 	services app.Services
+	schemas  gate.Record // of every release so far
 	rand     *rand.Rand
 
 	now    time.Time
@@ -77,11 +79,16 @@ func New(t testing.TB, types ...actor.Definition) *World {
 }
 
 // Deploy replaces the code and keeps the state and timers, as a release does.
-// Use it to test an [actor.Migrate]. Parked messages are tried again.
+// Use it to test an [actor.Migrate]. Parked messages are tried again. It fails the
+// test if a cluster would refuse the types, as unable to read an earlier release's.
 func (w *World) Deploy(types ...actor.Definition) {
 	w.t.Helper()
 	registry, err := actor.Registry(types...)
 	w.must(err)
+	release := gate.ReleaseOf(registry, nil, "")
+	w.schemas.Swept = true
+	w.must(w.schemas.Judge(release).Err(""))
+	w.schemas = w.schemas.With(release)
 	w.types, w.names = registry, registry.Names()
 	for _, p := range w.Parked() {
 		if slices.Contains(w.parked, p) { // an earlier one may have cancelled its timer
@@ -89,6 +96,10 @@ func (w *World) Deploy(types ...actor.Definition) {
 		}
 	}
 }
+
+// ForgetSchemas is "keelhaul schema forget --force" for every schema so far. The next
+// Deploy is then admitted whatever it changes, and what it cannot read waits.
+func (w *World) ForgetSchemas() { w.schemas = gate.Record{} }
 
 // Now reads the clock, which moves only in [World.Advance] and [World.Outage].
 func (w *World) Now() time.Time { return w.now }

@@ -75,6 +75,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.mailCommand(),
 		c.sweepCommand(),
 		c.callsCommand(),
+		c.schemaCommand(),
 		c.nodeCommand(),
 		c.backupCommand(),
 		c.restoreCommand(),

@@ -26,14 +26,17 @@ func (c *cli) statusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			v, unheard := c.reports(cmd.Context(), &cluster)
 			if err := c.print(cluster, func(w io.Writer) {
 				writeStatus(w, cluster)
-				c.writeOverloads(cmd.Context(), w, cluster)
+				writeReports(w, cluster, &v)
 			}); err != nil {
 				return err
 			}
 			if verdict := health(cluster); check && verdict != healthy {
 				return fmt.Errorf("the cluster is %s", verdict)
+			} else if check && transient(unheard) {
+				return fmt.Errorf("the nodes could not be asked whether they can read what they host: %w", unheard)
 			}
 			return nil
 		},
@@ -73,6 +76,10 @@ func health(cluster api.Cluster) string {
 		return "partly unavailable"
 	case cluster.Shards.Stalled > 0:
 		return "partly stalled"
+	case len(cluster.Unreadable) > 0:
+		return "partly waiting, for a build that can read its values: see `keelhaul doctor`"
+	case cluster.Surveying:
+		return "serving, but has yet to find out whether its builds can read its values: look again"
 	case slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.NearlyFull }):
 		return "short of disk space: see `keelhaul doctor`"
 	case len(cluster.Nodes) == 2 && alive(cluster) == 2: // a majority of two is both
@@ -135,7 +142,7 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	}
 	row(w, "Nodes:", fmt.Sprintf("%d (%d alive)", len(cluster.Nodes), alive(cluster)))
 	fmt.Fprintln(w)
-	row(w, "NAME", "STATE", "HOSTS", "REPLICAS", "MACHINE", "ZONE", "ADDRESS", "URL")
+	row(w, "NAME", "STATE", "HOSTS", "REPLICAS", "MACHINE", "ZONE", "ADDRESS", "URL", "BUILD")
 	for _, n := range cluster.Nodes {
 		if n.Behind {
 			n.State += ", behind"
@@ -149,17 +156,29 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 		if n.Shed > 0 {
 			n.State += fmt.Sprintf(", shed %d", n.Shed)
 		}
-		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL)
+		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL, escapeControls(n.Build))
 	}
 }
 
-// writeOverloads adds what only the nodes themselves know. It says nothing if they cannot be
-// asked, as with a token that may not read.
-func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Cluster) {
+// reports adds to a view what only the nodes themselves know. They cannot be asked with a token that may not read.
+func (c *cli) reports(ctx context.Context, cluster *api.Cluster) (v api.Vitals, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	var v api.Vitals
-	_ = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
+	err = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
+	for i, n := range cluster.Nodes {
+		if r := v.Reports[n.Name]; r != nil {
+			cluster.Nodes[i].Build = r.Build
+		}
+	}
+	unreadable, _, looking := v.Unreadable()
+	cluster.Unreadable, cluster.Surveying = unreadable, len(looking) > 0
+	return v, err
+}
+
+func writeReports(w io.Writer, cluster api.Cluster, v *api.Vitals) {
+	for _, u := range cluster.Unreadable {
+		fmt.Fprintf(w, "\nWaiting: %s\n", escapeControls(u.String()))
+	}
 	gap := "\n"
 	if sweep := v.Sweep(); cluster.Sweeping || sweep != (api.SweepReport{}) {
 		fmt.Fprintf(w, "\n%s See `keelhaul sweep`.\n", describeSweep(cluster.Sweeping, sweep))
@@ -170,7 +189,7 @@ func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Clust
 			gap = ""
 		}
 	}
-	for _, hold := range vitals.MailHolds(&v) {
+	for _, hold := range vitals.MailHolds(v) {
 		fmt.Fprintf(w, "%s%s %s\n", gap, hold.Problem, hold.Advice)
 		gap = ""
 	}

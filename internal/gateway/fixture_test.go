@@ -101,13 +101,19 @@ func (f *fake) Recover(context.Context, api.Recover) (api.Recovery, error) {
 	return api.Recovery{}, nil
 }
 
+func (f *fake) Record(context.Context) (json.RawMessage, error) { return []byte("{}"), nil }
+
+func (f *fake) Forget(ctx context.Context, _ api.Forget) (json.RawMessage, error) {
+	return f.Record(ctx)
+}
+
 func config(t testing.TB, f *fake) gateway.Config {
 	t.Helper()
 	types, err := actor.Registry(freight.Shipments, freight.Accounts)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f, Disks: f}
+	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f, Schemas: f, Disks: f}
 }
 
 // call makes a request such as "GET /healthz". Headers come as name, value, ...

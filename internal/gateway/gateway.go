@@ -59,6 +59,7 @@ type Config struct {
 	Receipts Receipts // if nil, there has been no other release
 	Cluster  Cluster
 	Operator Operator
+	Schemas  Schemas
 	Disks    Disks
 	Parking  Parking
 	Feeds    feed.Shards

@@ -77,6 +77,8 @@ type Config struct {
 	Peers journal.Peers
 	// Recovered gives, by this node's table, the epoch of a slice's shard and the cluster's history.
 	Recovered func(ident.Slice) (uint32, ident.History)
+	// SameDigests reports whether a message has the same digest under an earlier schema as under this program's. By default none is known to.
+	SameDigests func(actorType, message string, schema uint32) bool
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
@@ -104,6 +106,7 @@ type Config struct {
 // Host is all of a node's activations.
 type Host struct {
 	Config
+	outdated      outdated
 	metrics       metrics
 	complaint     rate.Sometimes // keeps a failing handler from flooding the log
 	callComplaint rate.Sometimes // and a failing service
@@ -165,6 +168,9 @@ func New(c Config) *Host {
 	}
 	if c.CallHold == nil {
 		c.CallHold = func(replication.Descriptor) journal.CallHold { return journal.CallHold{} }
+	}
+	if c.SameDigests == nil {
+		c.SameDigests = func(string, string, uint32) bool { return false }
 	}
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }

@@ -31,7 +31,7 @@ func (w *worker) take(a *activation, j *job) bool {
 func (w *worker) try(a *activation, j *job) error {
 	for unscreened := *j; ; {
 		now := a.shard.timeOf(j)
-		owed, err := a.screen(j, now)
+		owed, err := a.screen(w, j, now)
 		if owed && !a.retell(j) {
 			err = w.turn(a, j, now)
 		}
@@ -72,6 +72,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
 		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
 		News: j.parked.GetDoubtful(),
+	}
+	if j.id != "" {
+		t.Identity = journal.IdentityOf(j.message, out.Identity)
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason

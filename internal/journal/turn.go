@@ -25,6 +25,7 @@ type Turn struct {
 
 	// For a client's message.
 	Fingerprint Digest
+	Identity    Identity
 	Request     uint64
 	KeepID      bool
 	// For mail.
@@ -67,7 +68,7 @@ func (d *Draft) consume(t *Turn) error {
 	case r.Id != "":
 		receipt := &pb.Receipt{
 			Position: uint64(t.Position), Token: r.Token,
-			Fingerprint: t.Fingerprint[0], FingerprintRest: t.Fingerprint[1], Request: t.Request, Reply: t.Output.Reply,
+			Fingerprint: t.Fingerprint[0], FingerprintRest: t.Fingerprint[1], Identity: t.Identity, Request: t.Request, Reply: t.Output.Reply,
 		}
 		if r.Outcome != pb.Outcome_APPLIED {
 			receipt.Refused, receipt.Reply = true, []byte(r.Reason)

@@ -50,6 +50,8 @@ func (c cluster) Ready() *api.Error {
 		return l.unavailable(cutOffReason)
 	case unsure != nil && (!l.warm.Load() || !c.AnyShardAvailable()): // otherwise it has somewhere to pass requests on to
 		return l.unavailable(*unsure)
+	case !l.gate.Open():
+		return l.unavailable(unregisteredReason)
 	case !l.warm.Load():
 		return l.unavailable("the shards are finding their hosts")
 	}

@@ -48,7 +48,10 @@ type condition struct {
 
 // Fit reports whether this node may lead shards. With Willing and Preference it
 // makes the life a [replication.Advisor].
-func (l *life) Fit() bool {
+func (l *life) Fit() bool { return l.sound() && l.gate.Open() }
+
+// sound is all that it takes to lead the directory, which must have a leader before a new release can register.
+func (l *life) sound() bool {
 	return l.active.Load() && !l.leaving.Load() && !l.stalled.Load() && l.members.InMajority()
 }
 

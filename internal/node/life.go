@@ -30,6 +30,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // endTimeout bounds the end of a life, which a dead disk could hold up for ever.
@@ -47,6 +48,7 @@ type life struct {
 	witness    *witness.Witness
 	store      *replication.Store
 	directory  *directory.Directory
+	gate       *gate.Gate
 	quarantine *quarantine.Quarantine
 	host       *host.Host
 	router     *router.Router
@@ -91,7 +93,10 @@ func begin(cfg Config) (*life, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
 	}
+	release := gate.ReleaseOf(cfg.Types, cfg.Services, cfg.build())
+	l.gate = gate.New(release, schemas{l}, e.Log)
 	l.directory, err = directory.New(directory.Config{
+		Schemas: gate.Founding(release), MayJoin: schemas{l}.mayJoin,
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,
 		MostReplicas: memory.replicas(), Baseline: journal.Baseline, Rewound: l.rewound,
 	})
@@ -123,7 +128,7 @@ func begin(cfg Config) (*life, error) {
 		Listed:    l.listed,
 		Roster:    l.roster,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
-		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
+		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
@@ -146,6 +151,7 @@ func begin(cfg Config) (*life, error) {
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
 		TokenFloor:     l.directory.TokenFloor,
+		SameDigests:    l.gate.SameDigests,
 		RoomFor:        l.roomFor,
 		Queue:          l.queue,
 		Memory:         waiting,
@@ -164,6 +170,7 @@ func begin(cfg Config) (*life, error) {
 		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
 		TokenFloor: l.directory.TokenFloor,
+		Schemas:    schemas{l},
 		Stored:     l.router,
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
@@ -211,9 +218,17 @@ func (l *life) live(ctx context.Context) error {
 		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
 		stop()
 	}()
+	refused := make(chan error, 1)
+	go func() {
+		refused <- l.gate.Run(living)
+		stop()
+	}()
 	l.supervise(living, checked)
 	stop()
 	<-checked
+	if err := <-refused; err != nil {
+		return err
+	}
 	if err := <-spinning; err != nil {
 		l.warnPeers()
 		return err

@@ -11,16 +11,17 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 )
 
 // A field is renamed while its values are stored in every place that they can be. A release
-// that does not say how to read them touches none, and the next, which does, finds them all.
+// that does not say how to read them is refused. Let in by force, it touches none, and the next, which does say, finds them all.
 func TestRenamedFieldLosesNothing(t *testing.T) {
 	program := clustertest.Build(t, "test/upgrade/billing")
 	dir := filepath.Dir(program)
-	for _, release := range []string{"first", "careless", "careful"} {
+	for _, release := range []string{"first", "blank", "careless", "careful"} {
 		if err := os.Symlink(program, filepath.Join(dir, release)); err != nil {
 			t.Fatal(err)
 		}
@@ -47,6 +48,25 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 	r.must(send("purse", "p", "fill", oldForm))
 	r.await("the first release to park what it cannot take", func() bool { return r.parked(r.Nodes[0]) == 5 })
 
+	r.must(r.Nodes[2].Terminate(t.Context()))
+	r.Nodes[2].Program = filepath.Join(dir, "careless")
+	r.must(r.Nodes[2].Start())
+	r.await("the careless release to be refused", func() bool { return !r.Nodes[2].Running() })
+	r.Nodes[2].Program = filepath.Join(dir, "first")
+	r.must(r.Nodes[2].Start())
+	r.must(r.AwaitWhole(t.Context()))
+	forgetAll := func() {
+		upgrade("blank")
+		var record gate.Record
+		r.must(r.Nodes[0].Get(t.Context(), "/v1/schemas", &record))
+		for _, e := range record.Schemas {
+			if !strings.HasPrefix(string(e.Place), "blank/") {
+				r.must(r.Nodes[0].Post(t.Context(), "/v1/schemas/forget", api.Forget{Schema: e.Name(), Force: true}, nil))
+			}
+		}
+	}
+
+	forgetAll()
 	upgrade("careless")
 	r.await("each parked message to say what to do", func() bool {
 		var list api.StuckList
@@ -59,15 +79,23 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 			return bytes.Contains(log, []byte("give Provide an actor.Convert"))
 		})
 	})
-	_, readErr := r.client.Read(t.Context(), "purse", "p")
+	once := func(typ, key, name, body string) error { // a client would wait for the next release
+		var answer api.BatchResults
+		sends := []api.Send{{Type: typ, Key: key, Message: name, ID: "once", Body: []byte(body)}}
+		if r.must(r.Nodes[0].Post(t.Context(), "/v1/batch", api.Batch{Sends: sends}, &answer)); answer.Results[0].Err != nil {
+			return answer.Results[0].Err
+		}
+		return nil
+	}
+	readErr := r.Nodes[0].Get(t.Context(), "/v1/actors/purse/p", nil)
 	for _, c := range []struct {
 		what string
 		err  error
 		want string
 	}{
-		{"a turn on the state", send("purse", "p", "fill", newForm), "actor.Migrate(1, "},
+		{"a turn on the state", once("purse", "p", "fill", newForm), "actor.Migrate(1, "},
 		{"a read of the state", readErr, "actor.Migrate(1, "},
-		{"a turn on the item", send("till", "item", "audit", "{}"), "actor.Holds an actor.Convert"},
+		{"a turn on the item", once("till", "item", "audit", "{}"), "actor.Holds an actor.Convert"},
 		{"a read of the item", r.Nodes[0].Get(t.Context(), "/v1/actors/till/item/collections/fees", nil), "actor.Holds an actor.Convert"},
 	} {
 		if c.err == nil || !strings.Contains(c.err.Error(), c.want) {
@@ -75,6 +103,7 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 		}
 	}
 
+	forgetAll() // the careless release has stored nothing
 	upgrade("careful")
 	reads := func(path, want string) bool {
 		var answer json.RawMessage

@@ -40,6 +40,10 @@ type Cluster struct {
 	ThinRoster bool `json:"thin_roster,omitempty"`
 	// OneReplica says that a shard counts as under-replicated only because the cluster has several nodes and keeps one replica, so that none can be spared.
 	OneReplica bool `json:"one_replica,omitempty"`
+	// Unreadable is the values whose hosts' builds cannot read them, and Surveying says that a node is still looking for
+	// such. Like a node's Build they come from the [Vitals], so only the command "status" gives them.
+	Unreadable []Unreadable `json:"unreadable,omitempty"`
+	Surveying  bool         `json:"surveying,omitempty"`
 	// Emptied names the members that are back without their disks, and have not been admitted again.
 	Emptied []string `json:"emptied,omitempty"`
 	// Awaited is the id of the cluster that a node without a table remembers, or sees its
@@ -96,6 +100,8 @@ type Node struct {
 	Shed int `json:"shed,omitempty"`
 	// StandsIn counts those of Hosts that others have shed.
 	StandsIn int `json:"stands_in,omitempty"`
+	// Build names its program: see [Cluster.Unreadable].
+	Build string `json:"build,omitempty"`
 	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
 	// Behind is set from when it drops out, or a replica of its lags or is missing, until all have caught up.

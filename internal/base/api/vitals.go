@@ -24,6 +24,7 @@ type Vitals struct {
 // Report is what a node says of itself.
 type Report struct {
 	Version string `json:"version"`
+	Build   string `json:"build"`             // the version, and the start of a digest of the executable
 	Keys    string `json:"keys,omitempty"`    // their fingerprint; empty if it is insecure
 	Waiting string `json:"waiting,omitempty"` // why it takes no sends
 	// AwaitsVouch is as in [Standing].
@@ -51,6 +52,12 @@ type Report struct {
 	SetAsideSuperseded int `json:"set_aside_superseded,omitempty"`
 
 	Sweep SweepReport `json:"sweep,omitzero"`
+
+	// Unreadable is what it hosts and its build cannot read. Suspects says that by the record of schemas
+	// there may be such values, and Surveying that it is still looking for them.
+	Unreadable []Unreadable `json:"unreadable,omitempty"`
+	Suspects   bool         `json:"suspects,omitempty"`
+	Surveying  bool         `json:"surveying,omitempty"`
 
 	Overload *Overload `json:"overload,omitempty"`
 	Crashes  []Crash   `json:"crashes,omitempty"` // of the last hour

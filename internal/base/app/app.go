@@ -56,16 +56,13 @@ type Handler struct {
 	Run func(Input) (Output, error)
 	// Decoded, if not nil, estimates the bytes that Run makes of a body, whether or not it fits.
 	Decoded func(body []byte) int
-	// ReadBody is nil unless the message has unmarshalers of its own. It reads a client's body as Run does, and does no more.
-	ReadBody func(body []byte)
+	// Unmarshals says that the message has unmarshalers of its own, so that to read a body runs the application's code.
+	Unmarshals bool
 	// Vast, if not nil, reports whether the numbers in a body may take far more memory to read than its length shows.
 	Vast func(body []byte) bool
-	// Alike, if not nil, reports whether two clients' bodies surely say the same. It runs none of the application's code.
-	Alike func(a, b []byte) bool
-	// Digest reads a client's body as Run does, and returns a digest of the message that no free change of its type alters.
-	Digest func(body []byte) ([16]byte, error)
-	// Schema is that of the message's [Place].
-	Schema []byte
+	// Identify reads a client's body as Run does, and does no more. If it is in an earlier form that has
+	// the given schema, the identity is made under that.
+	Identify func(in Input, schema uint32) Identity
 	// RewriteBody and RewriteResult are [Type.RewriteState] for a stored message, and for a sequel's reply. They keep its JSON.
 	RewriteBody, RewriteResult func([]byte) ([]byte, error)
 	// Message and Reply are the Go types. Reply is nil if there is none.
@@ -98,11 +95,13 @@ type Input struct {
 
 // Output is everything that a turn does.
 type Output struct {
-	State  State
-	Reply  []byte // JSON, or a stored value if the message was one; empty if there is none
-	Sends  []Send
-	Timers []Timer // at most one for each name
-	Rows   []*Row  // likewise
+	State State
+	Reply []byte // JSON, or a stored value if the message was one; empty if there is none
+	// Identity is that of a client's message. It is given with a refusal too.
+	Identity Identity
+	Sends    []Send
+	Timers   []Timer // at most one for each name
+	Rows     []*Row  // likewise
 	// Ends deletes the actor's collections, and all its timers except those that hold
 	// sequels. State is then zero.
 	Ends bool

@@ -90,4 +90,6 @@ type Place struct {
 	Schema []byte
 	// Written is false for a place that the program only reads, which is an earlier version of the state.
 	Written bool
+	// Judge fails for a stored value that the program could not read. It runs no conversion.
+	Judge func(value []byte) error
 }

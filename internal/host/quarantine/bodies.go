@@ -114,7 +114,7 @@ func (q *Quarantine) VetBody(ctx context.Context, c *Call, timeout time.Duration
 		return nil
 	}
 	h := q.program.Types[c.Name].Handlers[c.Part]
-	if h.ReadBody == nil {
+	if !h.Unmarshals {
 		return nil
 	}
 	// A place bounds processors, and not memory. So a body with vast numbers gets none.

@@ -26,7 +26,8 @@ func reading(hung *atomic.Int32) sandbox.Program {
 		return nil
 	})
 	h := p.Types["shipment"].Handlers["other"]
-	h.ReadBody, h.Vast = read, func(body []byte) bool { return string(body) == "vast" }
+	h.Identify = func(in app.Input, _ uint32) (none app.Identity) { read(in.Body); return none }
+	h.Unmarshals, h.Vast = true, func(body []byte) bool { return string(body) == "vast" }
 	return p
 }
 

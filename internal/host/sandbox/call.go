@@ -62,13 +62,14 @@ type Call struct {
 	Input app.Input
 	Key   string    // a provider's idempotency key
 	Items []app.Row // to show, by their keys
+	// BodyOnly has a handler identify its body, and not take the turn. Schema is for [app.Handler.Identify].
+	BodyOnly bool
+	Schema   uint32
 
 	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
 	Linger bool
 	// Follow has the call last until the goroutines that it has started have ended, or for up to a second if they do not.
 	Follow bool
-	// BodyOnly has a handler read its body, and not take the turn.
-	BodyOnly bool
 }
 
 // Return is what a call gave back. A view's JSON is in Output.Reply.
@@ -111,8 +112,8 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	case Handler:
 		if h := p.Types[c.Name].Handlers[c.Part]; !c.BodyOnly {
 			r.Output, err = h.Run(c.Input)
-		} else if h.ReadBody != nil {
-			h.ReadBody(c.Input.Body)
+		} else {
+			r.Output.Identity = h.Identify(c.Input, c.Schema)
 		}
 	case View:
 		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)

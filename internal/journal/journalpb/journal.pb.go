@@ -1898,6 +1898,7 @@ type Receipt struct {
 	Token            uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	Fingerprint      uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`                                    // of the message's name and body
 	FirstFingerprint uint64                 `protobuf:"fixed64,75,opt,name=first_fingerprint,json=firstFingerprint,proto3" json:"first_fingerprint,omitempty"` // in its place, from a backup of the first release; see first_release.go
+	Identity         []byte                 `protobuf:"bytes,55,opt,name=identity,proto3" json:"identity,omitempty"`                                           // of its decoded value, from cluster version 11 on: see journal.Identity
 	Request          uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`                                            // tells a gateway's own retry from a client's repeat
 	Refused          bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reply            []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
@@ -1963,6 +1964,13 @@ func (x *Receipt) GetFirstFingerprint() uint64 {
 		return x.FirstFingerprint
 	}
 	return 0
+}
+
+func (x *Receipt) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
 }
 
 func (x *Receipt) GetRequest() uint64 {
@@ -3737,12 +3745,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x9c\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb8\x02\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12+\n" +
-	"\x11first_fingerprint\x18K \x01(\x06R\x10firstFingerprint\x12\x18\n" +
+	"\x11first_fingerprint\x18K \x01(\x06R\x10firstFingerprint\x12\x1a\n" +
+	"\bidentity\x187 \x01(\fR\bidentity\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +

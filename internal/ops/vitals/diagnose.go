@@ -30,6 +30,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.reboots()
 		d.shards()
 		d.nodes()
+		d.unreadable()
 		d.work()
 		d.sweep()
 		d.setup()
@@ -269,8 +270,8 @@ func (d *diagnosis) setup() {
 	}
 	d.about("keys", api.Warning, d.reporting(func(r *api.Report) bool { return r.Keys != self.Keys }),
 		"The keys or tokens differ from "+d.Cluster.Node+"'s on %s.", "Copy the newest cluster.key and tokens.json to every node. Until then a revoked token may still work.")
-	d.about("versions", api.Note, d.reporting(func(r *api.Report) bool { return r.Version != self.Version }),
-		"Another version than "+d.Cluster.Node+"'s runs on %s.", "Finish the upgrade, one node at a time.")
+	d.about("versions", api.Note, d.reporting(func(r *api.Report) bool { return r.Version != self.Version || r.Build != self.Build }),
+		"Another build than "+d.Cluster.Node+"'s runs on %s.", "Finish the upgrade, one node at a time.")
 	machines := map[string]bool{}
 	for _, n := range d.Cluster.Nodes {
 		machines[n.Machine] = true

@@ -38,6 +38,10 @@ func TestActortestCatchesARenamedField(t *testing.T) {
 			}
 		}
 
+		if words := failure(func() { deploy("careless") }); !strings.Contains(fmt.Sprint(words), "this release is refused") {
+			t.Errorf("%s: the careless deploy gives %v", place, words)
+		}
+		w.ForgetSchemas()
 		words := failure(func() { deploy("careless") })
 		if parked := w.Parked(); len(parked) > 0 {
 			words = parked[0].Failure
@@ -49,6 +53,7 @@ func TestActortestCatchesARenamedField(t *testing.T) {
 			t.Errorf("without a migration, the failure is %v", words)
 		}
 
+		w.ForgetSchemas() // the careless release has stored nothing
 		deploy("careful")
 		if got, purse := actortest.Read(w, place).Got, actortest.Read(w, actor.Key[purse[newFee]]("p")); got != 900 || purse.Fee.Amount != 900 {
 			t.Errorf("%s: got %d and %+v", place, got, purse)

@@ -148,11 +148,12 @@ func within[M ~struct{ Fee newFee }]() actor.Conversion {
 
 var releases = map[string]release{
 	"first":    plain(makeOld),
+	"blank":    {types: []actor.Definition{actor.Define[struct{}]("blank")}}, // under which the others' schemas can be forgotten
 	"careless": plain(makeNew),
 	"careful": {
 		[]actor.Definition{
 			actor.Define("purse",
-				actor.On[fill[newFee]]("fill"),
+				actor.On[fill[newFee]]("fill", within[fill[newFee]]()),
 				actor.Migrate(1, func(old purse[oldFee]) (purse[newFee], error) { return purse[newFee]{newFee{old.Fee.Cents}}, nil }),
 			),
 			actor.Define("till",

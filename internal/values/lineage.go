@@ -1,0 +1,81 @@
+package values
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+)
+
+// IDs has the [ID] of each of a schema's forms: the present one, and then those that it is converted from. It is empty for a damaged schema.
+func IDs(stored []byte) (ids [][16]byte) {
+	s, err := parseSchema(stored)
+	if err != nil {
+		return nil
+	}
+	for _, f := range s.forms {
+		sum := sha256.Sum256(f.stored)
+		ids = append(ids, [16]byte(sum[:]))
+	}
+	return ids
+}
+
+// ShortID is as much of a schema's [ID] as a receipt keeps.
+func ShortID(stored []byte) uint32 {
+	id := ID(stored)
+	return binary.BigEndian.Uint32(id[:])
+}
+
+// Identifier gives messages their identities.
+type Identifier struct {
+	Schema uint32 // the [ShortID] of the codec's
+	codec  *Codec
+	sealed bool
+}
+
+// Identifier returns that of the codec's type.
+func (c *Codec) Identifier() Identifier {
+	return Identifier{ShortID(c.stored), c, slices.ContainsFunc(c.forms[0].all(), func(n *node) bool { return n.kind == kindSealed })}
+}
+
+// Of takes a pointer. A message that could not be saved has no digest, and may still take its turn.
+// Nor has one whose own methods write it differently each time, as a cipher's do: two such digests would prove nothing.
+func (i Identifier) Of(pointer any) (identity app.Identity) {
+	identity.Schema = i.Schema
+	defer func() { _ = recover() }() // of a marshaler
+	digest, err := i.codec.Digest(pointer)
+	if err == nil && i.sealed {
+		if again, _ := i.codec.Digest(pointer); again != digest {
+			return identity
+		}
+	}
+	if err == nil {
+		identity.Digest = digest
+	}
+	return identity
+}
+
+// SameDigests reports whether a message has one [Codec.Digest] under both schemas, so that two digests
+// which differ are of two messages. That holds if the reader has only gained fields, or has other types of numbers.
+func SameDigests(written, reader []byte) bool {
+	w, err := parseSchema(written)
+	if err != nil {
+		return false
+	}
+	r, err := parseSchema(reader)
+	return err == nil && slices.Equal(r.reading(w).chosen, []int{0}) && sameDigests(w.forms[0].node, r.forms[0].node, map[[2]*node]bool{})
+}
+
+func sameDigests(w, r *node, seen map[[2]*node]bool) bool {
+	if w == nil || seen[[2]*node{w, r}] || w.isNumber() && r.isNumber() {
+		return true
+	} else if w.kind != r.kind || w.size != r.size || w.form != r.form || w.outline != r.outline {
+		return false
+	}
+	seen[[2]*node{w, r}] = true
+	return sameDigests(w.key, r.key, seen) && sameDigests(w.elem, r.elem, seen) && !slices.ContainsFunc(w.fields, func(f field) bool {
+		i := r.find(f.name)
+		return i < 0 && f.kind != kindDropped || i >= 0 && !sameDigests(f.node, r.fields[i].node, seen)
+	})
+}
