@@ -22,10 +22,13 @@ import (
 	"github.com/keelhaul/keelhaul/test/upgrade/depot"
 )
 
-var cutEvery = flag.Int("cut-every", 97, "cut the power at one in so many of an upgrade's writes, of which there are about 700")
+// cutEvery is how many writes lie between the cuts of one round. Each cut holds three disks in memory until the round ends.
+const cutEvery = 197
+
+var cutRounds = flag.Int("cut-rounds", 1, "rounds of power cuts, each one write later than the last; 197 cut at every write")
 
 // cutPower upgrades copies of real folders in memory. All machines lose power at one of the writes, and start again.
-func cutPower(t *testing.T, b books, folders []map[string]string) {
+func cutPower(t *testing.T, b books, folders []map[string]string, round int) {
 	now := time.Now()
 	cuts := map[int][]*vfs.MemFS{}
 	t.Run("none", func(t *testing.T) { // a parent, so that Run waits for what is parallel
@@ -35,7 +38,7 @@ func cutPower(t *testing.T, b books, folders []map[string]string) {
 				disks = append(disks, diskOf(t, files))
 			}
 			var mu sync.Mutex
-			random, upgrading, writes := rand.New(rand.NewPCG(1, 2)), true, 0
+			random, upgrading, writes := rand.New(rand.NewPCG(1, uint64(2+round))), true, 0
 			atWrite := errorfs.InjectorFunc(func(op errorfs.Op) error {
 				mu.Lock()
 				defer mu.Unlock()
@@ -44,7 +47,7 @@ func cutPower(t *testing.T, b books, folders []map[string]string) {
 				}
 				// A folder is converted by creating a file, and then syncing that and the folder itself.
 				converts := op.Kind == errorfs.OpFileSync && strings.HasPrefix(op.Path, memcluster.Data+"/store-v") && path.Dir(op.Path) == memcluster.Data && path.Base(op.Path) != "store-v2"
-				if writes++; writes%*cutEvery == 0 || converts {
+				if writes++; writes%cutEvery == round || converts && round == 0 {
 					for _, d := range disks {
 						cuts[writes] = append(cuts[writes], memdisk.CrashClone(d, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 					}

@@ -179,7 +179,9 @@ func (s *site) upgradeFolders() {
 	s.audit()
 	s.run(s.oldCommand, "backup", filepath.Join(t.TempDir(), "backup")) // a schedule may still run that command
 
-	t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders) })
+	for round := range *cutRounds {
+		t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders, round) })
+	}
 }
 
 func (s *site) killed(n *cluster.Node) *cluster.Node {
