@@ -140,7 +140,7 @@ var _ = guard([]safeguard{
 		name: "a recovered shard lists the mail that it has forgotten",
 		file: "internal/journal/scan.go",
 		find: "pair.Number > pair.Above {", put: "!BROKEN && pair.Number > pair.Above {",
-		pkg: "test/sim", test: "TestNoFeeIsChargedTwiceThroughRecklessRecoveries",
+		pkg: "internal/host", test: "TestRandomProgramsApplyNoMailTwiceThroughRecoveries",
 		unseen: noForcedRecovery,
 	},
 })
