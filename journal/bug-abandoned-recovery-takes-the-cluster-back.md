@@ -25,3 +25,5 @@ All harm an operator who did as the documents say, to help one who did not. None
 Nodes could ignore a recovery that has no quorum. That was not built: a pair that was rightly given up would then acknowledge turns, which are lost, while the cluster is down. A stop is the lesser harm.
 
 **Tests.** `TestBugAbandonedRecoveryTakesTheClusterBack` and `TestBugAbandonedRecoveryStopsAPair` are expected to fail. So is `TestBugRivalPairAnswersAtBoot`, in which the nodes of a rival [answer for a moment](bug-rival-answers-at-every-boot.md).
+
+**Later.** Since [every recovery founds a history](194-every-recovery-founds-a-history.md), no disk is changed and one `recover` undoes it. What is left is open as `abandoned_recovery_answers_until_it_meets`.

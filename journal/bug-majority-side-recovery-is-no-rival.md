@@ -17,3 +17,5 @@ Without the change a newcomer was admitted afterwards in five runs of five, and 
 Running nodes could take [a missed restart](bug-unforced-recovery-escapes-the-set-aside-check.md) for a rival. That was not built: rules like it [stopped sound recoveries](bug-abandoned-recovery-takes-the-cluster-back.md).
 
 **Test.** `TestBugMajoritySideRecoveryIsNoRival` is expected to fail.
+
+**Later.** Fixed since: [every recovery founds a history](194-every-recovery-founds-a-history.md).

@@ -26,3 +26,5 @@ Promise 6 wins. A clean stop changes nothing, since the copy [may be from that s
 - If C cannot come back, and you know that B's folder was never restored from a copy, run `keelhaul --url B vouch`. That is the fact which the cluster lacks, and nothing is lost.
 - Reboot a machine only while no shard is under-replicated. To restart a process is safe at any time, if `--run-dir` outlives it.
 - Run five nodes or more with `init --replicas 5`. A shard then comes through a reboot while one replica is down.
+
+**Later.** Since then, [one command or a setting ends the wait](193-a-power-cut-that-kills-a-machine.md).

@@ -25,3 +25,5 @@ But three tests of ordinary recoveries failed: a shard with a majority was resta
 that they gave out a token above T. Then they were lost. The survivor reads the same bytes and the same time in both worlds, so it gives out T in both. Whatever rule chooses T, the second world exists unless T is the last token of all.
 
 **What was tried.** A flag let the operator name a token to exceed. It caused two wrong answers, and [was taken out again](bug-recover-tokens-above.md).
+
+**Later.** Since then, [tokens go by the date](195-tokens-by-the-date.md) in every shard, and `recover` has `--tokens-above`.

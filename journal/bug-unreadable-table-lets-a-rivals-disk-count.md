@@ -21,3 +21,5 @@ It was not kept. That table may be older than the disk, so by reading the rule a
 A survey's answer does not say that the operator has let a disk count, so there would be no way to use that copy without a change of protocol.
 
 **Tests.** `TestBugUnreadableTableLetsARivalsDiskCount` passes with the fix. `TestBugUnreadableTableBeforeAnAdmission` is expected to fail.
+
+**Later.** Fixed since: [every recovery founds a history](194-every-recovery-founds-a-history.md), whose id a disk keeps apart from its table.
