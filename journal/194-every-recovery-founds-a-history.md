@@ -57,3 +57,5 @@ The old deduction stays, in 20 lines, for tables from before there were ids.
 
 `TestRecklessRecoveries` recovers both sides of cuts and abandons sides, under load, with kills and power cuts. It checks that at most one history serves once all can meet, that no disk is given up,
 that the side which is chosen last has every payment that no plan named and none of a rival, and that tokens rise.
+
+It passed 190 seeds, each with one to about seven recoveries.
