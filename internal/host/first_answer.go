@@ -12,14 +12,17 @@ import (
 // FirstAnswer returns what a client's message was answered when it had its turn, or the error given
 // if it has had none. It applies nothing, and this program need have neither the message nor the type.
 func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message string, body []byte, otherwise error) (api.Ack, error) {
-	receipt, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (*pb.Receipt, int, error) {
-		r, err := s.ReadReceipt(ctx, a, id, message, body)
+	repeats := false
+	receipt, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (r *pb.Receipt, _ int, err error) {
+		r, repeats, err = s.ReadReceipt(ctx, a, id, message, body)
 		return r, len(r.GetReply()), err
 	})
 	if err != nil {
 		return api.Ack{}, err
-	} else if receipt == nil {
+	} else if first := journal.Identity(receipt.GetIdentity()); !repeats && (len(first) == 0 || first.OtherName(message)) {
 		return api.Ack{}, otherwise
+	} else if !repeats { // without the message's type, nothing says what other bytes mean
+		return api.Ack{}, errUnverified(id, receipt)
 	}
 	ack, err := journal.Answer(receipt)
 	ack.Duplicate = true

@@ -23,8 +23,10 @@ type outdatedActor struct {
 	at  time.Time
 }
 
-func (o *outdated) note(a ident.Actor, why error) {
-	o.byType.Store(a.Type, outdatedActor{a, limits.Cut(why.Error(), 1<<10), time.Now()})
+// errUnreadable is [Host.errOutdated] for what an actor has stored.
+func (h *Host) errUnreadable(a ident.Actor, why error) error {
+	h.outdated.byType.Store(a.Type, outdatedActor{a, limits.Cut(why.Error(), 1<<10), time.Now()})
+	return h.errOutdated(a, why)
 }
 
 // Outdated lists an actor of each type that is hosted here, and has lately been found unreadable.

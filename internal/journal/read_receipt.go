@@ -7,16 +7,16 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// ReadReceipt returns the committed receipt of a client's id, if that was for this
-// message, and otherwise nil. It is a read: it needs no activation, and so none of the program's code.
-func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message string, body []byte) (*pb.Receipt, error) {
+// ReadReceipt returns the committed receipt of a client's id, or nil, and whether
+// that was for these very bytes. It is a read: it needs no activation, and so none of the program's code.
+func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message string, body []byte) (_ *pb.Receipt, repeats bool, _ error) {
 	if err := s.barrier(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	o := ownerOf(of)
 	head, err := s.head(o)
 	if err = s.checked(err); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// Only the true activation may teach the session's filter of ids, so this goes round it.
 	a := &Actor{s: s, owner: o, position: ident.Position(head.Position), names: namesOf(head)}
@@ -25,10 +25,8 @@ func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message s
 		r, err = a.findPadded(id)
 	}
 	if r == nil || err != nil || r.Position > head.Position { // a later turn may not be committed
-		return nil, err
+		return nil, false, err
 	}
-	if repeats, err := a.Repeats(message, body, r); !repeats || err != nil {
-		return nil, err
-	}
-	return r, nil
+	repeats, err = a.Repeats(message, body, r)
+	return r, repeats, err
 }

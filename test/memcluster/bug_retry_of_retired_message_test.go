@@ -83,7 +83,11 @@ func TestBugRetryOfRetiredMessage(t *testing.T) {
 		for _, s := range sent {
 			for id, body := range map[string]string{"new": body, s.name: `{"Cents":1}`} {
 				m := client.Message{Type: s.typ, Key: "a", Name: s.name, ID: id, Body: []byte(body)}
-				if _, err := c.Client.Send(t.Context(), m); !api.HasCode(err, s.rejection) {
+				want := s.rejection
+				if id == s.name { // without the message's type, other bytes may be the same event
+					want = api.CodeIDUnverified
+				}
+				if _, err := c.Client.Send(t.Context(), m); !api.HasCode(err, want) {
 					t.Errorf("%s %s with the id %q and %s got %v", s.typ, s.name, id, body, err)
 				}
 			}

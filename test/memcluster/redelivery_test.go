@@ -128,6 +128,9 @@ func TestRedeliveries(t *testing.T) {
 			{`{"Cents":900}`, firstAnswer, firstAnswer},
 			{`{"Note":0,"Cents":900}`, unverified, unverified},
 		}},
+		"a retired message": {[]actor.Definition{events[inCents](), actor.Define[eventCount]("box")}, `{"Cents":900}`, []again{
+			{`{"cents":900}`, unverified, unverified},
+		}},
 		"a field that is not stored": {[]actor.Definition{events[unstored]()}, `{"Cents":900}`, []again{
 			{`{"Cents":900,"Hint":""}`, firstAnswer, firstAnswer},
 			{`{"Cents":900,"Hint":"x"}`, unverified, unverified},
