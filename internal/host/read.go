@@ -148,7 +148,7 @@ func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err e
 	case h.quit.Err() != nil:
 		return sandbox.Return{}, ErrNotHost
 	case sandbox.Is(err, sandbox.NewerState):
-		return sandbox.Return{}, h.errOutdated(a, err)
+		return sandbox.Return{}, h.errUnreadable(a, err)
 	case sandbox.Is(err, sandbox.Overran), sandbox.Is(err, sandbox.Held): // as sound code may be, if starved or after kills
 		code = api.CodeUnavailable
 	}

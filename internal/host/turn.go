@@ -154,7 +154,7 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 		return journal.ErrEnded
 	case sandbox.Is(err, sandbox.NewerState) && j.id != "":
 		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
-		return a.shard.errOutdated(a.actor, err)
+		return a.shard.errUnreadable(a.actor, err)
 	case sandbox.Is(err, sandbox.Held) && j.id != "":
 		return api.Errorf(api.CodeUnavailable, "the handler of %q has not run: %v; retry with the same id", j.message, err)
 	case err != nil:
