@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -20,6 +21,10 @@ import (
 type outbox struct {
 	session *journal.Session
 	trims   chan struct{} // told when delivered is no longer empty
+
+	checking sync.Mutex // guards ended, after which no check begins
+	ended    bool
+	checks   sync.WaitGroup
 
 	open      bool               // the shard has no scan to wait for
 	forgotten *journal.Forgotten // is set then, and needs no lock afterwards
@@ -59,21 +64,46 @@ func (o *outbox) send(deliver DeliverFunc, r journal.Route, run []*pb.Mail, done
 		deliver(d, done)
 		return
 	}
-	go func() {
+	o.check(done, func() error {
 		run, err := o.forgotten.Check(r, run)
 		if err != nil {
-			done(Receipt{})
-			return
+			return err
 		}
-		d, receipts := o.delivery(r), make(chan Receipt, 1)
+		d := o.delivery(r)
 		d.Mail = run
-		deliver(d, func(receipt Receipt) { receipts <- receipt })
-		receipt := <-receipts
-		if o.forgotten.NoteDecided(r, run[:min(receipt.Saved, len(run))]) != nil {
-			receipt = Receipt{}
+		deliver(d, func(receipt Receipt) {
+			go func() {
+				if o.forgotten.NoteDecided(r, run[:min(receipt.Saved, len(run))]) != nil {
+					receipt = Receipt{}
+				}
+				done(receipt)
+			}()
+		})
+		return nil
+	})
+}
+
+// check runs what reads the list and then begins a delivery, which fails if that does.
+func (o *outbox) check(done func(Receipt), f func() error) {
+	o.checking.Lock()
+	defer o.checking.Unlock()
+	if o.ended {
+		go done(Receipt{})
+		return
+	}
+	o.checks.Go(func() {
+		if f() != nil {
+			done(Receipt{})
 		}
-		done(receipt)
-	}()
+	})
+}
+
+// awaitChecks is for a session that has ended, whose disk may be closed next.
+func (o *outbox) awaitChecks() {
+	o.checking.Lock()
+	o.ended = true
+	o.checking.Unlock()
+	o.checks.Wait()
 }
 
 // inquire is send for an inquiry, which has looked at the mail from one number up to another.
@@ -83,14 +113,12 @@ func (o *outbox) inquire(deliver DeliverFunc, r journal.Route, inquiry *Inquiry,
 		deliver(d, done)
 		return
 	}
-	go func() {
-		var err error
-		if inquiry.Cleared, err = o.forgotten.Clears(r, inquiry.Oldest, first, end); err != nil {
-			done(Receipt{})
-		} else {
+	o.check(done, func() (err error) {
+		if inquiry.Cleared, err = o.forgotten.Clears(r, inquiry.Oldest, first, end); err == nil {
 			deliver(d, done)
 		}
-	}()
+		return err
+	})
 }
 
 // sleep is the routes that wait for one shard to be back.

@@ -421,6 +421,7 @@ func (r *relay) serve(o *outbox, forgotten *journal.Forgotten) {
 		r.trim(o)
 	}
 	r.whileOpen(o, func() { r.drop(o) })
+	o.awaitChecks()
 }
 
 func (r *relay) whileOpen(o *outbox, f func()) {

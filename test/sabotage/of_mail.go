@@ -49,7 +49,7 @@ var _ = guard([]safeguard{
 		name: "a recovered shard numbers its mail above all that has come",
 		file: "internal/journal/forgotten.go",
 		find: "if f == nil {\n\t\treturn 0", put: "if BROKEN || f == nil {\n\t\treturn 0",
-		pkg: "test/memcluster", test: "TestBugRecoveryLosesKeptMail",
+		pkg: "test/memcluster", test: "TestMailOfAKeptTurnArrives",
 		unseen: noForcedRecovery,
 	},
 	{
