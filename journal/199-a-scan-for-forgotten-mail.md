@@ -52,7 +52,7 @@ The same 20,000 fees, stored by 3d76f26 and upgraded, had lost their 80,000 rows
 
 `TestRandomProgramsApplyNoMailTwiceThroughRecoveries` runs the real host and journal on logs in memory, so a shard can go back to any entry in no time. Shards fail over, split, keep uncommitted turns, and are recovered during each other's scans.
 It checks that no leaf is booked twice, that none is missing unless it was to come of a turn for mail that was lost, and after a single recovery that the list names such a loss.
-The simulator sends fees through rival and abandoned recoveries of whole nodes: 32 seeds passed, and 22 of them had forgotten mail at the end.
+The simulator sends fees through rival and abandoned recoveries of whole nodes: 32 seeds passed, and 21 of them had forgotten mail at the end.
 
 ## Wrong guesses
 
