@@ -186,30 +186,34 @@ func (s *story) judge(repeats func(name string) bool) (asked []string) {
 func (s *story) skipWhatCame(name string) bool { return slices.Contains(s.done("1"), name) }
 
 // The shop loses the turn for a, or keeps another in its place. Each task that reaches the ledger needs a payment of its own.
+// What follows a bar in the lost turn never arrives.
 func TestMailOfATurnThatIsLostOrReplacedIsAppliedOnce(t *testing.T) {
 	many := "b c d e f g h i j k l m n o p q r s t u v w"
 	for name, c := range map[string]struct{ lost, again, want, asked string }{
-		"the same":                        {"x", "x", "x", ""},
-		"many, in another order":          {many + " x", "x " + many, many + " x", ""},
-		"one, and then two equal":         {"x", "x x", "x x", ""},
-		"two equal, and then three":       {"x x", "x x x", "x x x", ""},
-		"one, and then another behind it": {"x", "x y", "x y", ""},
-		"one, and then another before it": {"y", "x y", "y x", ""},
-		"two, and then one between them":  {"x z", "x y z", "x z y", ""},
-		"two, and then one":               {"y x", "y", "y x", ""},
-		"one, and then another instead":   {"x", "y", "x y", "y"},
-		"two, and then one and another":   {"y x", "y z", "y x z", "z"},
-		"by timers with other names":      {"later>toX", "later>toX", "x", ""},
-		"by a timer, and then at once":    {"later>toX", "x", "x", ""},
-		"news overtakes a repeat":         {"x", "y later>toX", "x y", ""},
-		"by way of the same actor":        {"2b>toX", "2b>toX", "x", ""},
-		"by way of a made-up actor":       {"2?>toX", "2?>toX", "x", "toX"},
-		"by way of another of a pool":     {"2b>toX", "2c>toX", "x", "toX"},
-		"direct, and then by way of one":  {"x", "2b>toX", "x", "toX"},
-		"by way of one, and then direct":  {"2b>toX", "x", "x", "x"},
-		"by way of one that is lost too":  {"0?>toX", "0?>toX", "x", "toX"},
-		"by a long way, and then another": {"2?>far", "later>near", "x", "toX"},
-		"a question is asked again":       {"1?x", "1?x", "x", ""},
+		"the same":                          {"x", "x", "x", ""},
+		"many, in another order":            {many + " x", "x " + many, many + " x", ""},
+		"one, and then two equal":           {"x", "x x", "x x", ""},
+		"two equal, and then three":         {"x x", "x x x", "x x x", ""},
+		"one, and then another behind it":   {"x", "x y", "x y", ""},
+		"one, and then another before it":   {"y", "x y", "y x", ""},
+		"two, and then one between them":    {"x z", "x y z", "x z y", ""},
+		"two, and then one":                 {"y x", "y", "y x", ""},
+		"one, and then another instead":     {"x", "y", "x y", "y"},
+		"two, and then one and another":     {"y x", "y z", "y x z", "z"},
+		"by timers with other names":        {"later>toX", "later>toX", "x", ""},
+		"by a timer, and then at once":      {"later>toX", "x", "x", ""},
+		"news overtakes a repeat":           {"x", "y later>toX", "x y", ""},
+		"by way of the same actor":          {"2b>toX", "2b>toX", "x", ""},
+		"by way of a made-up actor":         {"2?>toX", "2?>toX", "x", "toX"},
+		"by way of another of a pool":       {"2b>toX", "2c>toX", "x", "toX"},
+		"direct, and then by way of one":    {"x", "2b>toX", "x", "toX"},
+		"by way of one, and then direct":    {"2b>toX", "x", "x", "x"},
+		"by way of one that is lost too":    {"0?>toX", "0?>toX", "x", "toX"},
+		"by a long way, and then another":   {"2?>far", "later>near", "x", "toX"},
+		"one of two came, and is now alone": {"y | x", "y", "y", ""},
+		"one of two came, and is now first": {"y | x", "y z", "y z", ""},
+		"one of three came, and no change":  {"y | x z", "z y x", "y z x", ""},
+		"a question is asked again":         {"1?x", "1?x", "x", ""},
 	} {
 		for _, kept := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", kept ", kept), func(t *testing.T) {
@@ -220,7 +224,10 @@ func TestMailOfATurnThatIsLostOrReplacedIsAppliedOnce(t *testing.T) {
 							s.begin("a")
 						}
 					})
-					s.set("a:" + c.lost)
+					came, rest, cut := strings.Cut(c.lost, "|")
+					if s.set("a:" + came + rest); cut {
+						s.arrives.Store(uint64(len(strings.Fields(came))))
+					}
 					s.play("a")
 					s.recover(survivor)
 					s.set("a:" + c.again)
@@ -450,7 +457,7 @@ func TestAllMailIsParkedUntilAReleaseIfSomeCannotBeTraced(t *testing.T) {
 			s.play("a")
 			time.Sleep(5 * time.Minute)
 		},
-		"it has no root": func(s *story) { s.relayInherited(1, "x") },
+		"it has no root": func(s *story) { s.relayInherited(1, "x", app.RandomCause(rand.New(rand.NewPCG(1, 0)))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inStoryOf(t, 70*time.Second, func(s *story) {
@@ -479,10 +486,10 @@ func TestAllMailIsParkedUntilAReleaseIfSomeCannotBeTraced(t *testing.T) {
 }
 
 // relayInherited delivers the ledger a task from the shop, as an earlier cluster version would have saved it.
-func (s *story) relayInherited(number uint64, name string) {
+func (s *story) relayInherited(number uint64, name string, cause app.Cause) {
 	body, err := json.Marshal(task{s.t.Name(), name})
 	s.Must(err)
-	s.receive(s.at("0"), s.at("1"), &pb.Mail{Number: number, Message: "task", Body: body, Cause: app.RandomCause(rand.New(rand.NewPCG(number, 0)))})
+	s.receive(s.at("0"), s.at("1"), &pb.Mail{Number: number, Message: "task", Body: body, Cause: cause})
 }
 
 // After a recovery, only an operator can tell an id's second use from its first, taken again. Each use is paid for.
@@ -657,7 +664,7 @@ func TestScanMissesNoLateDelivery(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		s.recover(survivor)
 		time.Sleep(5 * time.Second)
-		s.relayInherited(1, "late")
+		s.relayInherited(1, "late", nil)
 		s.play("a")
 		s.want("after the late deliveries", "x")
 	})
@@ -744,5 +751,27 @@ func TestMailIsNumberedAboveThatOfARecoveryWhichIsLost(t *testing.T) {
 		s.recover(survivor)
 		s.play("b a")
 		s.want("after both", "x y")
+	})
+}
+
+// Mail that cluster version 2 saved has no cause. If its turns are lost and taken again at other positions, their calls have the same keys.
+func TestMailWithNoCauseKeepsTheKeysOfItsCalls(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("x: pay; other: pay")
+		both := func() {
+			s.relayInherited(1, "x", nil)
+			s.relayInherited(2, "x", nil)
+			time.Sleep(time.Second)
+		}
+		survivor := s.copyOf(ledger)
+		time.Sleep(time.Second)
+		both()
+		s.recover(survivor)
+		s.retry(func() error { return <-s.post(s.at("1"), "task", "other", task{t.Name(), "other"}) })
+		time.Sleep(time.Second)
+		both()
+		if attempts, keys, _ := s.bank.seen(); attempts != 5 || keys != 3 {
+			s.t.Errorf("two payments that were made twice, and another, were %d calls with %d keys", attempts, keys)
+		}
 	})
 }

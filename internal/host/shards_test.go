@@ -32,6 +32,8 @@ type shards struct {
 	retention time.Duration
 	// askHook, if set, sees each of a scan's questions, and may fail it.
 	askHook atomic.Pointer[func(*pb.ScanQuestion) error]
+	// arrives, unless 0, is the highest number that is delivered from a shard that was never recovered.
+	arrives atomic.Uint64
 
 	mu      sync.Mutex
 	all     []*shardLog // by number
@@ -173,6 +175,9 @@ func (s *shards) isCutOff(a ident.Actor) bool {
 }
 
 func (s *shards) deliver(d *host.Delivery, done func(host.Receipt)) {
+	if last := s.arrives.Load(); last > 0 && d.Epoch == 0 {
+		d.Mail = slices.DeleteFunc(slices.Clone(d.Mail), func(m *pb.Mail) bool { return m.Number > last })
+	}
 	if s.isCutOff(d.From) {
 		go done(host.Receipt{})
 		return
