@@ -81,7 +81,8 @@ type Unanswered struct {
 	// Cause is [ErrTimeout], [ErrCancelled], [ErrGaveUp], [ErrSkipped] or [ErrNameUsed]. [errors.Is] finds it.
 	Cause error
 	// MayHaveActed is false only if the service has surely not acted on this call, and never will: no attempt was
-	// begun, or each failed with [ErrNotSent]. After a failover, a restore or a recovery nobody can be sure of that.
+	// begun, or each failed with [ErrNotSent]. Nobody can be sure of that for a call that was pending at a failover, nor for any
+	// in a cluster that has had a restore or a recovery, since a lost turn may have made it before.
 	MayHaveActed bool
 	// LastError is that of the last attempt, if any has failed.
 	LastError string

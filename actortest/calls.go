@@ -64,13 +64,14 @@ func (w *World) Failover() {
 	}
 }
 
-// HoldCalls keeps all calls from leaving, and stops their deadlines, until release is called. So does a restore or a recovery.
+// HoldCalls keeps all calls from leaving, and stops their deadlines, until release is called. So does a restore or a recovery,
+// after which any call that ends unanswered may have acted.
 func (w *World) HoldCalls() (release func()) {
 	w.t.Helper()
 	if w.callsHeld {
 		w.t.Fatalf("actortest: calls are held already")
 	}
-	w.callsHeld = true
+	w.callsHeld, w.afterLoss = true, true
 	for _, c := range w.Calls() {
 		w.schedule(w.takeCall(c.pending), w.now)
 	}
@@ -165,7 +166,7 @@ func (w *World) noteEnding(a alarm) {
 func (w *World) schedule(a alarm, next time.Time) {
 	switch c := a.call; {
 	case w.callsHeld:
-		next, c.heldSince, c.mayHaveActed = never, w.now, true
+		next, c.heldSince = never, w.now
 	case !c.Deadline.IsZero() && c.Deadline.Before(next):
 		next = c.Deadline
 	}
@@ -210,7 +211,7 @@ func (w *World) attempt(a alarm) {
 }
 
 func (w *World) stop(a alarm, why app.Why) {
-	w.end(a, app.NoAnswer{Why: why, MayHaveActed: a.call.mayHaveActed, LastError: a.call.lastError}.Result())
+	w.end(a, app.NoAnswer{Why: why, MayHaveActed: a.call.mayHaveActed || w.afterLoss && why != app.NameUsed, LastError: a.call.lastError}.Result())
 }
 
 // end sets a call's alarm for its sequel.

@@ -43,6 +43,7 @@ type World struct {
 	parked  []*Parked
 
 	callsHeld bool
+	afterLoss bool // calls have been held
 	callNames map[usedName]app.NameUse
 }
 

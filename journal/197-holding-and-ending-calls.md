@@ -22,6 +22,8 @@ The hard part is to say "the service has not acted" and be right.
 | **Commit a stop, and make it the result once no attempt is under way** | An attempt registers before it reads the row. So after the commit it either sees the stop or is seen. A real answer wins. |
 
 A call's row has the token of the host that knows it to be unsent. Any other host is in doubt, which covers failovers, splits, restores and recoveries with one comparison.
+That missed a call which is made anew after the release, and cancelled at once, while its lost turn had been paid. Nothing shows that a message is no such repeat,
+so after lost turns every call is in doubt, for good. A horizon would be a guess.
 
 Deadlines first went into the service's own agenda. That scan waits for a free slot, so behind a silent service a deadline would be as late as the backlog is long.
 They have an agenda of their own, which costs a bounded call one more row. It goes by the date: attempts go by the shard's age, which stands still in an outage, and a debit

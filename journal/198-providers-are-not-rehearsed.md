@@ -20,7 +20,7 @@ A crash costs time, and a wrong request costs money. So the providers' sandboxes
 - A call that ends the process silently looks like one that was running at kills. It is held for 10 s after three deaths, then 80 s, then 11 minutes each time: 10 deaths in the first hour of a model.
 - If every call does that, each would take its three deaths. So once a second call has met three, the whole provider is held likewise: 13 deaths in the hour. A sound provider whose node was killed every 20 s was never held.
 
-REAL
+On three real nodes, with a service whose every answer is fatal and takes 4 s, one run had 9 deaths in the first 20 s and none in the next 100.
 
 ## What went wrong on the way
 

@@ -30,3 +30,5 @@ Besides the above, a call gets a new key in these cases, which are open as `rest
 1. **Several made-up keys,** or one beside a timer (`one_made_up_key_pays_twice_beside_a_timer`). The same argument holds. `TestBugRestoreChangesReceivers` and `TestBugRestoreChangesOneReceiverBesideATimer` show them.
 2. **Mail that goes to and fro** another number of times, since each piece opens a scope. If mail could return into its sender's earlier scope, that would get mail from many actors.
    After a recovery no gap would show that one's turn was lost, and the next one's equal call would have its key. Poll with a question or a timer instead.
+
+**Later.** Closed, as [entry 196](196-naming-calls.md) tells. The tests that are named above were replaced.

@@ -20,3 +20,5 @@ The requests themselves differ too, so this is a case of [a request that comes o
 **Cost.** None.
 
 **What is left.** All of it. Take a backup just before the version rises, and another just after. Restore the first with `--cluster-version 6`, and let the version rise once the lost messages have been sent again. The key was then the same on real nodes.
+
+**Later.** Closed, as [entry 196](196-naming-calls.md) tells. The tests that are named above were replaced.

@@ -23,3 +23,5 @@ Holding the whole provider after some deaths would end that, but `log.Fatal` lea
 **Test.** `TestBugRehearsalReachesAService`, expected to fail.
 
 **To avoid it,** build the request from the provider's arguments alone. Two nodes whose data differ would otherwise send two requests under one key as well.
+
+**Later.** Closed, as [entry 198](198-providers-are-not-rehearsed.md) tells. The tests that are named above were replaced.

@@ -26,3 +26,5 @@ and any other pattern may be an existing lineage's. So that needs a new format o
 **Cost.** None.
 
 **To avoid it,** tag new fields of messages and requests `omitzero`, and move none. Otherwise [send each lost message again under the release that first took it](../docs/backup.md#what-comes-back).
+
+**Later.** Closed, as [entry 196](196-naming-calls.md) tells. The tests that are named above were replaced.

@@ -19,3 +19,5 @@ and give the provider a key that names the debt in place of the runtime's. Parce
 **Attacked again: why not park the call,** as doubtful mail is? A receiver parks the few pieces for which it has a stub. A restored cluster has nothing of the sort, and a lost id looks like a new one, so it would have to hold every call, with no end.
 And neither of an operator's choices would be right: to retry takes 1,300, and to skip leaves 500 taken and nothing settled. The money has to be put right at the provider either way.
 Nor does it take a message that is sent again. If the lost `settle` never comes back, the next one asks for the same 800. The argument stands.
+
+**Later.** Closed, as [entry 196](196-naming-calls.md) tells. The tests that are named above were replaced.

@@ -15,3 +15,5 @@ Keys by due time, and then keys by the beats missed, were both built. They gave 
 
 **Attacked: why not park the beats?** An operator could choose between the old key and a new one, which the cluster cannot. But nothing says how many beats were lost, or that any were, so every repeating timer that calls or sends would stop after every restore
 until someone had judged each beat that might have fallen since the backup. That includes the instalments, which are right as they are, and which `TestBugCallKeysDrift` requires to go on. We did not build it. The argument that no key is right for both stands.
+
+**Later.** Closed, as [entry 196](196-naming-calls.md) tells. The tests that are named above were replaced.

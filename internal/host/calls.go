@@ -112,9 +112,9 @@ func (c *calls) expect(agenda journal.Agenda, slice ident.Slice, dueMs int64) {
 	}
 }
 
-func (c *calls) expectAll(slice ident.Slice, listings []journal.Listing) {
+func (c *calls) expectAll(actor ident.Actor, listings []journal.Listing) {
 	for _, l := range listings {
-		c.expect(l.Agenda, slice, l.DueMs)
+		c.expect(l.Agenda, actor.Slice(), l.DueMs)
 	}
 }
 
@@ -310,6 +310,6 @@ func (a *activation) saveCall(j *job, call *pb.Timer) error {
 	sh := a.shard
 	return a.aside(j, journal.Reschedule(j.timer, call), func() {
 		sh.answer(j, api.Ack{}, nil) // first, or what is due next might find this attempt still under way
-		sh.calls.expectAll(a.actor.Slice(), journal.ListingsOf(call))
+		sh.calls.expectAll(a.actor, journal.ListingsOf(call))
 	})
 }

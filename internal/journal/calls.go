@@ -64,6 +64,8 @@ func StopCall(call *pb.Timer, ending app.Result) {
 type CallHold struct {
 	Held       bool
 	ReleasedMs int64 // the date of the last release, or 0
+	// AfterLoss says that the cluster has had a restore or a recovery. A lost message may be sent again at any time.
+	AfterLoss bool
 }
 
 // Hold is the hold as it is now.
@@ -95,9 +97,9 @@ func (h CallHold) MayRepeat(call *pb.Timer) bool {
 }
 
 // MayHaveActed reports whether a call may have reached its service, attempts under way aside.
-// Only the host that has had it from its turn on can know that it has not.
+// Only the host that has had it from its turn on can know that it has not, and only if no lost turn can have made it too.
 func (s *Session) MayHaveActed(call *pb.Timer) bool {
-	return call.Call.GetUnsentUnder() != uint64(s.token) || s.Hold().MayRepeat(call)
+	return call.Call.GetUnsentUnder() != uint64(s.token) || s.Hold().AfterLoss
 }
 
 // nameMark and a named call's key are the name of a [kindSent] row: a Count that has the [app.NameUse].

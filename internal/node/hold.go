@@ -9,5 +9,6 @@ import (
 // more often than the table knows is of a history that nobody can have released.
 func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
 	t := l.directory.Table()
-	return journal.CallHold{Held: t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch, ReleasedMs: t.CallsReleasedMs}
+	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
+	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, AfterLoss: held || t.CallsReleasedMs != 0 || shard.Epoch > 0}
 }

@@ -3,7 +3,10 @@ package calls_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,5 +216,49 @@ func TestOperatorAnswersACall(t *testing.T) {
 		answer(http.StatusOK, s.onlyCall().ID, "", "by hand")
 		s.wantEndings("paid 5", "refused: by hand")
 		s.wantNoAttempts(time.Minute)
+	})
+}
+
+// Cancellations and deadlines fall at all moments of their calls' attempts, while hosts die.
+func TestNoCallThatHasActedIsSaidNotTo(t *testing.T) {
+	inShop(t, func(s *shop) {
+		const tills = 200
+		r := rand.New(rand.NewPCG(1, 2))
+		for i := range tills {
+			call := order{Name: "invoice", Cents: 1 + i, After: time.Duration(1+r.IntN(20_000)) * time.Millisecond}
+			ending := order{Name: "invoice", Cancel: true, After: call.After + time.Duration(1+r.IntN(1+r.IntN(1000)))*time.Millisecond}
+			if i%2 == 0 {
+				call.Deadline = new(ending.After - call.After)
+			}
+			if status, answer := s.post(fmt.Sprintf("/v1/actors/till/%d/order", i), "1", order{Also: []order{call, ending}}); status != http.StatusOK {
+				s.t.Fatal(answer)
+			}
+		}
+		for step := range 100 {
+			s.be([]mood{unreachable, unreachable, unreachable, forgetful, sound}[r.IntN(5)])
+			if time.Sleep(200 * time.Millisecond); step%30 == 15 {
+				s.Nodes[1+step%4/2].Kill()
+				s.Nodes[1+step%4/2].Start()
+			}
+		}
+		s.be(sound)
+		time.Sleep(time.Minute)
+		s.mu.Lock()
+		taken := slices.Collect(maps.Values(s.taken))
+		s.mu.Unlock()
+		kinds := map[string]int{}
+		for i := range tills {
+			endings := get[struct{ State till }](s, fmt.Sprint("/v1/actors/till/", i)).State.Endings
+			if len(endings) != 1 {
+				s.t.Fatalf("till %d has had the sequels %q", i, endings)
+			}
+			paid, inDoubt := strings.HasPrefix(endings[0], "paid"), strings.HasSuffix(endings[0], "in doubt")
+			if kinds[fmt.Sprint(paid, inDoubt)]++; !inDoubt && paid != slices.Contains(taken, 1+i) {
+				s.t.Errorf("till %d was told %q, and the books say otherwise", i, endings[0])
+			}
+		}
+		if len(kinds) != 3 {
+			s.t.Errorf("the endings were only %v", kinds)
+		}
 	})
 }

@@ -113,3 +113,17 @@ func TestDeadlinesPauseUnderTheHold(t *testing.T) {
 		s.wantEndings("cancelled, in doubt", "deadline, in doubt", "deadline, in doubt")
 	})
 }
+
+func TestRepeatThatIsCancelledAfterTheReleaseMayHaveActed(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		lose := mark(s)
+		s.order("1", order{Name: "invoice", Cents: 900})
+		lose()
+		s.release()
+		s.be(unreachable)
+		s.order("1", order{Name: "invoice", Cents: 900})
+		s.order("2", order{Name: "invoice", Cancel: true})
+		s.wantTaken(900)
+		s.wantEndings("cancelled, in doubt")
+	})
+}
