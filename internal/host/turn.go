@@ -227,7 +227,7 @@ func (a *activation) release(j *job, t *journal.Turn) {
 	for _, sent := range t.Mail {
 		sh.relay.post(sh.outbox, sent)
 	}
-	sh.calls.expectAll(a.actor.Slice(), t.Calls)
+	sh.calls.expectAll(a.actor, t.Calls)
 	for _, timer := range t.Output.Timers {
 		if timer.Call == nil && timer.Message != "" {
 			sh.timers.expect(a.actor.Slice(), timer.DueMs)
