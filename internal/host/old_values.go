@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -25,7 +26,7 @@ func (s *sweeper) rewrite(a ident.Actor, row string, old journal.Value) (app.Sta
 	switch fresh := r.Output.State; {
 	case ctx.Err() != nil:
 		return fresh, journal.ErrEnded
-	case sandbox.Is(err, sandbox.Held):
+	case sandbox.Is(err, sandbox.Held), sandbox.Is(err, sandbox.Overran) && s.overruns.excuse(overrun{a, row, old.Place}):
 		return fresh, fmt.Errorf("%w; %w", err, journal.ErrNotYet)
 	case err != nil:
 		return fresh, err
@@ -40,6 +41,33 @@ func (s *sweeper) rewrite(a ident.Actor, row string, old journal.Value) (app.Sta
 
 // slowestReading is how many bytes of an old value may take a turn's time.
 const slowestReading = 1 << 20
+
+// overruns counts, for one session, how often values have taken too long. A starved node can do that to a sound one,
+// and the sweep must not end on it. One that keeps at it counts as unreadable, or no mended build could be deployed.
+type overruns struct {
+	mu     sync.Mutex
+	counts map[overrun]int
+}
+
+type overrun struct {
+	actor      ident.Actor
+	row, place string
+}
+
+const excusedOverruns = 3
+
+func (o *overruns) excuse(value overrun) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.counts == nil {
+		o.counts = map[overrun]int{}
+	}
+	if o.counts[value] == 0 && len(o.counts) >= maxSuspects {
+		return false // so many are no accident
+	}
+	o.counts[value]++
+	return o.counts[value] <= excusedOverruns
+}
 
 // Sweeps tells of each hosted shard whether its sweep of old values has ended, if that is known yet.
 func (h *Host) Sweeps(tell func(slices ident.Range, epoch uint32, ended bool)) {

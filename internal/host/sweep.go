@@ -15,7 +15,8 @@ import (
 type sweeper struct {
 	*shard
 	sweeps    []*journal.Sweep
-	oldValues *journal.Sweep
+	oldValues *journal.Sweep // among those
+	overruns  overruns
 }
 
 func newSweeper(sh *shard) *sweeper {

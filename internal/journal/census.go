@@ -131,7 +131,7 @@ func (c *census) row(key, value []byte) (err error) {
 		}
 		v := r.valueIn(actor.Type, m, s)
 		count := c.CountOf(v.Holder, v.Place, ref)
-		if count.Count++; c.refs != nil && (count.Samples == nil || len(count.Samples) < api.MaxSamples && c.sampled < api.SamplesFull) {
+		if count.Count++; c.refs != nil && (count.Samples == nil && c.sampled < censusBytes || len(count.Samples) < api.MaxSamples && c.sampled < api.SamplesFull) {
 			v.Data, err = c.s.joinedCopy(actor.Slice(), v.Data)
 			count.Samples, c.sampled = append(count.Samples, api.Sample{Actor: actor.String(), Value: v.Data}), c.sampled+len(v.Data)
 		}

@@ -150,7 +150,9 @@ func TestLargeStateChangesByDeltasAcrossSchemas(t *testing.T) {
 			if i%2 == 1 {
 				a = w.activate(s, box)
 			}
-			want := valueOf(schema, large.String()+fmt.Sprint(i))
+			// Some states quote their schema, which a delta must not look for in the state before.
+			schema = strings.Repeat(schema+" is a long schema. ", 20)
+			want := valueOf(schema, large.String()+strings.Repeat(schema, i%2))
 			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{State: app.State{Version: 1, Data: want}}}))
 			if _, got, err := s.Read(t.Context(), box); err != nil || !bytes.Equal(got.Data, want) {
 				t.Fatalf("turn %d left another state, which ends in %q, or %v", i, got.Data[len(got.Data)-40:], err)

@@ -124,6 +124,8 @@ func (s *Session) NewSweep(job *SweepJob, visit func([]*Visit) error) *Sweep {
 // What a sweep has left is tried again by each new host, which covers every new build, and after these waits.
 const (
 	firstResweep, lastResweep = time.Second, 5 * time.Minute
+	// lastWaitingResweep is the longest while the sweep has not ended, since an operator may be waiting for that.
+	lastWaitingResweep = 15 * time.Second
 	// resweepShare is the most of a shard's time that those tries may take.
 	resweepShare = 0.1
 )
@@ -133,14 +135,19 @@ func (w *Sweep) Run() {
 	if w.progress.load() != nil {
 		return
 	}
-	for wait := firstResweep; ; wait = min(2*wait, lastResweep) {
+	for wait, first := firstResweep, true; ; wait, first = min(2*wait, lastResweep), false {
 		began := time.Now()
 		if w.pass() != nil {
 			return
 		}
 		rest := time.Duration(float64(time.Since(began)) / resweepShare)
+		if first { // which says nothing of how long it takes to try what is left
+			rest = 0
+		}
 		var again <-chan time.Time
-		if st := w.Status(); st.Slices > 0 || st.Unreadable > 0 {
+		if st := w.Status(); st.Slices > 0 {
+			again = time.After(max(min(wait, lastWaitingResweep), rest))
+		} else if st.Unreadable > 0 {
 			again = time.After(max(wait, rest))
 		}
 		select {

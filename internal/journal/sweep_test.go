@@ -3,6 +3,7 @@ package journal_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -192,13 +193,16 @@ func TestSweepDoesNotEndWhileARowWaits(t *testing.T) {
 		s, _ := w.oldHost()
 		w.stock(s, box, "stale", "c/1")
 		var free atomic.Bool
-		sweep := w.sweep(s, journal.DeletingItems("stale", func(string) (kept, waits bool) { return !free.Load(), true }), unpaced)
+		var slowly sync.Once
+		sweep := w.sweep(s, journal.DeletingItems("stale", func(string) (kept, waits bool) { return !free.Load(), true }), func([]*journal.Visit) {
+			slowly.Do(func() { time.Sleep(50 * time.Second) }) // as the first pass of a large shard is
+		})
 		time.Sleep(time.Minute)
 		if status := sweep.Status(); status != (journal.SweepStatus{Slices: 1, Waiting: 1}) {
 			t.Errorf("it stands at %+v", status)
 		}
 		free.Store(true)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(20 * time.Second)
 		if status := sweep.Status(); status != (journal.SweepStatus{}) || len(w.itemsOf(s, box)) > 0 {
 			t.Errorf("it stands at %+v", status)
 		}

@@ -229,14 +229,19 @@ func TestSweepHasNotEndedOnceARecoveryBringsOldRowsBack(t *testing.T) {
 	})
 }
 
-// A release has forgotten where relics come from. Another ends its process when it reads one.
+// A release has forgotten where relics come from. Another ends its process when it reads one, and a third takes too long.
 type (
 	namedRelic  struct{ Name string }
 	cursedRelic struct {
 		Name   string
 		Origin curse
 	}
-	curse string
+	curse      string
+	heavyRelic struct {
+		Name   string
+		Origin burden
+	}
+	burden string
 )
 
 func (c curse) MarshalText() ([]byte, error) { return []byte(c), nil }
@@ -248,8 +253,20 @@ func (c *curse) UnmarshalText(text []byte) error {
 	return nil
 }
 
+func (b burden) MarshalText() ([]byte, error) { return []byte(b), nil }
+
+func (b *burden) UnmarshalText(text []byte) error {
+	if *b = burden(text); *b == "Delft" {
+		time.Sleep(35 * time.Second)
+	}
+	return nil
+}
+
 func TestWhatCannotBeReadIsListedAndKeptForALaterBuild(t *testing.T) {
-	for cause, bad := range map[string]actor.Definition{"Origin": actor.Define[namedRelic]("relic"), "crash": actor.Define[cursedRelic]("relic"), "has no state/1": actor.Define[relic]("antique")} {
+	for cause, bad := range map[string]actor.Definition{
+		"Origin": actor.Define[namedRelic]("relic"), "crash": actor.Define[cursedRelic]("relic"),
+		"ran for more": actor.Define[heavyRelic]("relic"), "has no state/1": actor.Define[relic]("antique"),
+	} {
 		t.Run(cause, func(t *testing.T) {
 			inWorld(t, bad, func(w *world) {
 				w.Mortal = true
