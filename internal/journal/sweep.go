@@ -126,7 +126,7 @@ const (
 	firstResweep, lastResweep = time.Second, 5 * time.Minute
 	// lastWaitingResweep is the longest while the sweep has not ended, since an operator may be waiting for that.
 	lastWaitingResweep = 15 * time.Second
-	// resweepShare is the most of a shard's time that those tries may take.
+	// resweepShare is the most of a shard's time that those tries may take once it has.
 	resweepShare = 0.1
 )
 
@@ -135,20 +135,16 @@ func (w *Sweep) Run() {
 	if w.progress.load() != nil {
 		return
 	}
-	for wait, first := firstResweep, true; ; wait, first = min(2*wait, lastResweep), false {
+	for wait := firstResweep; ; wait = min(2*wait, lastResweep) {
 		began := time.Now()
 		if w.pass() != nil {
 			return
 		}
-		rest := time.Duration(float64(time.Since(began)) / resweepShare)
-		if first { // which says nothing of how long it takes to try what is left
-			rest = 0
-		}
 		var again <-chan time.Time
 		if st := w.Status(); st.Slices > 0 {
-			again = time.After(max(min(wait, lastWaitingResweep), rest))
+			again = time.After(min(wait, lastWaitingResweep))
 		} else if st.Unreadable > 0 {
-			again = time.After(max(wait, rest))
+			again = time.After(max(wait, time.Duration(float64(time.Since(began))/resweepShare)))
 		}
 		select {
 		case <-again:
