@@ -42,6 +42,9 @@ What it stores is the sum of all slices' counts of recoveries. A split leaves th
 A value that the program cannot read does not hold the fact down. If it did, the deploy that mends the program could be refused for it. It is counted, listed, and tried by every new host.
 We kept no id of the build for that: a deploy always changes hosts, and only slices with leftovers are walked again. A slice names its first 8, so a type that was removed cannot fill the disk with causes.
 
+Two mistakes were in the retries. Each pass was followed by a rest ten times as long, to bound their cost. After a first pass of half an hour, an answer that was delivered a moment later
+would have held the fact down for five hours. And a rewrite that overran counted as unreadable at once, so a starved node could have ended the sweep on a sound value. It now gets three more tries.
+
 An answer in an outbox has no type there: only the asker's sequel says what it is. It holds the fact down until it is delivered, which takes an operator if mail ahead of it is parked.
 
 ## Measured
@@ -60,7 +63,6 @@ At 5,000 events a second, a tenth of them to stored shipments. A cell is the ran
 | --- | --- | --- | --- | --- |
 | Paced only by the admission queue, 128 rows a step | 41-145 | 109-410 | 8-23 | 29-67 |
 | At most 500 visits a second and core, 32 rows a step | 15-23 | 44-100 | 15-49 | 37-190 |
-QUIET
 
 We had guessed that the queue's class for background work was enough. It gives out whatever time the host has to spare, but two thirds of the applying is on followers, ahead of the turns in the same log.
 The two changes were not measured apart. The limit applies only while a node has requests.

@@ -27,6 +27,11 @@ History keeps only a message's JSON. Nothing decodes it, and it would otherwise 
 
 A delta is made between parted states, which costs a large state two more copies a turn.
 
+## Checked
+
+`test/rows` looks through a disk for a parted value whose slice lacks its schema, with none of the journal's code. It runs after lost entries, splits, moves, a restore and a forced recovery.
+With schemas left out of a replica's spans, the story of moves fails, and so does `TestDiskOfAnUnforcedRecoveryIsSalvaged`. No test fails for a remnant alone, whose rows stay where they are.
+
 ## Measured
 
 50,000 events of the standard mix to 18,600 shipments. Bytes are keys and values as a backup has them, before compression.
@@ -44,4 +49,11 @@ The second column also has the deletion of the rows that mail left, which is abo
 **With one actor to a slice, parting saves no space.** The rows of schemas stop at 16,384 for each schema, which is 2 MB, so the saving comes with the population: 114 bytes an actor, or 4.6 GB of 40 million before compression.
 Compression would have found much of that. What parting always saves is those 114 bytes in each turn's entry, write buffer and log.
 
-CPU
+`keelhaul bench local`, three rounds of the three builds in turn, on four cores of a busy machine. The third round's saturation met other work on those cores.
+
+| µs an event, on all three nodes | 3d76f26 | Schema in each value | Parted |
+| --- | --- | --- | --- |
+| At 20,000 a second | 165, 160, 156 | 157, 164, 143 | 160, 158, 149 |
+| Saturated | 124, 125, 154 | 127, 142, 137 | 111, 106, 158 |
+
+At a fixed rate no difference shows. Saturated, parting was a tenth or more cheaper in the two quiet rounds, and not in the third. The last two columns have all else that version 11 changes.

@@ -18,6 +18,13 @@ var _ = guard([]safeguard{
 		unseen: "one host's entries reach the log in order",
 	},
 	{
+		name: "schema's row goes with a snapshot",
+		file: "internal/journal/machine.go",
+		find: "spans = append(spans, span(k, d.Range))", put: "if !BROKEN || k != kindSchema { spans = append(spans, span(k, d.Range)) }",
+		pkg: "test/sweep", test: "TestSweepUnderFaultsUndoesNoTurn",
+		unseen: "the checker would see only a value that waits",
+	},
+	{
 		name: "delta from the state as it is stored",
 		file: "internal/journal/state.go",
 		find: "whole != nil && a.parted", put: "whole != nil && a.parted && !BROKEN",
