@@ -27,4 +27,4 @@ Numbers have no gaps, so `Session.Feed` needs no merge. It takes the next thousa
 A cursor is a range of slices, a number, and the shard's count of forced recoveries. Both halves of a split count on from the same number, so one cursor is good in each.
 A cursor before turns that have expired, or from before a recovery or a restore, gets an error and never a gap. A backup leaves the index out, so a restored cluster's feed begins empty.
 
-The API has no route to this yet, and no host asks for it.
+The route came later: see [202](202-one-stream-from-many-shards.md), and [203](203-what-the-feed-costs.md) for its speed.

@@ -25,7 +25,11 @@ const quietShardCount = 256
 func (*quietShards) History() (ident.History, error) { return 1, nil }
 
 func (*quietShards) Layout() (ident.History, []ident.Range, error) {
-	return 1, []ident.Range{{End: ident.Slices}}, nil // all else is found by asking
+	var shards []ident.Range
+	for start := ident.Slice(0); start < ident.Slices; start += 4 * ident.Slices / quietShardCount { // each has split twice since
+		shards = append(shards, ident.Range{Start: start, End: start + 4*ident.Slices/quietShardCount})
+	}
+	return 1, shards, nil
 }
 
 func (q *quietShards) Bounds(_ context.Context, slice ident.Slice) (api.FeedBounds, error) {

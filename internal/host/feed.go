@@ -23,6 +23,8 @@ const (
 	feedTailPart = 4
 	// coresPerFeedPage is how many processors a node has for each page of either sort that it makes at a time.
 	coresPerFeedPage = 4
+	// feedBehind is the age of its next turn from which a reader counts as behind.
+	feedBehind = time.Second
 	// usualFeedRecord is a guess at the bytes of a turn as JSON, which saves most of a page's growing.
 	usualFeedRecord = 400
 )
@@ -30,12 +32,12 @@ const (
 // Feeds is a host's side of the feed. It keeps no place and no queue for a reader, so there is nothing
 // for a slow one to fill, and nothing for a failover to lose.
 //
-// Pages are made as background work, a millisecond at a time, so readers get the processors' spare time and a small share
+// Pages are made as background work, a slice at a time, so readers get the processors' spare time and a small share
 // always. One made in a piece would hold up the admission queue's round, and with that every send (journal/203).
 type Feeds struct {
 	host *Host
 	// Each has a place for every page that may be under way, and so bounds the memory that is not yet counted.
-	// Readers that keep up have their own, so that they never wait behind one that reads the disk.
+	// Readers that keep up have their own, so that they never wait behind one that does not.
 	following, catchingUp chan struct{}
 }
 
@@ -81,7 +83,7 @@ func (f *Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBoun
 // Turns returns the turns that follow a place.
 func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, err error) {
 	page.FeedRecords, page.Bounds, err = f.makePage(ctx, q.From.Range.Start, q.From.Next, func(p *feedPage) error {
-		turns, next, err := p.session.ReadFeed(q)
+		turns, next, err := p.session.ReadFeed(q, p.pace.step)
 		if page.Next = next; err != nil {
 			return feedError(err)
 		}
@@ -140,16 +142,16 @@ func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedAc
 // from is the number that it begins at, or 0 for a copy.
 func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fill func(*feedPage) error) (_ api.FeedRecords, bounds api.FeedBounds, err error) {
 	h := f.host
-	p := &feedPage{shard: h.shardOf(slice), pace: admission.Slicer{Queue: h.Queue}}
+	p := &feedPage{shard: h.shardOf(slice)}
 	if p.shard == nil {
 		return api.FeedRecords{}, bounds, ErrNotHost
 	}
 	if bounds, err = p.session.FeedBounds(ctx); err != nil {
 		return api.FeedRecords{}, bounds, feedError(err)
 	}
-	places := f.catchingUp
-	if p.session.FeedInMemory(from) {
-		places = f.following
+	places, behind := f.following, !p.session.KeepsUp(from, feedBehind)
+	if behind {
+		places = f.catchingUp
 	}
 	select {
 	case places <- struct{}{}:
@@ -157,6 +159,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 	case <-ctx.Done():
 		return api.FeedRecords{}, bounds, admission.ErrProcessors
 	}
+	p.pace = feedPace{shard: p.shard, rests: behind, turns: p.turns.Load(), began: time.Now()}
 	p.encoder = json.NewEncoder(&p.text)
 	p.encoder.SetEscapeHTML(false) // as in [api.Encode]
 	if deadline, ok := ctx.Deadline(); ok {
@@ -179,7 +182,7 @@ type feedPage struct {
 	text    bytes.Buffer
 	encoder *json.Encoder
 	count   int
-	pace    admission.Slicer
+	pace    feedPace
 	due     time.Time // when it is cut short, if its states are slow to show
 }
 
@@ -189,7 +192,7 @@ func (p *feedPage) full(bytes int) bool {
 }
 
 func (p *feedPage) add(record any) error {
-	p.pace.Step()
+	p.pace.step()
 	if err := p.encoder.Encode(record); err != nil {
 		return api.Errorf(api.CodeHandlerFailed, "a record of the feed cannot be shown as JSON: %v", err)
 	}
@@ -212,6 +215,31 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 		Number: uint64(position),
 	}, "state")
 	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
+}
+
+// feedSlice is for how long the making of a page runs at a time, and feedRest the least that lies between two for a reader that is behind.
+const feedSlice, feedRest = 2 * time.Millisecond, 4 * time.Millisecond
+
+// feedPace is an [admission.Slicer] that may also rest. Readers that are behind would take all the spare time, and a turn would
+// then wait for a slice at each of its steps. So they rest once the shard has committed a turn. An idle one serves at full speed.
+//
+// Its slices are longer too: a saturated node lets one out in each round, and a reader of states needs a tenth of its time.
+type feedPace struct {
+	shard *shard
+	rests bool
+	turns uint64 // the shard's, as the page began
+	began time.Time
+}
+
+func (p *feedPace) step() {
+	if time.Since(p.began) < feedSlice {
+		return
+	}
+	ended := time.Now()
+	if p.shard.Queue.Yield(); p.rests && p.shard.turns.Load() != p.turns {
+		time.Sleep(feedRest - time.Since(ended))
+	}
+	p.began = time.Now()
 }
 
 func feedError(err error) error {

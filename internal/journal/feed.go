@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -117,12 +116,12 @@ func keptEras(meta *pb.Meta, oldest uint32) []*pb.FeedEra {
 // ReadFeed returns committed turns that follow a place, in order, and the number to go on from. A page may be short,
 // or empty, with more to come. It is for a reader who has just passed [Session.FeedBounds], and so sees every erasure.
 //
-// It is background work, and so takes none of [Config.Reads] while it waits: the caller must bound how many are under way.
+// It calls pace often, which may wait. So it takes none of [Config.Reads], and the caller must bound how many are under way.
 //
 // It reads only those of the place's slices that this shard has. For the others, as after a split, the same
 // place must be taken to their shards.
-func (s *Session) ReadFeed(q api.FeedRead) (turns []Fed, next uint64, err error) {
-	r := feedRead{FeedRead: q, next: q.From.Next, pace: admission.Slicer{Queue: s.Queue}}
+func (s *Session) ReadFeed(q api.FeedRead, pace func()) (turns []Fed, next uint64, err error) {
+	r := feedRead{FeedRead: q, next: q.From.Next, pace: pace}
 	r.From.Range.End = min(q.From.Range.End, s.desc.Range.End)
 	switch bounds := s.feedBounds(); {
 	case !s.desc.Range.Contains(q.From.Range.Start):
@@ -156,13 +155,13 @@ type feedRead struct {
 	size    int // of those, as JSON
 	next    uint64
 	expired bool
-	pace    admission.Slicer
+	pace    func()
 }
 
 func (r *feedRead) full() bool { return len(r.turns) >= max(r.Limit, 1) || r.size >= max(r.Bytes, 1) }
 
 func (r *feedRead) add(turn Fed) {
-	r.pace.Step()
+	r.pace()
 	r.turns, r.size = append(r.turns, turn), r.size+turn.SizeVT()+len(turn.Actor.Key)
 }
 
@@ -217,11 +216,11 @@ func (r *feedRead) readDisk(s *Session) error {
 // rows gathers the wanted turns below a number from each slice, without their records. Slices with no rows in the partition cost no seek.
 func (r *feedRead) rows(it *disk.Iterator, partition kind, below uint64) (rows []Fed, err error) {
 	for slice := r.From.Range.Start; slice < r.From.Range.End; {
-		r.pace.Step()
+		r.pace()
 		end := feedKey(partition, slice, below)
 		ok := it.SeekGE(feedKey(partition, slice, r.next))
 		for ; ok && bytes.Compare(it.Key(), end) < 0; ok = it.Next() {
-			r.pace.Step()
+			r.pace()
 			value, err := it.Value()
 			if err != nil {
 				return nil, err

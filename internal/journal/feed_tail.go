@@ -33,6 +33,7 @@ type feedTail struct {
 // feedRun is the turns that one entry has fed.
 type feedRun struct {
 	first uint64
+	at    time.Time // of its commit
 	turns []tailTurn
 	bytes int64
 }
@@ -82,7 +83,7 @@ func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
 }
 
 func newFeedRun(e *pb.Entry, first uint64, fed int) *feedRun {
-	run := &feedRun{first: first, turns: make([]tailTurn, 0, fed), bytes: tailTurnOverhead}
+	run := &feedRun{first: first, at: time.Now(), turns: make([]tailTurn, 0, fed), bytes: tailTurnOverhead}
 	for _, turn := range e.Turns {
 		if turn.Feed {
 			run.turns = append(run.turns, tailTurn{turn.Actor, turn.Position, turn.Record})
@@ -111,23 +112,26 @@ func (t *feedTail) drop(runs int) {
 	t.runs = t.runs[runs:]
 }
 
-func (t *feedTail) has(number uint64) bool { return len(t.runs) > 0 && number >= t.runs[0].first }
-
 // from returns the runs from a number on, or none if the tail does not have that number.
 func (t *feedTail) from(number uint64) []*feedRun {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.has(number) {
-		return nil
-	}
-	return slices.Clone(t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].end() > number }):])
+	return slices.Clone(t.find(number))
 }
 
-// FeedInMemory reports whether the turns from a number on can just now be read without the disk.
-func (s *Session) FeedInMemory(number uint64) bool {
+func (t *feedTail) find(number uint64) []*feedRun {
+	if len(t.runs) == 0 || number < t.runs[0].first {
+		return nil
+	}
+	return t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].end() > number }):]
+}
+
+// KeepsUp reports whether the turns that a reader wants next are in memory, and at most so old.
+func (s *Session) KeepsUp(next uint64, age time.Duration) bool {
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
-	return s.tail.has(number) || number > s.meta.Load().Fed
+	runs := s.tail.find(next)
+	return next > s.meta.Load().Fed || len(runs) > 0 && time.Since(runs[0].at) <= age
 }
 
 // FeedBytes is the memory that the shard's feed takes.

@@ -98,7 +98,7 @@ func (w world) page(s *journal.Session, at api.FeedPlace, limit int) (turns []jo
 	bounds, err := s.FeedBounds(w.t.Context())
 	w.Must(err)
 	at.Range = ident.Range{Start: max(at.Range.Start, s.Range().Start), End: at.Range.End}
-	turns, at.Next, err = s.ReadFeed(api.FeedRead{From: at, Types: []string{"account", "shipment"}, Limit: limit, Bytes: limits.TurnsFull})
+	turns, at.Next, err = s.ReadFeed(api.FeedRead{From: at, Types: []string{"account", "shipment"}, Limit: limit, Bytes: limits.TurnsFull}, func() {})
 	at.Range.End = min(at.Range.End, bounds.End)
 	return turns, at, err
 }

@@ -78,3 +78,20 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
+
+// twoShards can only say that it has two.
+type twoShards struct{ Shards }
+
+func (twoShards) Layout() (ident.History, []ident.Range, error) {
+	return 7, make([]ident.Range, 2), nil
+}
+
+func TestCursorOfFarMoreShardsThanThereAreIsRefused(t *testing.T) {
+	q, err := Parse(api.FeedRequest{Types: []string{"box"}, Cursor: cursorOf(1000).String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := New(twoShards{}).Read(t.Context(), q, nil); !api.HasCode(err, api.CodeInvalid) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -19,7 +19,7 @@ import (
 
 // Shards reaches the feed of any shard, by one of its slices. Its errors are [*api.Error].
 type Shards interface {
-	// History changes with every restore and every forced recovery.
+	// History changes with every restore and every forced recovery. It fails while this node answers nothing.
 	History() (ident.History, error)
 	// Layout adds the ranges of the shards, which may have split since.
 	Layout() (ident.History, []ident.Range, error)

@@ -165,6 +165,16 @@ func TestLongPollEndsWithATurnOrItsWait(t *testing.T) {
 		if status, answer := s.post(n, "/v1/feed", r.FeedRequest, api.HeaderTimeout, "2000"); status != http.StatusOK || time.Since(began) > 2*time.Second {
 			t.Errorf("with a time-out of 2 s it answered %s after %v", answer, time.Since(began))
 		}
+
+		r.WaitMs, began = api.MaxFeedWait.Milliseconds(), time.Now()
+		go func() {
+			time.Sleep(time.Second)
+			s.Nodes[0].PowerOff()
+			s.Nodes[2].PowerOff()
+		}()
+		if s.wantProblem(n, r.FeedRequest, api.CodeMinority, ""); time.Since(began) > 10*time.Second {
+			t.Errorf("a node in a minority kept its reader for %v", time.Since(began))
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	// fanOut is how many shards one page asks at a time.
 	fanOut = 32
+	// placesPerShard bounds what a forged cursor can have a page ask. A true one has one, but this node may not have heard of some splits.
+	placesPerShard = 8
 	// fullShare is enough turns to be worth the seeks of a read from the disk. A larger page has several hosts work at once.
 	fullShare = 2500
 	// gatherTime lets more turns come after the one that has ended a wait. A page has a cost for each
@@ -77,13 +79,17 @@ func (r *reading) begin(ctx context.Context) error {
 }
 
 func (r *reading) resume() error {
-	history, err := r.shards.History()
-	if err == nil && history != r.cursor.history {
+	history, shards, err := r.shards.Layout()
+	if err != nil {
+		return err
+	} else if history != r.cursor.history {
 		return api.Errorf(api.CodeExpired, "this cursor is from before a restore or a forced recovery, which may have lost turns that its reader has, or it is another cluster's; "+
 			`begin again without a cursor, and with "start": "copy" to get every actor as it is now`)
+	} else if len(r.cursor.places) > placesPerShard*len(shards) {
+		return errCursor
 	}
 	r.open()
-	return err
+	return nil
 }
 
 func (r *reading) open() {
@@ -169,6 +175,9 @@ func (r *reading) wait(ctx context.Context, stop <-chan struct{}) error {
 		if backlog < r.limit {
 			select {
 			case <-changed:
+				if _, err := r.shards.History(); err != nil { // as in a minority, where another node would do better
+					return err
+				}
 				continue
 			case <-gathered:
 				r.lookout.survey(r.places)
