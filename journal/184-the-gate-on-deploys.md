@@ -56,8 +56,11 @@ Until a suspect shard has been surveyed, or while one has no host, the check fai
 
 On three real processes, with 200 actors, `schema check --url` of the old binary said that 21 would wait. After the revert `status --check` never passed, and counted the same 21 (`test/release`).
 
+Reading every schema back at each start also found a fault of the codec: a type that is defined as a recursive one wrote a schema that referred into itself, and could not be parsed. Its values would have been unreadable after any change of type.
+
 ## What it does not do
 
 - A sample can miss a rare value in a sleeping actor. `schema check` then says that it may not be safe, but `status --check` passes until that actor gets a request.
+- In the middle of a deploy, a busy new node may shed a shard to an old one. Its actors then wait, and the check fails until that node is upgraded, which stalls a script that waits for the check. The cure is to shed only to a build that can read the shard.
 - The survey runs the program's unmarshalers outside the quarantine. A panic is caught, and an endless loop leaves the check failing.
 - A node whose old copy still has a forgotten schema is admitted by it, and records it again.

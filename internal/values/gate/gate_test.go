@@ -135,6 +135,20 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+type (
+	chain      struct{ Next []chain }
+	namedChain chain
+)
+
+func (namedChain) Apply(*actor.Turn[none]) error { return nil }
+
+func TestATypeThatIsDefinedAsARecursiveOneCanBeRecorded(t *testing.T) {
+	release := releaseOf(actor.Define("t", actor.On[namedChain]("chain")))
+	if got := summary(history(release).JudgeAsNew(release)); got != "admitted" {
+		t.Errorf("it is %s", got)
+	}
+}
+
 func TestAFileTakesNoRemovalForARollback(t *testing.T) {
 	file := must.Get(gate.Parse(string(history(state[cents](), state[noted]()).File())))
 	if got := summary(file.JudgeAsNew(state[cents]())); !strings.HasPrefix(got, "refused") {
