@@ -173,7 +173,8 @@ func (w *treeWriter) write(n *node) string {
 		contents += w.write(f.node)
 	}
 	delete(w.open, n)
-	if first, ok := w.given[contents]; ok { // then all within it were repeats too, and took no number
+	// A type that is defined as a recursive one has the contents of a node within itself, which it cannot refer to.
+	if first, ok := w.given[contents]; ok && first < number { // then all within it were repeats too, and took no number
 		w.b, w.count, w.done[n] = w.b[:start], number, first
 		return repeat(first)
 	}
