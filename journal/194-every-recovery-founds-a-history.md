@@ -29,7 +29,7 @@ The model and the product were written together, and the simulator's runs came a
 One list was not enough. A node goes over only from an *ancestor*, so ancestors and rivals are two lists. And "has a seat in the plan" cannot be read from a later table,
 in which the node may since have been replaced in the usual way. So the table also has the version at which its history was founded.
 
-The price of keeping ancestors apart is a gap while nodes go over. On nine nodes in virtual time, with 2 to 12 ms on each link, the longest send during a recovery took 0.18 to 0.24 s in eight runs. We have not measured it on hundreds of nodes.
+The price of keeping ancestors apart is a gap while nodes go over. On nine nodes in virtual time, with 2 to 12 ms on each link, the longest send during a recovery took 0.18 to 0.24 s in eight runs. On nine real processes it took 35 to 72 ms in three recoveries, beside 7 to 15 ms before them, and no send after the command had an old token. An earlier try, on a machine with a load average of 139, had stalls of seconds before and after. We have not measured it on hundreds of nodes.
 
 ## Going back to old folders
 
@@ -58,4 +58,4 @@ The old deduction stays, in 20 lines, for tables from before there were ids.
 `TestRecklessRecoveries` recovers both sides of cuts and abandons sides, under load, with kills and power cuts. It checks that at most one history serves once all can meet, that no disk is given up,
 that the side which is chosen last has every payment that no plan named and none of a rival, and that tokens rise.
 
-It passed 190 seeds, each with one to about seven recoveries.
+It passed 190 seeds. To see that it can fail, we broke three things in turn. With no meeting saved, 6 of 6 seeds failed; with given-up nodes going over, 6; with no floor for the tokens, 5.
