@@ -63,9 +63,10 @@ At 5,000 events a second, a tenth of them to stored shipments. A cell is the ran
 | --- | --- | --- | --- | --- |
 | Paced only by the admission queue, 128 rows a step | 41-145 | 109-410 | 8-23 | 29-67 |
 | At most 500 visits a second and core, 32 rows a step | 15-23 | 44-100 | 15-49 | 37-190 |
+| The same, at another time | 4-7 | 12-41 | 9-13 | 26-95 |
 
 We had guessed that the queue's class for background work was enough. It gives out whatever time the host has to spare, but two thirds of the applying is on followers, ahead of the turns in the same log.
-The two changes were not measured apart. The limit applies only while a node has requests.
+Paced, its effect is less than this machine's noise. The two changes were not measured apart, and the rate with no requests is from before both. The limit applies only while a node has requests.
 
 ## Under faults
 
