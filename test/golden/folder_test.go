@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/http"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -19,7 +21,9 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -72,6 +76,26 @@ func TestGoldenFolders(t *testing.T) {
 			memcluster.Run(t, diaries, func(t *testing.T, c *memcluster.Cluster) { readFolder(t, c, path, zipped) })
 		})
 	}
+}
+
+// "make golden" leaves a folder of the current version, which binds nobody until it is sealed. But a later build must
+// read it whole, or else refuse it: whoever changes what its bytes mean raises the format of package disk.
+func TestUnsealedFolderIsReadOrRefused(t *testing.T) {
+	memcluster.Run(t, diaries, func(t *testing.T, c *memcluster.Cluster) {
+		path := fmt.Sprintf("testdata/folder-v%d.zip", journal.Version)
+		zipped, err := os.ReadFile(path)
+		must(t, err)
+		e := env.System(slog.New(slog.DiscardHandler))
+		e.FS = vfs.NewMem()
+		unpack(t, zipped, e.FS)
+		folder, err := disk.OpenOffline(e, memcluster.Data)
+		if err == nil {
+			must(t, folder.Close())
+			readFolder(t, c, path, zipped)
+		} else if !strings.Contains(err.Error(), "run the version that wrote it") {
+			t.Error(err)
+		}
+	})
 }
 
 func writeFolder(t *testing.T, c *memcluster.Cluster) []byte {
