@@ -78,7 +78,6 @@ type (
 	tally   struct{ Plus int }
 	tallied struct{ Note string }
 	snag    struct{ Note string }
-	load    struct{ Kilos int }
 	find    struct{ Name, Origin string }
 )
 
@@ -168,14 +167,12 @@ func (m tally) Answer(t *actor.Turn[ledger]) (voucher, error) {
 	return voucher{m.Plus}, nil
 }
 
-func (m load) Apply(t *actor.Turn[pallet]) error { t.State.Kilos = m.Kilos; return nil }
-func (m find) Apply(t *actor.Turn[relic]) error  { t.State = relic(m); return nil }
+func (m find) Apply(t *actor.Turn[relic]) error { t.State = relic(m); return nil }
 
 var (
 	crateType = actor.Define("crate", actor.On[stock]("stock"), actor.On[fee]("fee"), actor.On[ring]("ring"), actor.On[beat]("beat"), actor.On[snag]("snag"),
 		actor.OnAnswer[paid]("paid"), actor.OnAnswer[tallied]("tallied"), actor.Holds(lines))
 	ledgerType = actor.Define("ledger", actor.On[jam]("jam"), actor.On[charge]("charge"), actor.OnQuestion[tally]("tally"))
-	palletType = actor.Define("pallet", actor.On[load]("load"))
 	relicType  = actor.Define("relic", actor.On[find]("find"))
 )
 

@@ -18,6 +18,12 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
+type load struct{ Kilos int }
+
+func (m load) Apply(t *actor.Turn[pallet]) error { t.State.Kilos = m.Kilos; return nil }
+
+var palletType = actor.Define("pallet", actor.On[load]("load"))
+
 // TestWrite runs at 3d76f26. It leaves a backup, the three folders of a cluster that was stopped, and the keys of its calls.
 func TestWrite(t *testing.T) {
 	onSeal = func(string) {}
