@@ -71,7 +71,6 @@ for step; do
 	echo "$step: $figures"
 	[ "$step" != backlog ] || backlog
 	grep -h "level=ERROR\|^panic" "$work"/log? | head -5 >&2 || true
-	kill -KILL "${running[@]}"
-	wait 2>/dev/null
+	{ kill -KILL "${running[@]}" && wait; } 2>/dev/null
 	rm -rf "$work/data"
 done

@@ -159,7 +159,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 	case <-ctx.Done():
 		return api.FeedRecords{}, bounds, admission.ErrProcessors
 	}
-	p.pace = feedPace{shard: p.shard, rests: behind, turns: p.turns.Load(), began: time.Now()}
+	p.pace = feedPace{shard: p.shard, slice: feedSlice, rests: behind, turns: p.turns.Load(), began: time.Now()}
 	p.encoder = json.NewEncoder(&p.text)
 	p.encoder.SetEscapeHTML(false) // as in [api.Encode]
 	if deadline, ok := ctx.Deadline(); ok {
@@ -206,6 +206,7 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 	if p.Types[a.Type] == nil {
 		return api.FeedActor{}, api.Errorf(api.CodeUnavailable, "the host of %s runs a program without its type, and cannot show its state: %v", a, app.ErrNewer)
 	}
+	p.pace.slice = statesSlice
 	position, state, err := p.session.ReadApplied(a)
 	if err != nil {
 		return api.FeedActor{}, feedError(err)
@@ -217,27 +218,28 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
 }
 
-// feedSlice is for how long the making of a page runs at a time, and feedRest the least that lies between two for a reader that is behind.
-const feedSlice, feedRest = 2 * time.Millisecond, 4 * time.Millisecond
+// The making of a page runs for feedSlice at a time, and for statesSlice once it shows states. A saturated node
+// lets one slice out in each round, and a reader of states needs an eighth of its time to keep up.
+const feedSlice, statesSlice = time.Millisecond, 2 * time.Millisecond
 
 // feedPace is an [admission.Slicer] that may also rest. Readers that are behind would take all the spare time, and a turn would
-// then wait for a slice at each of its steps. So they rest once the shard has committed a turn. An idle one serves at full speed.
-//
-// Its slices are longer too: a saturated node lets one out in each round, and a reader of states needs a tenth of its time.
+// then wait for a slice at each of its steps. So they rest for two thirds of the time once the shard has committed a turn.
+// An idle one serves at full speed.
 type feedPace struct {
 	shard *shard
+	slice time.Duration
 	rests bool
 	turns uint64 // the shard's, as the page began
 	began time.Time
 }
 
 func (p *feedPace) step() {
-	if time.Since(p.began) < feedSlice {
+	if time.Since(p.began) < p.slice {
 		return
 	}
 	ended := time.Now()
 	if p.shard.Queue.Yield(); p.rests && p.shard.turns.Load() != p.turns {
-		time.Sleep(feedRest - time.Since(ended))
+		time.Sleep(2*p.slice - time.Since(ended))
 	}
 	p.began = time.Now()
 }
