@@ -91,7 +91,7 @@ var _ = guard([]safeguard{
 		name: "clientjson: null on the fast path",
 		file: "internal/values/clientjson/plain.go",
 		find: "&& bytes.Contains(", put: "&& !BROKEN && bytes.Contains(",
-		test:   "TestAllOfAClientsBodyMustHaveAPlace",
+		pkg: "test/roundtrip", test: "TestBodyThatDoesNotFitIsAppliedByNoRoute",
 		unseen: soundValues,
 	},
 	{
