@@ -32,7 +32,15 @@ and the same pass lists the misfits by which a deploy is judged. A type that can
 A save allocates once, and a read three or four times, since all strings share one copy of the bytes. That is 34 ns a field to save, and far from the memory's speed:
 the writer is an interpreter, with a switch and a check of UTF-8 for each field. A word costs about 1 µs to save, since it is written, read back, compared and written again. Neither has been tuned.
 
-PAIRS
+Generated pairs of releases (`test/pairs`), with 20 values each that go to the same release, to the other and back. None showed a silent loss or a false refusal.
+
+| Pairs | Deploys refused | Read | Rightly refused | Written at version 10, swept, and read |
+| --- | --- | --- | --- | --- |
+| 18,000, in every place | 7,542 | 759,274 | 334,321 | 753,615 |
+| 4,500 binary states, half by fields and half by methods | 1,870 | 141,553 | 117,070 | 137,300 |
+| 4,500 written at version 10, and read with no sweep | | 189,102 | 44,248 | |
+
+The generator makes no recursive types, unions or embedded pointers. Those have only the table's tests and `FuzzDecode`, which ran 890,000 inputs without a fault.
 
 ## What went wrong on the way
 
@@ -43,6 +51,8 @@ PAIRS
   and a value would then have been converted twice. The schema now has those forms whole, and each is matched to the reader's nearest.
 - **Two enums have one schema.** A `Convert` from one word to another was never chosen. An old test showed it. The writer's list of earlier forms now decides, and where that is empty both are tried.
 - **A pointer to a zero.** Under `omitzero`, an old host must not take `&T{}` for nil. We judged that by the writer's value, and missed a `T` that had lost a pointer within it too. The replayed pair 119141 showed it. The reader's value now decides.
+- **A schema that could not be parsed.** Equal parts of a schema are written once. With `type Mail Deed` and a recursive `Deed`, the whole was taken for a repeat of a part within it.
+  Its own release never parses a schema, so only the gate on deploys found that. A program now parses each of its own at start-up.
 - **Floats as 8 bytes** would have made a state of weights larger than its JSON, and so over a limit that it had kept. They are stored as scaled integers where that is exact. What is still larger counts as its JSON.
 - **`Loaded` on any type** would have called a container's method of that name. Only a type that is declared `ByFields` has it called.
 - **A zero that panics.** `names[n-1]` under `omitempty` had never been given a 0. It is stored as a bare zero.

@@ -48,6 +48,8 @@ func newCodec(s schema, state bool, types []reflect.Type) (*Codec, error) {
 	c := &Codec{schema: s, stored: s.bytes(), own: s.reading(s)}
 	if len(c.stored) > limits.Schema {
 		return nil, fmt.Errorf("%v has so many fields that its schema takes %d bytes, over the limit of %d", types[0], len(c.stored), limits.Schema)
+	} else if _, err := parseSchema(c.stored); err != nil { // the writer itself never parses it, so only a later release would find out
+		return nil, fmt.Errorf("the schema of %v nests too deeply to be read back", types[0])
 	}
 	return c, nil
 }

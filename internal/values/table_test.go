@@ -339,3 +339,30 @@ func TestStoredFormIsPinned(t *testing.T) {
 		t.Errorf("the value, its schema's id and its digest are\n%s%v", got, err)
 	}
 }
+
+func TestRecursiveTypesAreReadThroughTheirStoredSchemas(t *testing.T) {
+	type (
+		deed   struct{ Then *deed }
+		mail   deed // just like a type within it
+		forest []forest
+		wood   forest
+		ports  map[string]ports
+		knot   struct {
+			Deed deed
+			Mail *mail
+			Self []knot
+			Wood wood
+		}
+	)
+	then := &deed{&deed{}}
+	for _, value := range []any{mail{then}, wood{{nil}, {}}, ports{"a": {"b": nil}}, knot{deed{then}, &mail{then}, []knot{{Mail: &mail{}}}, wood{nil}}} {
+		// A reader that has a conversion has another schema, and so parses the writer's.
+		read := reflect.New(reflect.TypeOf(value))
+		if err := codecOf(t, value, of[bool]{}).Decode(save(t, value), 0, read.Interface()); err != nil || !reflect.DeepEqual(read.Elem().Interface(), value) {
+			t.Errorf("%+v is read as %+v, %v", value, read.Elem(), err)
+		} else if misfits, err := Compare(codecOf(t, value).Schema(), codecOf(t, value).Schema()); err != nil || misfits != nil {
+			t.Errorf("%T cannot follow itself: %v, %v", value, misfits, err)
+		}
+	}
+	change{"a new field", of[mail]{mail{then}}, two[deed, int]{V: deed{then}}, admitted, reads}.check(t)
+}
