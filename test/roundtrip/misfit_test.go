@@ -25,8 +25,9 @@ func postTo(c *memcluster.Cluster, n *memcluster.Node, path, id, body string) st
 }
 
 func TestBodyThatDoesNotFitIsAppliedByNoRoute(t *testing.T) {
-	memcluster.Run(t, cardsOf[withPhone](), func(t *testing.T, c *memcluster.Cluster) {
+	memcluster.Run(t, cardsOf[named](), func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
+		deploy(c, cardsOf[withPhone]())
 		const path, entry = "/v1/actors/card/ada/write", `{"sends":[{"type":"card","key":"ada","message":"write","id":"1",%s}]}`
 		expect := func(got, want string) {
 			t.Helper()

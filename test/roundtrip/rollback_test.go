@@ -59,10 +59,13 @@ func deploy(c *memcluster.Cluster, types []actor.Definition) {
 }
 
 func TestOldCodeLeavesAnAddedFieldAlone(t *testing.T) {
-	memcluster.Run(t, cardsOf[withPhone](), func(t *testing.T, c *memcluster.Cluster) {
+	memcluster.Run(t, cardsOf[named](), func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 2`)
-		c.Must(client.Send(t.Context(), c.Client, "1", "ada", write[withPhone]{withPhone{"Ada", "555"}}))
-		c.Must(client.Send(t.Context(), c.Client, "1", "bob", write[withPhone]{withPhone{Name: "Bob"}}))
+		deploy(c, cardsOf[withPhone]())
+		newer := clientOf[withPhone](c)
+		defer newer.Close()
+		c.Must(client.Send(t.Context(), newer, "1", "ada", write[withPhone]{withPhone{"Ada", "555"}}))
+		c.Must(client.Send(t.Context(), newer, "1", "bob", write[withPhone]{withPhone{Name: "Bob"}}))
 		expect := func(path string, status int, words string) {
 			t.Helper()
 			for _, path := range []string{path, path + "/collections/cards"} {
@@ -112,10 +115,15 @@ func remindersOf[C any](options ...actor.Option) []actor.Definition {
 	return []actor.Definition{actor.Define("reminded", actor.On[remind[C]]("remind", options...))}
 }
 
+// A release that forgets its Convert is refused, so it takes a rollback for a timer to meet a type that cannot read it.
 func TestRenamedFieldParksAPendingTimer(t *testing.T) {
-	memcluster.Run(t, remindersOf[named](), func(t *testing.T, c *memcluster.Cluster) {
+	memcluster.Run(t, remindersOf[renamed](), func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 2`)
-		c.Must(client.Send(t.Context(), c.Client, "1", "r", remind[named]{named{"Ada"}, true}))
+		deploy(c, remindersOf[named](actor.Convert(func(old remind[renamed]) (remind[named], error) {
+			return remind[named]{named{old.Card.Title}, old.Later}, nil
+		})))
+		_, err := c.Client.Send(t.Context(), client.Message{Type: "reminded", Key: "r", Name: "remind", ID: "1", Body: []byte(`{"Card":{"Name":"Ada"},"Later":true}`)})
+		c.Must(err)
 		deploy(c, remindersOf[renamed]())
 		time.Sleep(time.Hour + time.Minute)
 		if _, parked := c.Nodes[0].Get("/v1/parked"); !strings.Contains(parked, "actor.Convert") {
@@ -156,7 +164,8 @@ func TestPageOfItemsIsBoundedOnceConverted(t *testing.T) {
 	memcluster.Run(t, cardsOf[named](), func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 2`)
 		c.Must(client.Send(t.Context(), c.Client, "1", "ada", write[named]{named{"Ada"}}))
-		deploy(c, cardsOf[padded](actor.Convert(func(named) (padded, error) { return padded{strings.Repeat("x", 50<<10)}, nil })))
+		pad := func(named) (padded, error) { return padded{strings.Repeat("x", 50<<10)}, nil }
+		deploy(c, []actor.Definition{actor.Define("card", actor.Migrate(1, pad), actor.Holds(cards[padded](), actor.Convert(pad)))})
 		if _, page := c.Nodes[0].Get("/v1/actors/card/ada/collections/cards"); len(page) > 2<<20 {
 			t.Errorf("a page has %d bytes", len(page))
 		}
