@@ -14,8 +14,7 @@ import (
 // Messages for stuck actors keep coming, so the newest that is untried is seldom a sound actor's.
 func TestBugStuckActorsDelayAGoClientsOthers(t *testing.T) {
 	const stuck = 1000
-	upgraded := []actor.Definition{actor.Define("crate", actor.On[scanV2]("scan"))}
-	memcluster.Run(t, upgraded, func(t *testing.T, c *memcluster.Cluster) {
+	memcluster.Run(t, []actor.Definition{actor.Define("crate", actor.On[scanV1]("scan"))}, func(t *testing.T, c *memcluster.Cluster) {
 		scan := func(key, id string) client.Message {
 			return client.Message{Type: "crate", Key: key, Name: "scan", ID: id, Body: []byte(`{}`)}
 		}
@@ -30,6 +29,7 @@ func TestBugStuckActorsDelayAGoClientsOthers(t *testing.T) {
 			}
 		}
 		c.Found(3, `"shards": 1`)
+		deploy(actor.Define("crate", actor.On[scanV2]("scan")))
 		for i := range stuck {
 			c.Must(c.Client.Go(t.Context(), scan(fmt.Sprint("new-", i), "1"), nil))
 		}
@@ -54,7 +54,7 @@ func TestBugStuckActorsDelayAGoClientsOthers(t *testing.T) {
 			}
 		}
 
-		deploy(upgraded...)
+		deploy(actor.Define("crate", actor.On[scanV2]("scan")))
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 		defer cancel()
 		c.Must(c.Client.Flush(ctx))

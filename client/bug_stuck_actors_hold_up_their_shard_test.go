@@ -33,11 +33,12 @@ func (scanV2) Apply(t *actor.Turn[crateV2]) error { t.State.Scans++; t.State.Por
 
 func TestBugStuckActorsHoldUpTheirShard(t *testing.T) {
 	const upgraded = 500 // actors that the new release has written, in the one shard
-	memcluster.Run(t, []actor.Definition{actor.Define("crate", actor.On[scanV2]("scan"))}, func(t *testing.T, c *memcluster.Cluster) {
+	memcluster.Run(t, []actor.Definition{actor.Define("crate", actor.On[scanV1]("scan"))}, func(t *testing.T, c *memcluster.Cluster) {
 		scan := func(key, id string) client.Message {
 			return client.Message{Type: "crate", Key: key, Name: "scan", ID: id, Body: []byte(`{}`)}
 		}
 		c.Found(3, `"shards": 1`)
+		stuckCrates{Cluster: c}.deploy(actor.Define("crate", actor.On[scanV2]("scan")))
 		for i := range upgraded {
 			c.Must(c.Client.Go(t.Context(), scan(fmt.Sprint("new-", i), "1"), nil))
 		}

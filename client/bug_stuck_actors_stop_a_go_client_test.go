@@ -36,9 +36,10 @@ func (c stuckCrates) deploy(types ...actor.Definition) {
 }
 
 func withStuckCrates(t *testing.T, test func(*testing.T, stuckCrates)) {
-	memcluster.Run(t, []actor.Definition{actor.Define("crate", actor.On[scanV2]("scan"))}, func(t *testing.T, cluster *memcluster.Cluster) {
+	memcluster.Run(t, []actor.Definition{actor.Define("crate", actor.On[scanV1]("scan"))}, func(t *testing.T, cluster *memcluster.Cluster) {
 		c := stuckCrates{Cluster: cluster}
 		c.Found(3, `"shards": 1`)
+		c.deploy(actor.Define("crate", actor.On[scanV2]("scan")))
 		for i := range stuckCount {
 			c.Must(c.Client.Go(t.Context(), crateScan(fmt.Sprint("new-", i), "1"), nil))
 		}
