@@ -87,6 +87,9 @@ func newMetrics(h *Host) metrics {
 		for _, outcome := range endings {
 			m.attempts.WithLabelValues(name, outcome) // Prometheus misses the first rise of a series that is new
 		}
+		for _, why := range []string{"deadline", "cancelled", "gave_up", "skipped", "answered_by_operator"} {
+			m.callsEnded.WithLabelValues(name, why)
+		}
 	}
 	return m
 }

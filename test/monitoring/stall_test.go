@@ -248,7 +248,7 @@ type lossyConn struct {
 // Write relies on the transport writing whole frames, laid out as its frame.go says.
 // Anything else fails their checksum, and passes as it is.
 func (c lossyConn) Write(data []byte) (int, error) {
-	const header = 26
+	const header = 34
 	var kept []byte
 	rest := data
 	for len(rest) >= header {
