@@ -50,7 +50,7 @@ var _ = guard([]safeguard{
 		file: "internal/gateway/feed/reading.go",
 		find: `if end >= p.Range.End {`, put: `if BROKEN || end >= p.Range.End {`,
 		test: "TestReadersGetEveryTurnOnceThroughFailoversSplitsAndMoves",
-		seed: 1,
+		seed: 8,
 	},
 	{
 		name: "feed begins where its copy began",
