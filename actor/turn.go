@@ -68,6 +68,8 @@ func (t *Turn[S]) Due() time.Time {
 
 // Beats is how many of a timer's due times this turn stands for, or 0 if the turn is no timer's. It is 1 unless
 // the timer repeats and is an interval or more late. Each due time is counted by exactly one turn, so charge by this.
+//
+// Make one call or message for each beat, and not one for their sum: a restore or a recovery groups the beats anew.
 func (t *Turn[S]) Beats() int { return t.beat.Count }
 
 // Send sends m to another actor, or to this one, once the turn is saved. The

@@ -24,6 +24,8 @@ type forgottenMail struct {
 	More      bool            `json:"more"` // than Mail has
 	// Parked counts the messages that are parked for each kind.
 	Parked map[string]int `json:"parked"`
+	// History is the first page's, so a release that names it fails if a recovery came while the rest were read.
+	History string `json:"history"`
 }
 
 func (m *forgottenMail) add(f api.Forgotten, limit int) {
@@ -82,8 +84,9 @@ func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int
 		if release == nil {
 			err = c.get(ctx, "/v1/mail?after="+url.QueryEscape(after), &page)
 		} else {
-			err = c.call(ctx, http.MethodPost, "/v1/mail/release", api.MailRelease{After: after, Traced: release.Traced}, &page)
+			err = c.call(ctx, http.MethodPost, "/v1/mail/release", api.MailRelease{History: release.History, After: after, Traced: release.Traced}, &page)
 		}
+		all.History = cmp.Or(all.History, page.History)
 		for _, f := range page.Mail {
 			all.add(f, limit)
 		}
@@ -125,6 +128,7 @@ func (c *cli) mailCommand() *cobra.Command {
 				if all.More {
 					fmt.Fprintln(w, "There is more; raise --limit to see it.")
 				}
+				fmt.Fprintf(w, "\nOnce the repeats are skipped: keelhaul mail release --history %s --yes\n", all.History)
 			})
 		},
 	}
@@ -143,12 +147,16 @@ func (c *cli) mailRelease() *cobra.Command {
 		Short: "Let through the mail that is parked because of untraced or lost mail",
 		Long: `Takes untraced and lost mail off the list. What is parked because of it is applied within
 seconds, repeats too: skip those first, with "keelhaul parked skip". Traced mail stays on the
-list, so its repeats are still dropped or parked. Without --yes, this only counts.`,
+list, so its repeats are still dropped or parked. Without --yes, this only counts.
+
+With --history it releases only the list that "keelhaul mail" showed under that id, and fails
+if another recovery or restore has followed. Without, it releases the list as it is now.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// The list is read first in any case, since that fails if a shard could not be released.
 			all, err := c.forgotten(cmd.Context(), nil, 0)
 			if err == nil && yes {
+				order.History = cmp.Or(order.History, all.History)
 				all, err = c.forgotten(cmd.Context(), &order, 0)
 			}
 			if err != nil {
@@ -164,10 +172,11 @@ list, so its repeats are still dropped or parked. Without --yes, this only count
 			}); err != nil || yes {
 				return err
 			}
-			return usagef("nothing was released; run it again with --yes")
+			return usagef("nothing was released; run it again with --history %s --yes", all.History)
 		},
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "release it")
+	cmd.Flags().StringVar(&order.History, "history", "", "release only the list of the history that has this `id`")
 	cmd.Flags().BoolVar(&order.Traced, "traced", false, "take traced mail off the list too; if that is sent again, it is applied again")
 	return cmd
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,18 +16,21 @@ func TestMailIsCountedOverAllPagesAndReleasedOnlyWithYes(t *testing.T) {
 		first := r.URL.Query().Get("after") == ""
 		if r.Method == http.MethodPost {
 			first = releases.Add(1) == 1
+			if order, _ := io.ReadAll(r.Body); !strings.Contains(string(order), `"history":"1f"`) {
+				t.Errorf("the release %s is not of the first page's history", order)
+			}
 		}
 		switch {
 		case r.URL.Path == "/v1/parked":
 			_, _ = io.WriteString(w, `{"messages": [{"doubt": "untraced"}, {"doubt": "untraced"}, {}]}`)
 		case first:
-			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "from": "a/\u001b", "to": "b/1", "count": 3}], "next": "n"}`)
+			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "from": "a/\u001b", "to": "b/1", "count": 3}], "next": "n", "history": "1f"}`)
 		default:
-			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "count": 4}, {"kind": "lost", "count": 5}]}`)
+			_, _ = io.WriteString(w, `{"mail": [{"kind": "untraced", "count": 4}, {"kind": "lost", "count": 5}], "history": "2f"}`)
 		}
 	})
 	expect(t, "--url "+url+" mail --limit 1", exitOK, `untraced +7 +2 .*lost +5 +0 [^\x1b]*raise --limit`)
-	expect(t, "--url "+url+" mail release", exitUsage, `again with --yes`)
+	expect(t, "--url "+url+" mail release", exitUsage, `again with --history 1f --yes`)
 	if releases.Load() > 0 {
 		t.Fatal("mail was released without --yes")
 	}

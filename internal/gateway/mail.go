@@ -14,7 +14,7 @@ func (g *Gateway) listForgotten(x *exchange) error {
 // releaseMail serves POST /v1/mail/release.
 func (g *Gateway) releaseMail(x *exchange) error {
 	var order api.MailRelease
-	if err := x.readOrder(&order, `{"after": NEXT, "traced": false}`); err != nil {
+	if err := x.readOrder(&order, `{"history": ID, "after": NEXT, "traced": false}`); err != nil {
 		return err
 	}
 	return g.forgotten(x, order.After, &order)

@@ -77,7 +77,13 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 	if sh == nil {
 		return nil, ErrNotHost
 	}
-	if q.For == pb.ScanQuestion_RECEIVED {
+	switch q.For {
+	case pb.ScanQuestion_RELEASE, pb.ScanQuestion_FORGET:
+		// A session has one epoch, so no recovery can add to its list after this.
+		if epoch, history := h.Recovered(journal.Cursor(q.Cursor).Slice()); history != ident.History(q.History) || epoch < sh.session.Epoch() {
+			return nil, api.Errorf(api.CodeConflict, "the cluster's history is not %v, so the release has stopped: another recovery or restore may have followed; see `keelhaul mail` again", ident.History(q.History))
+		}
+	case pb.ScanQuestion_RECEIVED:
 		if epoch, history := h.Recovered(ident.Slice(q.Start)); epoch < q.Epoch && h.Peers != nil {
 			return nil, errUnheardOf
 		} else if history != sh.scan.history {

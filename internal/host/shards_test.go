@@ -392,7 +392,8 @@ func (s *shards) state(a ident.Actor, into any) {
 func (s *shards) forgotten(question pb.ScanQuestion_For) (counts [3]int) {
 	for at := journal.CursorAt(0); at.Slice() < ident.Slices; {
 		s.retry(func() error {
-			answer, err := s.host.Load().Answer(s.t.Context(), &pb.ScanQuestion{For: question, Cursor: at})
+			_, history := s.recovered(at.Slice())
+			answer, err := s.host.Load().Answer(s.t.Context(), &pb.ScanQuestion{For: question, Cursor: at, History: uint64(history)})
 			if err == nil {
 				at = answer.Next
 				for _, f := range answer.Forgotten {

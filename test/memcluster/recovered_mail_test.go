@@ -146,8 +146,11 @@ func TestRecoveredReceiverLosesOnlyTheMailOfItsLostTurns(t *testing.T) {
 }
 
 func (f *feeLoss) releaseMail() (released []api.Forgotten) {
-	for page := (api.ForgottenList{}); ; {
-		status, body := lastCopyAsk(f.Cluster, f.through, "POST", "/v1/mail/release", "", fmt.Sprintf(`{"after": %q}`, page.Next))
+	var page api.ForgottenList
+	_, list := f.through.Get("/v1/mail")
+	f.Must(json.Unmarshal([]byte(list), &page))
+	for page.Next = ""; ; {
+		status, body := lastCopyAsk(f.Cluster, f.through, "POST", "/v1/mail/release", "", fmt.Sprintf(`{"history": %q, "after": %q}`, page.History, page.Next))
 		if page = (api.ForgottenList{}); status != http.StatusOK || json.Unmarshal([]byte(body), &page) != nil {
 			f.t.Fatalf("the release failed: %s", body)
 		} else if released = append(released, page.Mail...); page.Next == "" {

@@ -40,11 +40,15 @@ const (
 type ForgottenList struct {
 	Mail []Forgotten `json:"mail"`
 	Next string      `json:"next,omitempty"`
+	// History is the cluster's, as of a moment before the page was read.
+	History string `json:"history"`
 }
 
 // MailRelease takes a page of untraced and lost mail off the list, and lets through what is parked for it.
 type MailRelease struct {
-	After string `json:"after,omitempty"`
+	// History is that of the list which the operator has seen. The release fails if another recovery or restore has followed.
+	History string `json:"history"`
+	After   string `json:"after,omitempty"`
 	// Traced does so for traced mail too. If that is sent again, it is then applied again.
 	Traced bool `json:"traced,omitempty"`
 }

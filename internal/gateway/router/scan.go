@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -42,15 +43,17 @@ func (r *Router) Forgotten(ctx context.Context, after string, release *api.MailR
 	if err != nil {
 		return api.ForgottenList{}, err
 	}
-	question := journalpb.ScanQuestion_LIST
-	if release != nil && release.Traced {
-		question = journalpb.ScanQuestion_FORGET
-	} else if release != nil {
-		question = journalpb.ScanQuestion_RELEASE
+	question, history := journalpb.ScanQuestion_LIST, uint64(r.Table().History) // first, so that it is never later than the mail
+	if release != nil {
+		if history, err = strconv.ParseUint(release.History, 16, 64); err != nil {
+			return api.ForgottenList{}, api.Errorf(api.CodeInvalid, "a release must name its history, as `keelhaul mail` shows it, and %.40q is none", release.History)
+		} else if question = journalpb.ScanQuestion_RELEASE; release.Traced {
+			question = journalpb.ScanQuestion_FORGET
+		}
 	}
-	list := api.ForgottenList{Mail: []api.Forgotten{}}
+	list := api.ForgottenList{Mail: []api.Forgotten{}, History: ident.History(history).String()}
 	for asked := 0; at.Slice() < ident.Slices && asked < shardsInPage && len(list.Mail) == 0; asked++ {
-		answer, err := r.Scan(ctx, &journalpb.ScanQuestion{For: question, Cursor: at})
+		answer, err := r.Scan(ctx, &journalpb.ScanQuestion{For: question, Cursor: at, History: history})
 		if err != nil {
 			return list, err
 		}

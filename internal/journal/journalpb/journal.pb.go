@@ -3442,10 +3442,12 @@ type ScanQuestion struct {
 	For    ScanQuestion_For       `protobuf:"varint,1,opt,name=for,proto3,enum=keelhaul.journal.ScanQuestion_For" json:"for,omitempty"`
 	Cursor []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The range of the shard that asks, and its epoch.
-	Start         uint32  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint32  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	Epoch         uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Pairs         []*Pair `protobuf:"bytes,6,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	Start uint32  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End   uint32  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Pairs []*Pair `protobuf:"bytes,6,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// For a release: the history in which the operator saw the list.
+	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3520,6 +3522,13 @@ func (x *ScanQuestion) GetPairs() []*Pair {
 		return x.Pairs
 	}
 	return nil
+}
+
+func (x *ScanQuestion) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type ScanAnswer struct {
@@ -3907,14 +3916,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x123\n" +
 	"\x06parked\x18\x06 \x01(\v2\x1b.keelhaul.journal.ForgottenR\x06parked\x12\x14\n" +
-	"\x05above\x18\a \x01(\x04R\x05above\"\xab\x02\n" +
+	"\x05above\x18\a \x01(\x04R\x05above\"\xc5\x02\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\rR\x03end\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
-	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\"a\n" +
+	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"a\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
