@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,7 +18,8 @@ import (
 // scripted is an address that says that it is well, and leaves all else to a function.
 func scripted(t *testing.T, handle http.HandlerFunc) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/v1/cluster/routes" {
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); r.URL.Path == "/v1/cluster/routes" {
 			_, _ = io.WriteString(w, `{"urls": {}, "shards": []}`)
 		} else if r.URL.Query().Has("brief") || r.URL.Path == "/healthz" {
 			_, _ = io.WriteString(w, `{"id": "c1", "node": "n1", "in_majority": true}`)
