@@ -56,7 +56,7 @@ type (
 )
 
 func (b berth) Answer(t *actor.Turn[folio]) (int, error) {
-	t.State.Charges, t.State.paid = append(t.State.Charges, mooring{b.Days}, &towage{5}), t.State.paid+1
+	t.State.Charges, t.State.paid = append(t.State.Charges, mooring(b), &towage{5}), t.State.paid+1
 	actor.Call(t, actor.Service[folio, int]("audits"), t.State, audited{})
 	return t.State.owed(), nil
 }

@@ -11,14 +11,9 @@ type (
 		Cents int
 		Note  string `json:"note,omitempty"`
 	}
-	// wrapped has the commonest sort of marshaler, which leaves the work to encoding/json.
-	wrapped fee
 	// colour reads a name that it no longer has as its zero value.
 	colour bool
 )
-
-func (w wrapped) MarshalJSON() ([]byte, error)     { return json.Marshal(fee(w)) }
-func (w *wrapped) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*fee)(w)) }
 
 func (c colour) MarshalText() ([]byte, error) {
 	return []byte(map[colour]string{false: "none", true: "red"}[c]), nil

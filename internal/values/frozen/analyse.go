@@ -22,12 +22,11 @@ var (
 	textUnmarshaler = reflect.TypeFor[encoding.TextUnmarshaler]()
 	zeroer          = reflect.TypeFor[interface{ IsZero() bool }]()
 
-	timeType     = reflect.TypeFor[time.Time]()
-	numberType   = reflect.TypeFor[json.Number]()
-	bigIntType   = reflect.TypeFor[big.Int]()
-	bigFloatType = reflect.TypeFor[big.Float]()
-	rawType      = reflect.TypeFor[json.RawMessage]()
-	droppedType  = reflect.TypeFor[Dropped]()
+	timeType    = reflect.TypeFor[time.Time]()
+	numberType  = reflect.TypeFor[json.Number]()
+	bigIntType  = reflect.TypeFor[big.Int]()
+	rawType     = reflect.TypeFor[json.RawMessage]()
+	droppedType = reflect.TypeFor[Dropped]()
 )
 
 // analysis builds a schema, following the rules of encoding/json.

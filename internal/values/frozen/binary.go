@@ -17,8 +17,7 @@ type Binary interface {
 }
 
 var (
-	binaryMarshaler   = reflect.TypeFor[encoding.BinaryMarshaler]()
-	binaryUnmarshaler = reflect.TypeFor[encoding.BinaryUnmarshaler]()
+	binaryMarshaler = reflect.TypeFor[encoding.BinaryMarshaler]()
 )
 
 // marshalBinary returns bytes that are the caller's own. The type may use its buffer again,

@@ -24,7 +24,6 @@ type probe struct {
 	baseline  any             // what the type makes of it unchanged
 	blind     bool            // it makes something else each time, so only its errors tell
 	echoed    map[string]bool // the members that [probe.echo] has seen it read
-	distinct  map[string]bool // the objects that are known to give no member twice
 	unchecked map[spot]bool   // the empty members that it may read, for all that is known, since the probes ran out
 	bytes     int             // that it has been given so far
 }
