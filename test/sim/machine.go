@@ -112,7 +112,7 @@ func (m *machine) start() {
 	s.running.Go(func() {
 		defer close(p.exited)
 		p.gate.Enter()
-		err := runTestbed(ctx, cfg, upgraded, func() { m.die(p) })
+		err := s.runTestbed(ctx, cfg, upgraded, func() { m.die(p) })
 		cfg.Env.Log.Info("EXIT", "err", err)
 		if errors.Is(err, store.ErrCorrupt) && !p.killed.Load() {
 			s.recorder.Condemnation(checker.Condemnation{Node: m.name, At: s.recorder.Now(), Why: err.Error()})

@@ -17,6 +17,7 @@ import (
 type pkg struct {
 	Dir, ImportPath           string
 	TestImports, XTestImports []string
+	TestGoFiles, XTestGoFiles []string
 
 	plain, seeded string // its test programs; it has no seeded one unless it can use virtual time
 }
@@ -61,7 +62,7 @@ var (
 
 // build compiles the packages' tests into dir.
 func build(dir string, patterns []string) ([]*pkg, error) {
-	listed, err := seeded.Go(append([]string{"list", "-json=Dir,ImportPath,TestImports,XTestImports"}, patterns...)...)
+	listed, err := seeded.Go(append([]string{"list", "-json=Dir,ImportPath,TestImports,XTestImports,TestGoFiles,XTestGoFiles"}, patterns...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func build(dir string, patterns []string) ([]*pkg, error) {
 		if err := list.Decode(p); err != nil {
 			return nil, err
 		}
-		if p.imports("testing") {
+		if len(p.TestGoFiles)+len(p.XTestGoFiles) > 0 {
 			packages = append(packages, p)
 		}
 		if p.virtual() {

@@ -20,7 +20,7 @@ type report struct {
 	times           []result
 }
 
-var verdict = regexp.MustCompile(`(?m)^ *--- (PASS|FAIL|SKIP): (\S+) \(`)
+var verdict = regexp.MustCompile(`--- (PASS|FAIL|SKIP): (\S+) \(`)
 
 // shown is how much of a failed task's output is printed, from each end.
 const shown = 20 << 10
@@ -62,6 +62,9 @@ func (p *report) add(r result) {
 			why, _, _ = strings.Cut(why, "\n===")
 			fmt.Printf("SKIP %s %s: %s\n", r.ImportPath, v[2], strings.TrimSpace(why))
 		}
+	}
+	if r.err == nil && len(failed) > 0 {
+		r.err = errors.New("it exited with 0 after a failure")
 	}
 	if r.wasSeeded {
 		p.seeded++
