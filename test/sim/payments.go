@@ -29,7 +29,7 @@ func (s *simulation) servePayments() (stop func()) {
 }
 
 // runTestbed runs a node as command testbed does, on the node's own network.
-func runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
+func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
 	types := append(rogue.Types(upgraded), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
@@ -38,6 +38,8 @@ func runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func())
 	if cfg.Services, err = actor.Services(payments.Provider("http://"+providerIP, transport), rogue.Provider()); err != nil {
 		return err
 	}
-	fatal.Arm(&cfg, die)
+	if fatal.Arm(&cfg, die); s.Unreported {
+		cfg.Env.KeepCrash = nil
+	}
 	return node.Run(ctx, cfg)
 }
