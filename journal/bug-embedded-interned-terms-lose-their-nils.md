@@ -10,6 +10,6 @@
 
 **Why the fix stays.** Without it, an unchanged program that embeds a shared table ends its nodes. This bug takes interning and a deploy that lacks its `Migrate`. Two readings cannot tell the two programs apart. We built no other fix.
 
-**Test.** [The tester's script](../test/bugs/real/embedded_interned_terms_lose_their_nils/run.py), which is expected to fail.
+**Test.** The tester's script, which was expected to fail. It went with [the old writer](181-the-runtime-writes-values.md).
 
 **The way out.** Do not intern in an unmarshaler, or add a `Migrate`.

@@ -9,6 +9,6 @@ With a handwritten form that is refused, but was not while [an attempt at anothe
 
 **The cause.** By reading: a field that comes back in another spelling gets no digest, and its original is found by its JSON alone. We built no fix.
 
-**Test.** [The tester's script](../test/bugs/real/inserted_raw_field_takes_anothers_original/run.py), which is expected to fail.
+**Test.** The tester's script, which was expected to fail. It went with [the old writer](181-the-runtime-writes-values.md).
 
 **The way out.** Add fields at the end, or add a `Migrate`.

@@ -78,5 +78,5 @@ as "Rejected" above had foreseen. But if the JSON has no other member, the integ
 **Why no fix is left.** Take two programs with the fields of `portCustoms`. Both write `"regime":"free"` for the number 0, and read every JSON as 0 unless it has the name "bonded".
 In one, "transit" was stored by a later release, for its own 0. In the other the member comes from the clock, was "transit" yesterday, and is never read.
 The writers store the same bytes, and whatever they try of their own methods shows a member that is ignored, so they make the same marks and stamps. The readers differ only for the name "bonded" and the number 4711, which nothing stored mentions.
-The first must be refused and the second [must be served](../docs/stored-values.md#marshalers-and-binary-forms). So a reader would have to guess that name or that number, and no finite list of guesses has them all.
+The first must be refused and the second must be served. So a reader would have to guess that name or that number, and no finite list of guesses has them all.
 The sorted run of `TestBugLenientEnumPassesForDerivedInASortedRun` is another matter: see [the tries of namesakes](bug-namesake-tries-regress.md).

@@ -8,7 +8,7 @@
 
 **The fix.** A nil `*big.Int` or `*big.Rat` may come back as 0, if its struct's `Cmp` finds the two equal and tells a 1 from them.
 A `big.Float` of under 64 bits is saved, and the [stamp's originals](bug-raw-message-changes.md) give it its precision back.
-[Upgrading](../docs/upgrading.md#what-the-release-of-version-7-newly-refuses) lists what is rightly refused, and how to find out while the way back is open.
+The page on upgrading then listed what is rightly refused, and how to find out while the way back is open.
 
 **Test.** `TestBugZeroOfADecimalIsRefused` and `TestBugNewFloatIsRefused`.
 

@@ -10,7 +10,7 @@
 
 **The fix.** A part of a body that was given only a text or a number has no members to ignore, and is no longer marshalled. The exception is a long integer without an exponent, which may have been rounded. A struct with an unmarshaler of its own must still be marshalled, so it is checked on a copy of its JSON in which each exponent of 100 or more is 30. The handler gets the original. See `internal/schema/body_exponents.go`.
 
-**What is left.** An unmarshaler that refuses the copy was checked on the original, [until later](bug-bytes-field-lets-a-vast-number-through.md). One that finds the number inside a longer text [still is](bug-probes-repeat-a-slow-number.md#what-is-left). A handler that accepts such a number and saves it pays for that itself.
+**What is left.** An unmarshaler that refuses the copy was checked on the original, [until later](bug-bytes-field-lets-a-vast-number-through.md). One that finds the number inside a longer text [still is](bug-probes-repeat-a-slow-number.md#what-was-left). A handler that accepts such a number and saves it pays for that itself.
 
 **Test.** `TestBugVastExponentIsNeverWrittenOut`.
 

@@ -13,4 +13,4 @@
 **Test.** `TestBugTupleThatEndsInZeroIsRefused`.
 
 **Cost.** Each tuple with an inserted field is read and written once more, until it is saved again. It then has the longer form, which a rollback must be able to read, as if the field had been appended.
-With a tax that is not 0 the turn still fails, as it does at version 9: [a tuple may gain fields only at its end](../docs/stored-values.md#what-the-json-does-not-show).
+With a tax that is not 0 the turn still fails, as it does at version 9: a tuple may gain fields only at its end.
