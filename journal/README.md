@@ -4,6 +4,26 @@ One entry for each decision: the problem, the options, what was measured, and th
 wrong guesses. Entries tell what happened at the time. For the code as it is, see
 [ARCHITECTURE.md](../ARCHITECTURE.md).
 
+## Start here
+
+There are over 900 entries, and most are of one bug each. These thirty explain why Keelhaul is as it is.
+
+| To learn | Read |
+| --- | --- |
+| How the parts fit | [01](01-how-the-parts-fit.md) gossip, a fenced journal and consensus; [02](02-keys-and-entries.md) keys and entries; [03](03-replicas-and-elections.md) replicas and elections; [04](04-the-host.md) the host |
+| Who may serve, and where | [15](15-the-majority-lease.md) the majority lease; [20](20-placing-replicas.md) placing replicas; [133](133-the-healthiest-replica-hosts.md) which replica hosts |
+| What a program looks like | [30](30-the-actor-api.md) the actor API; [196](196-naming-calls.md) named calls; [202](202-one-stream-from-many-shards.md) the feed |
+| How stored data outlives a deploy | [181](181-the-runtime-writes-values.md) values by their fields; [184](184-the-gate-on-deploys.md) the gate on deploys; [190](190-one-planned-stop.md) one planned stop |
+| What happens when disks lie or die | [26](26-old-disks.md) old copies; [193](193-a-power-cut-that-kills-a-machine.md) a power cut; [194](194-every-recovery-founds-a-history.md) histories; [199](199-a-scan-for-forgotten-mail.md) forgotten mail; [78](78-backup-cut.md) backups |
+| Where the time goes | [120](120-a-log-of-our-own.md) a log of our own; [124](124-partitions-that-expire-whole.md) partitions that expire whole; [129](129-group-commit-across-shards.md) group commit; [149](149-at-full-size-again.md) 300 nodes |
+| How overload is met | [104](104-one-admission-queue.md) one admission queue; [105](105-keeping-within-memory.md) memory; [102](102-handlers-that-kill.md) handlers that kill |
+| How it is tested | [11](11-the-simulator.md) the simulator; [40](40-checking-histories.md) checking histories; [45](45-breaking-the-safeguards.md) breaking the safeguards |
+| What all that testing missed | [an election won twice](bug-leader-elected-twice-in-one-term.md); [180](180-the-second-attacks-at-version-10.md) fixes that bred bugs |
+
+The rest are by subject below, then [those of cluster version 11](#cluster-version-11), then [the bugs](#bugs).
+**Superseded** marks an entry whose mechanism is gone, and names what replaced it. Its measurements and mistakes still stand.
+An entry's figures are of the commit that it was written at, and paths in older ones are from before `internal/` was divided into folders.
+
 ## The design
 
 - [01](01-how-the-parts-fit.md) How gossip, a fenced journal and consensus fit together.
@@ -15,7 +35,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 - [05](05-the-baseline.md) The baseline that later versions are timed against.
 - [06](06-not-asking-the-store.md) Removing the two reads that every turn made.
-- [07](07-where-the-log-lives.md) Where the log lives, and how the store is tuned.
+- [07](07-where-the-log-lives.md) Where the log lives, and how the store is tuned. **Partly superseded**: the log by [120](120-a-log-of-our-own.md).
 - [08](08-larger-entries.md) Larger entries, by fewer shards and fewer in flight.
 - [09](09-past-net-http.md) A short cut past `net/http` for small, plain requests.
 - [34](34-what-is-left-under-zipf.md) What is left under Zipf keys: seven rivals, and one gain.
@@ -34,34 +54,34 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [21](21-the-table-and-its-copies.md) The table, and how every node gets a copy.
 - [22](22-repair.md) Repair without a to-do list.
 - [23](23-growth.md) Growing from three nodes to three hundred.
-- [24](24-forced-recovery.md) Recovering when consensus is lost.
+- [24](24-forced-recovery.md) Recovering when consensus is lost. **Partly superseded**: histories by [194](194-every-recovery-founds-a-history.md), tokens by [195](195-tokens-by-the-date.md), and forgotten mail by [199](199-a-scan-for-forgotten-mail.md).
 
 ## Nodes and disks
 
 - [25](25-when-the-disk-fails.md) When the disk fails.
 - [26](26-old-disks.md) Finding out that a disk is an old copy.
 - [27](27-starting-and-stopping-a-node.md) Starting and stopping a node.
-- [67](67-upgrades.md) Upgrades, the cluster version and golden files.
+- [67](67-upgrades.md) Upgrades, the cluster version and golden files. **Partly superseded**: the gates of old versions by [190](190-one-planned-stop.md), and deploys by [184](184-the-gate-on-deploys.md).
 - [73](73-memory-with-cgo.md) Why a cgo build overshot its memory.
 
 ## Actors
 
 - [30](30-the-actor-api.md) The API: a message is its own handler.
-- [60](60-calls-to-the-outside.md) Calls to the outside world, and their keys.
+- [60](60-calls-to-the-outside.md) Calls to the outside world, and their keys. **Partly superseded**: keys by [causes](bug-restore-pays-twice.md) and [196](196-naming-calls.md), and endless retries by [197](197-holding-and-ending-calls.md).
 - [61](61-asks-and-repeating-timers.md) Asks, and timers that repeat.
 - [62](62-parking.md) Parking the messages that keep failing.
 - [65](65-watching-and-listing.md) Watching an actor, and listing a type.
 - [66](66-collections-and-ending.md) Collections, and ending an actor.
-- [Stamps](stamps-on-stored-values.md) Each stored value says what type wrote it.
+- [Stamps](stamps-on-stored-values.md) Each stored value says what type wrote it. **Superseded** by [181](181-the-runtime-writes-values.md).
 
 ## Gateway and clients
 
 - [31](31-json-at-the-gateway.md) JSON at the gateway.
 - [32](32-bounding-the-gateway.md) Bounding the gateway's memory and time.
-- [82](82-overload.md) Three times too much: letting work in at the pace of the processors.
-- [85](85-cheaper-refusals.md) Cheaper refusals, and sends behind a refused predecessor.
+- [82](82-overload.md) Three times too much: letting work in at the pace of the processors. **Superseded** by [104](104-one-admission-queue.md).
+- [85](85-cheaper-refusals.md) Cheaper refusals, and sends behind a refused predecessor. **Partly superseded**: the limits by [104](104-one-admission-queue.md).
 - [35](35-order-in-the-client.md) Order in the client, without a round trip for each message.
-- [36](36-batches-and-lanes.md) Batches and lanes in the client.
+- [36](36-batches-and-lanes.md) Batches and lanes in the client. **Partly superseded**: lanes by [107](107-a-client-that-is-told.md).
 - [86](86-clients-in-other-languages.md) Clients in Python and TypeScript.
 
 ## Security
@@ -77,20 +97,20 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [76](76-traces-without-the-sdk.md) Traces without the SDK.
 - [77](77-metrics-alerts-and-logs.md) Metrics, alerts and logs as a whole.
 - [78](78-backup-cut.md) Cutting a running cluster for a backup.
-- [79](79-restore.md) Restoring, which is a forced recovery.
+- [79](79-restore.md) Restoring, which is a forced recovery. **Partly superseded**: tokens by [195](195-tokens-by-the-date.md), and calls after it by [197](197-holding-and-ending-calls.md).
 
 ## Scale
 
 - [50](50-real-power-loss.md) Real loss of power.
 - [51](51-packets-are-the-cost.md) Why packets are the cost, and three ways to send fewer.
 - [52](52-what-broke-at-each-size.md) What broke at each size.
-- [53](53-hot-shards.md) Shedding shards from a hot node.
-- [54](54-after-a-long-cut.md) Why a heal took 30 s, and what stranded work may cost.
-- [49](49-sharing-a-host-at-a-heal.md) Why it still took 17 s, and how clients now share a host.
-- [64](64-a-heal-with-no-time-to-spare.md) Why it took 26 s on one crowded machine, and what a client does under congestion.
-- [68](68-a-refusal-is-dear.md) Why a small backlog waited for the large ones, and refusing the largest requests first.
-- [69](69-a-heal-that-fed-on-itself.md) Mail that woke too soon, handshakes that were thrown away, and the replay of quiet shards.
-- [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine.
+- [53](53-hot-shards.md) Shedding shards from a hot node. **Superseded** by [133](133-the-healthiest-replica-hosts.md).
+- [54](54-after-a-long-cut.md) Why a heal took 30 s, and what stranded work may cost. **Partly superseded**: the client's lanes by [107](107-a-client-that-is-told.md).
+- [49](49-sharing-a-host-at-a-heal.md) Why it still took 17 s, and how clients now share a host. **Partly superseded**: the turnstile by [104](104-one-admission-queue.md), and the client's pacing by [107](107-a-client-that-is-told.md).
+- [64](64-a-heal-with-no-time-to-spare.md) Why it took 26 s on one crowded machine, and what a client does under congestion. **Partly superseded**: the client's guesses by [107](107-a-client-that-is-told.md).
+- [68](68-a-refusal-is-dear.md) Why a small backlog waited for the large ones, and refusing the largest requests first. **Partly superseded**: the client's stride by [107](107-a-client-that-is-told.md).
+- [69](69-a-heal-that-fed-on-itself.md) Mail that woke too soon, handshakes that were thrown away, and the replay of quiet shards. **Partly superseded**: mail's sleep by [108](108-mail-that-is-pulled.md).
+- [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine. **Partly superseded**: zeros ahead of Pebble's log by [120](120-a-log-of-our-own.md).
 - [56](56-starting-a-thousand-nodes.md) Starting a thousand nodes, with no weaker a check of their disks.
 - [57](57-what-an-idle-node-costs.md) What wakes an idle node, and why its memory grew.
 - [58](58-what-a-send-waits-for.md) Three waits that a send did not need, the leader's own disk above all.
@@ -113,24 +133,25 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [84](84-memory-for-an-actor.md) What an idle actor costs.
 - [87](87-documents-that-run.md) Documents that run as tests.
 - [88](88-the-whole-load-on-one-machine.md) The whole load on one machine, and why it misses.
-- [89](89-a-full-store.md) Making a full store cheaper: learned filters, the shape of the tree, and pages.
+- [89](89-a-full-store.md) Making a full store cheaper: learned filters, the shape of the tree, and pages. **Partly superseded**: the filter by [142](142-a-filter-for-any-number-of-ids.md), and expiry by [124](124-partitions-that-expire-whole.md).
 - [90](90-the-last-campaign.md) The last campaign, and a seed where the test was wrong.
-- [Pairs](pairs-of-releases.md) Generated pairs of releases, to find what a deploy loses.
+- [Slow disks](the-slow-disks-get-their-rounds-back.md) Simulated seeds with a slow disk that had been loosened, and what was put back.
+- [Pairs](pairs-of-releases.md) Generated pairs of releases, to find what a deploy loses. **Partly superseded**: the stamps that it tested by [181](181-the-runtime-writes-values.md).
 
 ## Hostile work
 
-- [91](91-a-log-that-users-cannot-forge.md) A log that users cannot forge.
+- [91](91-a-log-that-users-cannot-forge.md) A log that users cannot forge. **Superseded** by [120](120-a-log-of-our-own.md).
 - [92](92-when-every-disk-is-condemned.md) When every disk is condemned: taking back, and salvage.
-- [93](93-restarting-on-three-nodes.md) Restarting one of three nodes on the word of one peer.
-- [94](94-values-that-come-back.md) Acknowledging only what will be read back, and a timer that drifted.
-- [95](95-changing-a-type.md) Changing a type without losing a value.
+- [93](93-restarting-on-three-nodes.md) Restarting one of three nodes on the word of one peer. **Partly superseded**: what a waiting node does by [193](193-a-power-cut-that-kills-a-machine.md).
+- [94](94-values-that-come-back.md) Acknowledging only what will be read back, and a timer that drifted. **Partly superseded**: the checks of values by [181](181-the-runtime-writes-values.md).
+- [95](95-changing-a-type.md) Changing a type without losing a value. **Superseded** by [181](181-the-runtime-writes-values.md) and [184](184-the-gate-on-deploys.md).
 - [96](96-one-chain-of-limits.md) One chain of limits on size, from a refusal's reason to a backup's page.
 - [97](97-a-shard-that-stops-in-silence.md) A shard that stops in silence: a read that Raft dropped, and noticing a stall.
 - [98](98-a-message-in-doubt.md) A message in doubt, whose retry is rejected.
 - [99](99-a-missed-split-and-a-flood.md) Two suspicions confirmed: recovering from a replica that missed a split, and running out of file descriptors.
 - [100](100-a-hostile-workload.md) A hostile workload for the simulator and for chaos runs, and which known bugs it finds.
 - [101](101-a-search-by-the-front-door.md) A search for what else a client or a handler can break: forged hashes, timers that never end, and runaway mail.
-- [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox.
+- [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox. **Partly superseded**: for providers by [198](198-providers-are-not-rehearsed.md).
 - [109](109-a-review-of-the-hostile-work.md) A review of this work: were the fault tests kept as strict, and what got past the sandbox.
 
 ## Overload
@@ -157,7 +178,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [120](120-a-log-of-our-own.md) A write-ahead log of our own: recycled segments, entries that stay out of the tree, and checkpoints.
 - [121](121-logging-applied-rows.md) Why applied rows are logged, though leaving them out is faster.
 - [122](122-power-loss-and-the-new-log.md) Power loss and the new log: in a model, in the simulator and on real machines.
-- [124](124-partitions-that-expire-whole.md) Partitions that expire whole: a full store was slow not for its many rows, but because new ones fell among old.
+- [124](124-partitions-that-expire-whole.md) Partitions that expire whole: a full store was slow not for its many rows, but because new ones fell among old. **Partly superseded**: ids are [kept by default](bug-id-forgotten-after-retention.md).
 - [125](125-a-feed-that-splits.md) A shard's turns in commit order, by an index that splits with its slices.
 - [126](126-erasing-an-actor.md) Erasing an actor, and where its bytes hid.
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
@@ -182,10 +203,39 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [149](149-at-full-size-again.md) At full size again: how much of the gain is ours, and where the rest of the time goes.
 - [150](150-a-paused-host-and-its-retries.md) A paused host, and retries that each wait for it: the one drill that missed its aim.
 
+## Cluster version 11
+
+Where the runtime had guessed, it now records the missing fact, has the user state it, or refuses.
+
+- [181](181-the-runtime-writes-values.md) The runtime writes stored values by their fields, in place of stamps and probes.
+- [182](182-the-22-bugs-of-stored-values.md) What that makes of the 22 open bugs of stored values, and what no system could see.
+- [183](183-freezing-the-old-reader.md) Freezing the old reader.
+- [184](184-the-gate-on-deploys.md) The gate on deploys: a bad release stops at its first node.
+- [185](185-redeliveries-by-digest.md) Knowing a redelivery by the digest of its decoded message.
+- [186](186-typed-reads-ask-the-node.md) A typed read asks the node whether a field has moved.
+- [187](187-the-sweep.md) The sweep, which changes rows that no turn comes to.
+- [188](188-a-schema-once-in-a-slice.md) Keeping a schema once in a slice.
+- [189](189-the-bottom-levels-filters.md) The bottom level's Bloom filters, which nothing read.
+- [190](190-one-planned-stop.md) One planned stop, and a folder that waits for its peers.
+- [191](191-the-first-releases-backups.md) Restoring the first release's backups.
+- [193](193-a-power-cut-that-kills-a-machine.md) A power cut that kills one machine.
+- [194](194-every-recovery-founds-a-history.md) Every recovery founds a history.
+- [195](195-tokens-by-the-date.md) After a recovery, tokens go by the date.
+- [196](196-naming-calls.md) The program names its calls.
+- [197](197-holding-and-ending-calls.md) Calls that wait for an operator, and calls that end.
+- [198](198-providers-are-not-rehearsed.md) No sandbox runs a provider.
+- [199](199-a-scan-for-forgotten-mail.md) A recovered shard scans for the mail that it has forgotten.
+- [200](200-the-shape-of-the-list.md) Where the list of that mail lives, and how mail is numbered after it.
+- [202](202-one-stream-from-many-shards.md) The feed: one stream from many shards.
+- [203](203-what-the-feed-costs.md) What the feed costs.
+- [211](211-a-process-for-each-test.md) A process for each test, and a seed for each bubble.
+
 ## Bugs
 
-One entry for each bug that the review after `4401034` found, or that was found since: how it showed, its cause, the fix, the test and the cost.
-The [known issues](../docs/known-issues.md) say which are open.
+The reviews and attacks come first, and then one entry for each bug that they found: how it showed, its cause, the fix, the test and the cost.
+Only the [known issues](../docs/known-issues.md) say which are open, whatever an entry says.
+
+### Reviews and attacks
 
 - [151](151-what-the-fixes-cost.md) What the fixes cost, taken together.
 - [152](152-the-promises-checked-again.md) The promises, checked again.
@@ -194,7 +244,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [155](155-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes.
 - [156](156-a-stricter-simulator.md) A stricter simulator.
 - [157](157-the-promises-checked-with-several-faults-at-once.md) The promises, checked with several faults at once.
-- [158](158-version-4-beside-version-3.md) Version 4 beside version 3.
+- [158](158-version-4-beside-version-3.md) Version 4 beside version 3. **Superseded** by [190](190-one-planned-stop.md).
 - [159](159-splits-on-saturated-cores.md) Splits on saturated cores.
 - [160](160-the-promises-checked-after-the-last-fixes.md) The promises, checked after the last fixes.
 - [161](161-a-true-disks-fix-and-four-test-changes-checked.md) The fix for true disks attacked, and four changes of fault tests checked.
@@ -218,15 +268,14 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [179](179-the-attacks-at-version-10.md) The attacks at version 10.
 - [180](180-the-second-attacks-at-version-10.md) The second attacks at version 10.
 
+### By name
+
+Those whose mechanism has been replaced [follow these](#superseded-stamps-and-probes).
+
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
-- [`abandoned_recovery_takes_a_cluster_that_shrank_again`](bug-abandoned-recovery-takes-a-cluster-that-shrank-again.md) An abandoned recovery takes a cluster that has grown and shrunk again.
-- [`abandoned_recovery_takes_the_cluster_back`](bug-abandoned-recovery-takes-the-cluster-back.md) A recovery that was abandoned takes the cluster back.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
-- [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
-- [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
-- [`added_field_stops_values_beside_a_convert`](bug-added-field-stops-values-beside-a-convert.md) An added field stopped the values that were saved beside a `Convert`.
 - [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stops its actor.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
@@ -238,7 +287,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`appended_tokens_are_ignored`](bug-appended-tokens-are-ignored.md) What followed the list in tokens.json was ignored.
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
 - [`asides_in_no_account`](bug-asides-in-no-account.md) Asides put a shard behind, and no caller answered for it.
-- [`back_pointer_leaves_a_field_unguarded`](bug-back-pointer-leaves-a-field-unguarded.md) A cycle left a field of a binary state unguarded.
 - [`backlog_delays_mail_of_other_kinds`](bug-backlog-delays-mail-of-other-kinds.md) A burst from very many senders delays mail of other kinds.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
@@ -254,9 +302,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`batch_of_floats_stops_the_node`](bug-batch-of-floats-stops-the-node.md) A batch of tiny floats ended a node.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
 - [`batches_queue_for_handshakes`](bug-batches-queue-for-handshakes.md) Behind a load balancer, the Go client starved on its turns at handshakes.
-- [`binary_enum_passes_for_derived`](bug-binary-enum-passes-for-derived.md) An enum in a binary form may pass for derived, and be read as another.
 - [`binary_state_shares_buffer`](bug-binary-state-shares-buffer.md) A binary state that used its buffer again overwrote the host's copy.
-- [`binary_state_with_equal_loses_new_field`](bug-binary-state-with-equal-loses-new-field.md) A binary state with `Equal` lost a new field.
 - [`binary_views_outgrow_memory`](bug-binary-views-outgrow-memory.md) Reads of binary states were counted by their stored size.
 - [`blocked_log_stops_repair_and_sigterm`](bug-blocked-log-stops-repair-and-sigterm.md) A log that was not read stopped repairs and SIGTERM.
 - [`bodies_swell_past_memory`](bug-bodies-swell-past-memory.md) Bodies that swell as they are decoded took a node past its `--memory`.
@@ -269,32 +315,21 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`busy_actors_hold_parked_crash_retries`](bug-busy-actors-hold-parked-crash-retries.md) Busy actors held up the retries of parked crashes.
 - [`busy_pair_keeps_its_topic`](bug-busy-pair-keeps-its-topic.md) A pair that never pauses keeps the topic of its first mail.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
-- [`bytes_misread_as_raw_message`](bug-bytes-misread-as-raw-message.md) Bytes were misread as raw JSON.
-- [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
 - [`callers_behind_a_stuck_message_fill_a_go_client`](bug-callers-behind-a-stuck-message-fill-a-go-client.md) Callers behind a stuck message fill a Go client.
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
-- [`changed_form_of_another_package_is_misread`](bug-changed-form-of-another-package-is-misread.md) A changed form of another package's type was misread.
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
 - [`client_is_slow_to_find_a_node_again`](bug-client-is-slow-to-find-a-node-again.md) A Python or TypeScript client was slow to find a node again.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clients_keep_to_the_first_address_of_a_name`](bug-clients-keep-to-the-first-address-of-a-name.md) Clients keep to the first address of a name.
 - [`clients_stay_on_a_removed_node_behind_balancer`](bug-clients-stay-on-a-removed-node-behind-balancer.md) Clients stayed on a removed node behind a balancer.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
-- [`clock_member_doubts_another_field`](bug-clock-member-doubts-another-field.md) A member from the clock casts doubt on another field.
-- [`clock_member_hides_list_field`](bug-clock-member-hides-list-field.md) One member from the clock excused every loss in its list.
 - [`clock_step_silences_beat`](bug-clock-step-silences-beat.md) Three seconds of wrong clock silenced a repeating timer for a day.
-- [`cmp_passes_for_equality`](bug-cmp-passes-for-equality.md) A method `Cmp` passed for equality.
 - [`command_stops_at_its_first_url`](bug-command-stops-at-its-first-url.md) The command stopped at its first address.
 - [`command_watch_skips_behind_its_health_check`](bug-command-watch-skips-behind-its-health-check.md) The command's watch began late, behind its health check.
 - [`compaction_beside_a_stalled_copy_fills_a_disk`](bug-compaction-beside-a-stalled-copy-fills-a-disk.md) A compaction filled a disk while a copy waited for its next chunk.
 - [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
-- [`constant_graph_hides_later_nils`](bug-constant-graph-hides-later-nils.md) A constant graph hides the nils that come after it.
-- [`convert_fails_for_list_in_map_order`](bug-convert-fails-for-list-in-map-order.md) A `Convert` could not run on a list in a map's order.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
-- [`convert_refuses_values_from_before_its_field`](bug-convert-refuses-values-from-before-its-field.md) A `Convert` refused values from before its field.
-- [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
-- [`copied_table_stops_an_upgrade`](bug-copied-table-stops-an-upgrade.md) A handler's copy of a table stopped an unchanged program after the upgrade.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
 - [`copy_at_the_same_address`](bug-copy-at-the-same-address.md) A copy that had run elsewhere made two sound nodes set their disks aside.
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
@@ -309,21 +344,13 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
 - [`cut_of_gossip_alone_passes_the_check`](bug-cut-of-gossip-alone-passes-the-check.md) A link that dropped only gossip passed the check.
 - [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md) A recovery drops turns that only a damaged disk's log has.
-- [`dash_tag_hides_a_lost_gob_field`](bug-dash-tag-hides-a-lost-gob-field.md) The tag "-" hid the loss of a field within a gob.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
-- [`deep_nil_is_read_as_zero`](bug-deep-nil-is-read-as-zero.md) A nil beneath three marshalers was read as zero.
-- [`default_added_to_an_unmarshaler_replaces_a_zero`](bug-default-added-to-an-unmarshaler-replaces-a-zero.md) A default that was added to an unmarshaler replaced a stored zero.
 - [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
-- [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
-- [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
-- [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
-- [`digest_writes_out_a_vast_float`](bug-digest-writes-out-a-vast-float.md) A digest wrote out a vast `big.Float`.
-- [`disk_is_deleted_across_an_old_vouch`](bug-disk-is-deleted-across-an-old-vouch.md) A damaged disk was deleted for its room, though it had turns that a vouch had given up.
 - [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
 - [`doctor_hides_a_second_plan`](bug-doctor-hides-a-second-plan.md) `doctor` did not say that a shard waited for a second plan.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
@@ -332,34 +359,19 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
 - [`drain_never_ends_beside_a_dead_node`](bug-drain-never-ends-beside-a-dead-node.md) A drain never ended beside a dead node.
 - [`drained_node_never_says_one_replica`](bug-drained-node-never-says-one-replica.md) The steps for an upgrade with one replica had a wait that never ended.
-- [`dropped_field_in_list_form_stops_actor`](bug-dropped-field-in-list-form-stops-actor.md) `actor.Dropped` did not work in a map that is written as a list.
-- [`dropped_in_one_kind_erases_anothers_field`](bug-dropped-in-one-kind-erases-anothers-field.md) A field that one kind had dropped erased another kind's.
-- [`dropped_tagged_struct_beside_a_table_waits`](bug-dropped-tagged-struct-beside-a-table-waits.md) A gob that drops a tagged struct beside a table waits.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
-- [`dropped_zero_struct_beside_a_table_waits`](bug-dropped-zero-struct-beside-a-table-waits.md) A gob could not drop a zero struct and lose a table at once.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
-- [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox.
-- [`embedded_interned_terms_lose_their_nils`](bug-embedded-interned-terms-lose-their-nils.md) An embedded struct that is interned loses its nils.
-- [`empty_disk_behind_a_cut_halts_the_upgrade`](bug-empty-disk-behind-a-cut-halts-the-upgrade.md) An empty disk behind a cut link halted the upgrade.
 - [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
 - [`empty_disk_ousts_a_running_node_when_its_name_follows`](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md) An empty disk ousted a running node when its name followed.
 - [`empty_folder_is_admitted_into_a_deadlock`](bug-empty-folder-is-admitted-into-a-deadlock.md) An empty folder was admitted into a deadlock.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
-- [`empty_list_makes_an_added_version_wait`](bug-empty-list-makes-an-added-version-wait.md) An empty list made an added version wait.
 - [`empty_node_sticks_to_the_old_cluster`](bug-empty-node-sticks-to-the-old-cluster.md) After a restore, a new node waits for the old cluster.
-- [`empty_number_stops_a_binary_state`](bug-empty-number-stops-a-binary-state.md) An empty number stops a binary state.
-- [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
-- [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
 - [`end_deletes_unjudged_items`](bug-end-deletes-unjudged-items.md) `End` deleted items that it had not judged.
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
-- [`enum_cannot_stop_writing_its_zero`](bug-enum-cannot-stop-writing-its-zero.md) An enum could not stop writing its zero.
-- [`enum_zero_still_changes_its_name`](bug-enum-zero-still-changes-its-name.md) An omitted enum's zero still changed its name.
-- [`equal_lets_an_old_host_erase_a_zero`](bug-equal-lets-an-old-host-erase-a-zero.md) A method Equal let an old host erase a zero.
-- [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
 - [`expired_history_gives_no_room_back`](bug-expired-history-gives-no-room-back.md) History expired, and its room did not come back.
@@ -383,13 +395,10 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
-- [`field_inserted_in_a_tuple`](bug-field-inserted-in-a-tuple.md) A field that was inserted in a tuple read the next one's element.
-- [`first_digests_range_over_a_shared_map`](bug-first-digests-range-over-a-shared-map.md) The first digests ranged over a map that other goroutines write.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`fix_on_a_dead_node_keeps_its_hold`](bug-fix-on-a-dead-node-keeps-its-hold.md) A fix that was started on a dead node kept the hold of the bad release.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
-- [`float_rounds_a_stored_integer`](bug-float-rounds-a-stored-integer.md) A float rounded a stored integer.
 - [`flush_syncs_the_log_for_each_table`](bug-flush-syncs-the-log-for-each-table.md) A flush on a slow disk took two syncs of the log for each of its tables.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
 - [`forked_log_is_acknowledged`](bug-forked-log-is-acknowledged.md) A leader counted the acknowledgements of a log that had forked from its own.
@@ -397,14 +406,8 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
 - [`full_disks_hold_turns_that_delete`](bug-full-disks-hold-turns-that-delete.md) Nearly full disks held back turns that delete.
-- [`gained_default_is_refused_despite_its_tag`](bug-gained-default-is-refused-despite-its-tag.md) A new field's default was refused despite its tag.
-- [`generated_key_pays_twice`](bug-generated-key-pays-twice.md) After a restore, a call from an actor with a made-up key was paid twice.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
-- [`given_up_nodes_serve_after_meeting_the_recovery`](bug-given-up-nodes-serve-after-meeting-the-recovery.md) Nodes that were given up served again, after they had met the recovery.
-- [`given_up_nodes_that_wake_stop_a_sound_recovery`](bug-given-up-nodes-that-wake-stop-a-sound-recovery.md) Nodes that were given up stopped a sound recovery when they woke.
-- [`given_up_pair_serves_beside_the_cluster`](bug-given-up-pair-serves-beside-the-cluster.md) Two nodes that were given up served beside the recovered cluster.
-- [`given_up_table_returns_after_a_vouch`](bug-given-up-table-returns-after-a-vouch.md) After a vouch, a node that returned brought back the table that was given up.
 - [`go_between_is_found_by_chance`](bug-go-between-is-found-by-chance.md) A way round a cut was found only by chance.
 - [`go_between_runs_out_of_tunnels`](bug-go-between-runs-out-of-tunnels.md) A go-between ran out of tunnels.
 - [`go_betweens_on_one_machine_pass_the_check`](bug-go-betweens-on-one-machine-pass-the-check.md) Two go-betweens on one machine passed the check.
@@ -413,20 +416,8 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`go_client_stays_on_cut_off_node_behind_balancer`](bug-go-client-stays-on-cut-off-node-behind-balancer.md) The Go client stayed on a cut-off node behind a balancer.
 - [`go_client_takes_any_200_for_a_read`](bug-go-client-takes-any-200-for-a-read.md) The Go client took a proxy's page for an empty actor.
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
-- [`go_rename_changes_raw_json`](bug-go-rename-changes-raw-json.md) Raw JSON was respelled when a Go field was renamed.
 - [`go_resend_lets_later_message_overtake`](bug-go-resend-lets-later-message-overtake.md) A message that was sent again let a later one overtake.
 - [`go_single_send_is_resent_unseen`](bug-go-single-send-is-resent-unseen.md) A Go client said "not applied" of a single send that `net/http` had repeated.
-- [`gob_cannot_lose_a_cache_and_gain_an_array`](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) A gob could not lose a cache and gain an array in one release.
-- [`gob_in_an_envelope_cannot_lose_a_cache`](bug-gob-in-an-envelope-cannot-lose-a-cache.md) A gob in an envelope could not lose a cache.
-- [`gob_interface_hides_a_lost_amount`](bug-gob-interface-hides-a-lost-amount.md) An interface in a gob hid a lost amount.
-- [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
-- [`gob_rename_of_the_same_length_loses_an_amount`](bug-gob-rename-of-the-same-length-loses-an-amount.md) A rename in a gob lost the amounts of one size.
-- [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
-- [`gob_state_cannot_drop_a_field`](bug-gob-state-cannot-drop-a-field.md) A gob state could not drop a field as advised.
-- [`gob_state_overruns_from_version_8`](bug-gob-state-overruns-from-version-8.md) A large binary state overran from cluster version 8.
-- [`gob_state_with_derived_field_stops_at_failover`](bug-gob-state-with-derived-field-stops-at-failover.md) A gob state with a derived field stopped after a restart.
-- [`gob_struct_cannot_become_a_pointer`](bug-gob-struct-cannot-become-a-pointer.md) In a binary state, a struct cannot become a pointer.
-- [`grown_gob_hides_a_lost_field`](bug-grown-gob-hides-a-lost-field.md) A gob that grows hides a lost field.
 - [`half_a_shard_is_out_of_reach`](bug-half-a-shard-is-out-of-reach.md) Half of a shard stayed out of reach after a forced recovery of the directory.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
 - [`half_open_link_stops_a_repair`](bug-half-open-link-stops-a-repair.md) A link that passed heartbeats, but no snapshot, stopped a repair.
@@ -438,9 +429,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
 - [`held_callers_slow_a_go_clients_others`](bug-held-callers-slow-a-go-clients-others.md) Callers that `Go` holds slow a Go client's others.
-- [`held_sum_vouches_for_a_stored_zero`](bug-held-sum-vouches-for-a-stored-zero.md) A digest of what fields held let a new default replace a stored zero.
-- [`held_sums_follow_back_pointers`](bug-held-sums-follow-back-pointers.md) The digests of omitted fields followed pointers back.
-- [`hidden_field_passes_for_its_equal`](bug-hidden-field-passes-for-its-equal.md) A hidden field passed for its equal.
 - [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
 - [`history_ends_well_on_lost_turns`](bug-history-ends-well-on-lost-turns.md) A history can end without an error on turns that were lost.
 - [`history_joins_two_pasts`](bug-history-joins-two-pasts.md) A history that spanned a recovery joined two pasts.
@@ -456,17 +444,12 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
 - [`idle_connections_lead_to_a_hung_node`](bug-idle-connections-lead-to-a-hung-node.md) Clients tried each idle connection to a hung node.
 - [`idle_strangers_keep_a_node_out`](bug-idle-strangers-keep-a-node-out.md) Idle strangers kept a restarted node out.
-- [`indented_raw_json_overfills_a_turn`](bug-indented-raw-json-overfills-a-turn.md) Indented raw JSON overfilled a turn.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
-- [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
-- [`inserted_raw_field_takes_anothers_original`](bug-inserted-raw-field-takes-anothers-original.md) An inserted raw field takes another's value.
 - [`interrupted_python_send_hangs`](bug-interrupted-python-send-hangs.md) An interrupted Python send made later ones hang.
 - [`interrupted_python_send_passes_for_not_applied`](bug-interrupted-python-send-passes-for-not-applied.md) An interrupted Python send passed for not applied.
 - [`interrupted_python_send_wakes_no_successor`](bug-interrupted-python-send-wakes-no-successor.md) An interrupted Python send woke no successor.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
 - [`interruptions_slow_a_python_client`](bug-interruptions-slow-a-python-client.md) Interruptions slow a Python client.
-- [`json_state_ranges_over_a_shared_map`](bug-json-state-ranges-over-a-shared-map.md) The checks of a JSON value range over a map that other goroutines write.
-- [`json_union_escapes_its_stamp`](bug-json-union-escapes-its-stamp.md) A union in JSON escaped its stamp.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.
 - [`keys_new_needs_its_own_output`](bug-keys-new-needs-its-own-output.md) `keys new` failed if the settings named the files that it was to make.
@@ -485,32 +468,24 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
 - [`large_state_cannot_be_read_by_clients`](bug-large-state-cannot-be-read-by-clients.md) No client could read a state that was slow to show.
 - [`large_state_never_crosses_a_narrow_link`](bug-large-state-never-crosses-a-narrow-link.md) A replica with a large state was never rebuilt over a narrow link.
-- [`large_state_with_clock_member_stops_later`](bug-large-state-with-clock-member-stops-later.md) A large state with a member from the clock stopped later.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
-- [`large_union_state_overruns_after_the_upgrade`](bug-large-union-state-overruns-after-the-upgrade.md) A large JSON state with unions overran after the upgrade.
 - [`large_write_on_narrow_links_stops_its_shard`](bug-large-write-on-narrow-links-stops-its-shard.md) Where all links are narrow, a large write stops its shard.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
-- [`late_migrate_runs_on_new_actors`](bug-late-migrate-runs-on-new-actors.md) A late migration runs on actors that are already in the new type.
-- [`late_migration_strands_new_actors`](bug-late-migration-strands-new-actors.md) A late migration stopped the actors that were begun without it.
 - [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
 - [`later_read_vouches_for_a_lost_position`](bug-later-read-vouches-for-a-lost-position.md) A later read vouches for a position that a recovery has lost.
 - [`leader_elected_twice_in_one_term`](bug-leader-elected-twice-in-one-term.md) One node was elected twice in one term, and two logs forked.
 - [`leader_that_cannot_apply_keeps_its_shard`](bug-leader-that-cannot-apply-keeps-its-shard.md) A leader that could not apply its log kept its shard.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
-- [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
 - [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
-- [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
-- [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hides an omitted nil.
-- [`lock_respells_raw_json`](bug-lock-respells-raw-json.md) Raw JSON behind a lock comes back in another spelling.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
@@ -521,7 +496,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`long_end_stops_its_handler_for_others`](bug-long-end-stops-its-handler-for-others.md) A long `End` stopped its handler for other actors.
 - [`long_fraction_stops_every_node`](bug-long-fraction-stops-every-node.md) A long fraction ended every node.
 - [`long_integer_ends_python_watches`](bug-long-integer-ends-python-watches.md) A long integer ended Python's watches.
-- [`long_list_leaves_a_field_unguarded`](bug-long-list-leaves-a-field-unguarded.md) A long linked list left a field of a binary state unguarded.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
 - [`long_result_passes`](bug-long-result-passes.md) `actortest` let a service's reply of over 1 MiB pass.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
@@ -530,22 +504,13 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
-- [`majority_side_recovery_is_no_rival`](bug-majority-side-recovery-is-no-rival.md) If both sides of an uneven cut are recovered, the smaller one wins.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
-- [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host dropped a newer zero.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
-- [`many_union_items_overrun_after_the_upgrade`](bug-many-union-items-overrun-after-the-upgrade.md) A turn that puts many unions overruns after the upgrade.
-- [`marshaler_bars_rollback_of_a_pointer`](bug-marshaler-bars-rollback-of-a-pointer.md) JSON methods barred the roll-back from `*int` to `int`.
-- [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md) A marshaler changes a value's meaning, and no stamp shows it.
-- [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
-- [`marshaler_erases_explicit_zero`](bug-marshaler-erases-explicit-zero.md) A marshaler hid a pointer from the stamps.
-- [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
 - [`mended_disk_stays_unreadable`](bug-mended-disk-stays-unreadable.md) A disk that was mended stayed unreadable.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
-- [`missed_removal_passes_for_another_recovery`](bug-missed-removal-passes-for-another-recovery.md) A missed removal passed for another recovery.
 - [`missed_split_is_not_replayed`](bug-missed-split-is-not-replayed.md) A recovery dropped the turns of a shard whose split the sound replica had missed.
 - [`missing_half_counts_as_whole`](bug-missing-half-counts-as-whole.md) A voter with no replica counted as whole.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
@@ -554,71 +519,32 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_clocks_ahead_fire_early`](bug-most-clocks-ahead-fire-early.md) Timers fire early when most clocks are ahead.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
-- [`moved_state_finds_a_field_empty`](bug-moved-state-finds-a-field-empty.md) A state that had moved to another package found a field empty.
-- [`moved_type_stops_a_binary_state`](bug-moved-type-stops-a-binary-state.md) A type that moved to another package stopped a binary state.
 - [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
-- [`namesake_hides_a_lost_field`](bug-namesake-hides-a-lost-field.md) A field of the same name hides one that a binary state has lost.
-- [`namesake_tries_regress`](bug-namesake-tries-regress.md) The tries of 66da3db misread, stopped or hung types that were sound.
 - [`narrow_fetch_stops_other_shards`](bug-narrow-fetch-stops-other-shards.md) A large entry on a narrow link stopped other shards.
 - [`narrow_link_fills_the_sound_disks`](bug-narrow-link-fills-the-sound-disks.md) One node's narrow link filled a sound node's disk.
 - [`narrow_links_hand_a_large_write_round_for_ever`](bug-narrow-links-hand-a-large-write-round-for-ever.md) Where all links were narrow, a large write moved its shard round for ever.
-- [`needless_vouch_spoils_a_first_return`](bug-needless-vouch-spoils-a-first-return.md) A vouch in the history that was given up spoilt the next.
-- [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
-- [`new_default_replaces_a_stored_zero`](bug-new-default-replaces-a-stored-zero.md) A new default replaced a stored zero.
-- [`new_display_zone_stops_an_encrypted_state`](bug-new-display-zone-stops-an-encrypted-state.md) A new display zone stops an encrypted state.
-- [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
-- [`newcomer_follows_a_rival_without_a_quorum`](bug-newcomer-follows-a-rival-without-a-quorum.md) An empty node waited for a rival that could admit nobody.
-- [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
-- [`nil_element_is_read_as_zero`](bug-nil-element-is-read-as-zero.md) A binary state's nil element was read as zero.
-- [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
 - [`node_that_cannot_call_out_forwards_nothing`](bug-node-that-cannot-call-out-forwards-nothing.md) A node that could not call out forwarded nothing.
 - [`node_that_cannot_call_out_keeps_its_mail`](bug-node-that-cannot-call-out-keeps-its-mail.md) A node that could not call out kept its shards, and their mail.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
-- [`null_is_read_as_empty_struct`](bug-null-is-read-as-empty-struct.md) A nil pointer was read as an empty struct.
-- [`null_rename_reads_as_zero`](bug-null-rename-reads-as-zero.md) An old host read a renamed field that was null as zero.
-- [`old_cluster_loses_more_than_planned`](bug-old-cluster-loses-more-than-planned.md) Below cluster version 7 a recovery lost more than its plan said.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
 - [`old_command_hides_a_warning`](bug-old-command-hides-a-warning.md) An earlier release's `recover` left out two of the plan's warnings.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
-- [`old_convert_takes_newer_message`](bug-old-convert-takes-newer-message.md) An old map form swallowed a new field.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
-- [`old_disk_is_superseded_across_a_vouch`](bug-old-disk-is-superseded-across-a-vouch.md) Before version 8, a disk with the only copy of some turns was marked as superseded.
 - [`old_folder_of_a_founder_empties_its_shards`](bug-old-folder-of-a-founder-empties-its-shards.md) A founder's old folder made the cluster empty its shards.
-- [`old_host_drops_explicit_null`](bug-old-host-drops-explicit-null.md) An old host dropped an explicit null.
 - [`old_host_ends_actor_with_newer_items`](bug-old-host-ends-actor-with-newer-items.md) An old host ended an actor whose items it could not read.
-- [`old_host_erases_a_bit_within_a_gob`](bug-old-host-erases-a-bit-within-a-gob.md) An old host erased a bit within a gob.
-- [`old_host_erases_a_hidden_pointer_to_zero`](bug-old-host-erases-a-hidden-pointer-to-zero.md) An old host erased a hidden pointer to a zero.
-- [`old_host_erases_a_pointer_into_a_table`](bug-old-host-erases-a-pointer-into-a-table.md) An old host erased a pointer into a table.
-- [`old_host_erases_a_times_offset`](bug-old-host-erases-a-times-offset.md) An old host erased the offset of a time.
-- [`old_host_erases_a_zero_at_the_end_of_a_form`](bug-old-host-erases-a-zero-at-the-end-of-a-form.md) An old host erased a zero at the end of a binary form.
-- [`old_host_erases_an_encrypted_field`](bug-old-host-erases-an-encrypted-field.md) An old host erased a field within an encrypted form.
-- [`old_host_erases_an_offset_in_a_plain_gob`](bug-old-host-erases-an-offset-in-a-plain-gob.md) An old host erased an offset in a plain gob.
-- [`old_host_erases_explicit_zero`](bug-old-host-erases-explicit-zero.md) An old host erased an explicit zero.
-- [`old_host_erases_field_of_another_package`](bug-old-host-erases-field-of-another-package.md) An old host erased a field of another package's type.
-- [`old_host_erases_library_value_in_gob`](bug-old-host-erases-library-value-in-gob.md) An old host erased a library's value in a gob state.
-- [`old_host_fills_in_an_unset_field`](bug-old-host-fills-in-an-unset-field.md) An old host filled in a field that was not set.
 - [`old_host_gives_question_an_empty_answer`](bug-old-host-gives-question-an-empty-answer.md) An old host gave a question an empty answer.
-- [`old_host_merges_keys_of_a_gob_map`](bug-old-host-merges-keys-of-a-gob-map.md) An old host merged the keys of a gob's map.
-- [`old_host_pads_a_list_and_prunes_a_map`](bug-old-host-pads-a-list-and-prunes-a-map.md) An old host padded a list, and pruned a map.
 - [`old_host_pads_a_list_beside_a_cache`](bug-old-host-pads-a-list-beside-a-cache.md) An old host pads a list beside a cache.
-- [`old_host_turns_zero_into_nil`](bug-old-host-turns-zero-into-nil.md) A zero that passed through a pointer could not be read again.
 - [`old_node_overwrites_newer_item`](bug-old-node-overwrites-newer-item.md) An old host overwrote an item that it could not read.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
-- [`omitted_array_of_nils_is_read_as_zeros`](bug-omitted-array-of-nils-is-read-as-zeros.md) An omitted array of nil pointers was read as zeros.
-- [`omitted_nil_is_read_as_zero`](bug-omitted-nil-is-read-as-zero.md) An omitted nil was read as zero.
-- [`omitted_struct_erases_explicit_zero`](bug-omitted-struct-erases-explicit-zero.md) An omitted struct erases a pointer to zero.
-- [`omitted_text_becomes_year_one`](bug-omitted-text-becomes-year-one.md) An omitted text came back as the year 1.
-- [`omitzero_on_an_optional_stops_its_actor`](bug-omitzero-on-an-optional-stops-its-actor.md) To take `omitzero` off an optional stopped its actor.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
-- [`one_death_hands_the_cluster_to_an_abandoned_recovery`](bug-one-death-hands-the-cluster-to-an-abandoned-recovery.md) One death hands the cluster to an abandoned recovery.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
 - [`one_far_replica_outlasts_a_failover`](bug-one-far-replica-outlasts-a-failover.md) One far replica can make a failover outlast 15 s.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
@@ -630,14 +556,12 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`one_replica_counts_no_shard_short`](bug-one-replica-counts-no-shard-short.md) A cluster with one replica counts no shard as short.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
 - [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
-- [`open_request_is_converted_twice`](bug-open-request-is-converted-twice.md) An open call's request was converted twice.
 - [`openapi_misdescribes_fields`](bug-openapi-misdescribes-fields.md) /openapi.json described some fields wrongly.
 - [`openapi_of_linked_types`](bug-openapi-of-linked-types.md) One request for /openapi.json could take all memory.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
-- [`owed_migrate_is_passed_over`](bug-owed-migrate-is-passed-over.md) A migration that was owed was passed over.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
 - [`page_on_another_port_operates_the_cluster`](bug-page-on-another-port-operates-the-cluster.md) A page on another port could operate a node without keys.
@@ -654,8 +578,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
 - [`plan_hides_an_unreadable_disk`](bug-plan-hides-an-unreadable-disk.md) A recovery's plan went without a disk that could not be read, and did not say so.
 - [`plan_hides_replicas_behind_a_cut_log`](bug-plan-hides-replicas-behind-a-cut-log.md) A plan did not warn of replicas that lay beyond the damage in a log.
-- [`pointer_into_a_table_passes_for_a_new_field`](bug-pointer-into-a-table-passes-for-a-new-field.md) A pointer into a table passed for a new field.
-- [`polling_before_a_call_pays_twice`](bug-polling-before-a-call-pays-twice.md) After a restore, a call that came after polling was paid twice.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
 - [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
@@ -675,10 +597,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`quoted_null_is_applied_as_zero`](bug-quoted-null-is-applied-as-zero.md) "null" in a field with the option string was applied as zero.
 - [`rare_rejections_starve_a_far_go_client`](bug-rare-rejections-starve-a-far-go-client.md) Rare rejections starved a far Go client.
-- [`raw_json_changes_call_key`](bug-raw-json-changes-call-key.md) Raw JSON that now comes back exactly can change a call's key.
 - [`raw_json_counts_against_the_limit`](bug-raw-json-counts-against-the-limit.md) Indented raw JSON counted for more than it was.
-- [`raw_message_changes`](bug-raw-message-changes.md) A `json.RawMessage` came back as other bytes.
-- [`raw_message_hides_binary_field`](bug-raw-message-hides-binary-field.md) A `json.RawMessage` switched off its neighbours' digests.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`read_that_leaves_a_crash_behind_kills_again`](bug-read-that-leaves-a-crash-behind-kills-again.md) A read that left a crash behind killed again.
 - [`reads_are_stale_behind_a_cache`](bug-reads-are-stale-behind-a-cache.md) A cache served old reads.
@@ -689,38 +608,22 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`rebuild_outgrows_its_leaders_room`](bug-rebuild-outgrows-its-leaders-room.md) A replica is not rebuilt while the writes during its copy outgrow the leader's room.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
-- [`recover_tokens_above`](bug-recover-tokens-above.md) `recover --tokens-above` missed some shards, and outran a later restore.
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
-- [`recovered_on_both_sides`](bug-recovered-on-both-sides.md) Two sides that were both recovered served two histories after the heal.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
-- [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
 - [`recovery_during_a_restore`](bug-recovery-during-a-restore.md) A restore said "Restored" although a recovery had dropped its rows.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_ignores_a_namesakes_disk`](bug-recovery-ignores-a-namesakes-disk.md) A recovery passed over the best disk in silence, if two nodes had one name.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
-- [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
-- [`recovery_mistakes_kept_mail`](bug-recovery-mistakes-kept-mail.md) Mail of a kept turn passed for the mail of a lost one.
 - [`recovery_prefers_a_copy`](bug-recovery-prefers-a-copy.md) A forced recovery still prefers a copy that is not known for one.
-- [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
-- [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
-- [`recovery_repeats_mail_behind_made_up_keys`](bug-recovery-repeats-mail-behind-made-up-keys.md) After a forced recovery, mail by way of an actor with a made-up key was applied twice.
-- [`recovery_repeats_mail_of_a_dropped_hop`](bug-recovery-repeats-mail-of-a-dropped-hop.md) After a forced recovery, mail through three actors with made-up keys was applied twice.
-- [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
-- [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
-- [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
 - [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
-- [`recovery_takes_a_damaged_rivals_replica`](bug-recovery-takes-a-damaged-rivals-replica.md) A recovery took the replica of a rival's damaged disk.
-- [`recovery_takes_a_rivals_set_aside_disk`](bug-recovery-takes-a-rivals-set-aside-disk.md) A recovery took a rival's set-aside disk by two other ways.
-- [`recovery_takes_an_older_rivals_replica`](bug-recovery-takes-an-older-rivals-replica.md) A recovery restarted a shard from an abandoned history.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
 - [`refused_watches_stop_a_clients_sends`](bug-refused-watches-stop-a-clients-sends.md) Refused watches stopped a client's sends.
-- [`rehearsal_reaches_a_service`](bug-rehearsal-reaches-a-service.md) A provider's rehearsal can reach its service.
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
@@ -730,13 +633,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`remove_trusts_a_node_that_just_died`](bug-remove-trusts-a-node-that-just-died.md) A removal trusted a node that had just died.
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
 - [`removed_node_counts_as_a_go_between`](bug-removed-node-counts-as-a-go-between.md) A removed node passed for a go-between.
-- [`removed_node_recovers_a_second_cluster`](bug-removed-node-recovers-a-second-cluster.md) A removed node was recovered into a second cluster, which served for ever.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
-- [`renamed_field_escapes_its_digests`](bug-renamed-field-escapes-its-digests.md) A renamed field of a binary state escaped its digests.
-- [`renamed_fields_are_refused`](bug-renamed-fields-are-refused.md) A nil was refused, since any of two fields might have had it.
-- [`renamed_kind_loses_its_nils`](bug-renamed-kind-loses-its-nils.md) A union's kind lost its nils when it was renamed.
-- [`renumbered_enum_changes_an_omitted_zero`](bug-renumbered-enum-changes-an-omitted-zero.md) A renumbered enum changed the meaning of an omitted zero.
-- [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
 - [`replaced_machine_ousts_its_successor`](bug-replaced-machine-ousts-its-successor.md) A machine that had been replaced took the seat back when its successor restarted.
@@ -748,20 +645,12 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
 - [`restart_on_a_bare_majority`](bug-restart-on-a-bare-majority.md) A restart on the larger side of a cut stopped that side.
 - [`restart_waits_for_a_distant_peer`](bug-restart-waits-for-a-distant-peer.md) A restart waited for a peer that was two nodes away.
-- [`restarted_node_waits_for_a_table_that_it_refuses`](bug-restarted-node-waits-for-a-table-that-it-refuses.md) A node that restarted waited for a table that it refused.
-- [`restore_across_a_deploy_pays_twice`](bug-restore-across-a-deploy-pays-twice.md) After a restore, another release gives a call a second key.
 - [`restore_again_believes_an_empty_node`](bug-restore-again-believes-an-empty-node.md) A restore that was run again believed an empty node.
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
 - [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.
 - [`restore_again_waits_for_its_first_url`](bug-restore-again-waits-for-its-first-url.md) An interrupted restore could not go on while its first node was dead.
-- [`restore_changes_request`](bug-restore-changes-request.md) After a restore, a message that finds another state makes a second call.
-- [`restore_mismatches_calls`](bug-restore-mismatches-calls.md) After a restore, a beat or one of several like messages paid twice.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
 - [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
-- [`restore_parks_reused_id`](bug-restore-parks-reused-id.md) After a restore, the mail of an id that was used again was parked.
-- [`restore_parks_sound_mail`](bug-restore-parks-sound-mail.md) After a plain restore, sound mail was parked.
-- [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
-- [`restore_repeats_beats`](bug-restore-repeats-beats.md) After a restore, later beats are taken for the ones that were lost.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
@@ -772,44 +661,29 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`returned_shard_leaves_again`](bug-returned-shard-leaves-again.md) A shard that was given back left again 3 s later.
 - [`returned_shard_stays`](bug-returned-shard-stays.md) A shard that was given back stayed on a node that had become much busier.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
-- [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md) A reverted machine voted beside a peer that had heard from it since.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
-- [`rival_answers_at_every_boot`](bug-rival-answers-at-every-boot.md) A rival of one node answered for a moment at every boot.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
-- [`rival_table_comes_by_a_node_with_two_seats`](bug-rival-table-comes-by-a-node-with-two-seats.md) One recovered side took the other's table, and deleted its own replicas.
-- [`rivals_set_aside_disk_is_superseded`](bug-rivals-set-aside-disk-is-superseded.md) A rival's set-aside disk was called no longer needed, and deleted.
-- [`rivals_that_seat_each_other_both_serve`](bug-rivals-that-seat-each-other-both-serve.md) Two recovered sides went on serving if each had left a seat to a node of the other.
-- [`rollback_of_an_array_of_pointers_waits`](bug-rollback-of-an-array-of-pointers-waits.md) The rollback of an array of pointers waits.
-- [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
 - [`running_copy_outruns_its_original`](bug-running-copy-outruns-its-original.md) A copy that had outrun its original went on among the originals.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
-- [`runtime_upgrade_stops_a_working_program`](bug-runtime-upgrade-stops-a-working-program.md) An upgrade of the runtime stopped a program that had not changed.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
-- [`sandbox_lacks_service`](bug-sandbox-lacks-service.md) Two kills parked all calls of a sound service for good.
 - [`sandbox_refusal_is_final`](bug-sandbox-refusal-is-final.md) A refusal in a sandbox was saved as the message's turn.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
-- [`save_enters_a_table_behind_a_lock`](bug-save-enters-a-table-behind-a-lock.md) A save entered a table behind a lock.
-- [`save_enters_an_embedded_table`](bug-save-enters-an-embedded-table.md) A save entered an embedded table.
-- [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
-- [`saved_floats_stop_their_actor`](bug-saved-floats-stop-their-actor.md) A state of tiny floats could be saved and never read.
 - [`scan_pays_between_many_items`](bug-scan-pays-between-many-items.md) A scan paid for deleted items between many that stayed.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_bad_link_is_never_counted`](bug-second-bad-link-is-never-counted.md) A second link that dropped large packets was found late, or never.
-- [`second_digests_range_over_a_shared_map`](bug-second-digests-range-over-a-shared-map.md) The second digests ranged over a map that other goroutines write.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_plan_tells_of_a_split`](bug-second-plan-tells-of-a-split.md) A second plan said that a shard loses all since a split, where it lost nothing.
-- [`second_recovery_repeats_tokens`](bug-second-recovery-repeats-tokens.md) A second forced recovery gave out the tokens of the first.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
 - [`send_passes_its_proxy_by`](bug-send-passes-its-proxy-by.md) `keelhaul send` and `get` passed the proxy by.
@@ -817,11 +691,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
-- [`set_reorders_a_list`](bug-set-reorders-a-list.md) A set that is written in any order reorders another release's list.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
-- [`shared_default_hides_a_stored_map`](bug-shared-default-hides-a-stored-map.md) A shared default hid a stored map.
-- [`shared_default_passes_for_a_map_of_its_size`](bug-shared-default-passes-for-a-map-of-its-size.md) A shared default passed for a map of its size.
-- [`shifted_reader_moves_an_address`](bug-shifted-reader-moves-an-address.md) A shifted reader moved an address without a text.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
 - [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.
@@ -845,7 +715,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`slow_learner_is_never_promoted`](bug-slow-learner-is-never-promoted.md) A learner on a slow disk was never promoted.
 - [`slow_link_is_not_gone_round`](bug-slow-link-is-not-gone-round.md) A slow link was worse than a cut one.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
-- [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
 - [`slow_reading_refuses_every_plan`](bug-slow-reading-refuses-every-plan.md) An operator who waited never got a plan.
 - [`slow_receiver_stops_other_repairs`](bug-slow-receiver-stops-other-repairs.md) One slow receiver stopped the repair of other shards.
 - [`slow_sandbox_proves_nothing`](bug-slow-sandbox-proves-nothing.md) A deadly handler returned to the node, because its sandbox was too slow to crash.
@@ -856,13 +725,11 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
 - [`small_body_with_vast_exponent_stops_nodes`](bug-small-body-with-vast-exponent-stops-nodes.md) A body of 24 bytes took a node past its memory.
 - [`small_clients_never_get_past_a_backlog`](bug-small-clients-never-get-past-a-backlog.md) The Python and TypeScript clients never got past an actor's backlog.
-- [`small_map_with_clock_member_stops_actor`](bug-small-map-with-clock-member-stops-actor.md) A small map with a member from the clock stopped its actor.
 - [`small_tables_are_synced_in_turn`](bug-small-tables-are-synced-in-turn.md) A slow disk stopped all its replicas for half a minute after each snapshot.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
-- [`sound_changes_are_newly_refused`](bug-sound-changes-are-newly-refused.md) A sound change is refused, since a fix for a loss.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
 - [`split_after_a_vouch_forks`](bug-split-after-a-vouch-forks.md) A shard that split after a vouch forked on the node that returned.
 - [`split_changes_host_four_times`](bug-split-changes-host-four-times.md) A stranded shard changed its host four times.
@@ -875,12 +742,9 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`stalled_host_keeps_its_shards`](bug-stalled-host-keeps-its-shards.md) A host whose disk had stalled kept its shards for a minute.
 - [`stalled_store_hangs_the_command`](bug-stalled-store-hangs-the-command.md) A store that stalled held the command for ever.
 - [`stalled_watcher_keeps_its_seat`](bug-stalled-watcher-keeps-its-seat.md) A watcher that read nothing kept its seat for 35 s.
-- [`stamps_and_scopes_outgrow_a_turn`](bug-stamps-and-scopes-outgrow-a-turn.md) Stamps and scopes both counted on the same room.
 - [`starved_node_blames_its_disk`](bug-starved-node-blames-its-disk.md) A starved node takes its disk for stalled.
 - [`status_is_healthy_while_every_send_is_refused`](bug-status-is-healthy-while-every-send-is-refused.md) The status was healthy while every send was refused.
 - [`status_overcounts_unavailable`](bug-status-overcounts-unavailable.md) With many shards, the status counted too many as unavailable.
-- [`stored_field_passes_for_derived`](bug-stored-field-passes-for-derived.md) A stored field passed for a derived one.
-- [`stored_time_passes_for_the_clock`](bug-stored-time-passes-for-the-clock.md) A stored time passed for the clock.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
@@ -893,26 +757,18 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`superseded_disk_keeps_a_rebuild_out`](bug-superseded-disk-keeps-a-rebuild-out.md) A superseded disk kept a later rebuild out.
 - [`survey_counts_unsynced_entries`](bug-survey-counts-unsynced-entries.md) A survivor offered a forced recovery entries that it had not synced.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
-- [`table_without_a_map_is_walked`](bug-table-without-a-map-is-walked.md) A table without a map is walked.
-- [`text_read_as_quoted_number_loses_its_zeros`](bug-text-read-as-quoted-number-loses-its-zeros.md) A text that was read as a quoted number lost its zeros.
-- [`time_loses_its_offset`](bug-time-loses-its-offset.md) A time lost its offset.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
-- [`timer_name_pays_twice`](bug-timer-name-pays-twice.md) After a restore, a call behind a timer with a made-up name was paid twice.
 - [`timers_wait_behind_one_actors_backlog`](bug-timers-wait-behind-one-actors-backlog.md) Timers waited behind one actor's backlog.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
-- [`tiny_repeats_starve_other_tokens`](bug-tiny-repeats-starve-other-tokens.md) Tiny repeats of a large body starved other tokens.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`topic_change_puts_off_a_time_out`](bug-topic-change-puts-off-a-time-out.md) A change of topic put a time-out off by an hour.
 - [`topic_changes_keep_mail_late`](bug-topic-changes-keep-mail-late.md) After an outage, a busy pair's mail stayed late.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
-- [`traded_pointers_pass_for_a_rename`](bug-traded-pointers-pass-for-a-rename.md) Two fields that trade a pointer pass for renamed ones.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
 - [`tunnel_drops_large_packets`](bug-tunnel-drops-large-packets.md) A tunnel crossed the very link that dropped large packets.
 - [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
-- [`tuple_that_ends_in_zero_is_refused`](bug-tuple-that-ends-in-zero-is-refused.md) A tuple that ended in zero was refused.
-- [`twice_recovered_node_takes_the_cluster_back`](bug-twice-recovered-node-takes-the-cluster-back.md) A node that had been recovered twice took a cluster back to its own history.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`two_hung_handlers_stall_sound_bodies`](bug-two-hung-handlers-stall-sound-bodies.md) After two handlers had hung, sound bodies waited for the sandbox again and again.
@@ -925,7 +781,6 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`two_reads_are_blamed_for_a_crash`](bug-two-reads-are-blamed-for-a-crash.md) Two reads of one actor were blamed for another's crash.
 - [`two_recoveries_at_once`](bug-two-recoveries-at-once.md) Two recoveries at once restarted the directory on two nodes.
 - [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
-- [`typed_read_zeroes_a_moved_field`](bug-typed-read-zeroes-a-moved-field.md) A typed read gives 0 for a field that has moved, or a renamed optional one.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
 - [`typescript_burst_jams_a_narrow_uplink`](bug-typescript-burst-jams-a-narrow-uplink.md) A burst from the TypeScript client jams a narrow uplink.
 - [`typescript_client_crashes_its_process`](bug-typescript-client-crashes-its-process.md) The TypeScript client ended its process.
@@ -940,22 +795,12 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`typescript_stays_on_cut_off_node_behind_balancer`](bug-typescript-stays-on-cut-off-node-behind-balancer.md) The TypeScript client stayed on a cut-off node behind a balancer.
 - [`typescript_takes_any_200_for_a_read`](bug-typescript-takes-any-200-for-a-read.md) TypeScript and Python took a proxy's page for a read.
 - [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
-- [`unforced_recovery_escapes_the_set_aside_check`](bug-unforced-recovery-escapes-the-set-aside-check.md) A recovery took the set-aside disk of one that had restarted only shards.
-- [`unmarked_string_is_retyped`](bug-unmarked-string-is-retyped.md) A string with no mark is still misread after a change to `[]byte`.
-- [`unmarshaler_only`](bug-unmarshaler-only.md) A type with only an unmarshaler changed stored values in silence.
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
 - [`unreachable_newcomers_stop_the_cluster`](bug-unreachable-newcomers-stop-the-cluster.md) New nodes with a wrong address took seats until the cluster had no majority.
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
-- [`unreadable_table_lets_a_rivals_disk_count`](bug-unreadable-table-lets-a-rivals-disk-count.md) A bad block in its table lets an abandoned recovery's disk count.
-- [`unsaved_field_stops_its_actor`](bug-unsaved-field-stops-its-actor.md) A change to a field that is never stored stopped its actor.
-- [`unstamped_value_is_misread`](bug-unstamped-value-is-misread.md) A value without a stamp can still be misread.
-- [`unstored_nil_stops_a_deploy`](bug-unstored-nil-stops-a-deploy.md) A nil that is not stored stops a deploy.
-- [`unstored_table_stops_a_deploy`](bug-unstored-table-stops-a-deploy.md) A table that is not stored stopped a deploy.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
-- [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
-- [`upgraded_client_gets_409`](bug-upgraded-client-gets-409.md) An upgraded client got 409 for a redelivery.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`voters_copy_asks_for_no_room`](bug-voters-copy-asks-for-no-room.md) A voter whose copy did not fit never got the room of a disk that was set aside.
@@ -977,13 +822,245 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [`watch_takes_a_count_that_is_too_high`](bug-watch-takes-a-count-that-is-too-high.md) A watch went on from a count of recoveries that its shard had not reached.
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
-- [`widened_uint8_list_stops_its_actor`](bug-widened-uint8-list-stops-its-actor.md) A list of uint8 cannot be widened.
-- [`wire_struct_hides_a_retype`](bug-wire-struct-hides-a-retype.md) A marshaler's second struct hides a retyped field.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
-- [`zero_field_in_a_long_list_gets_409`](bug-zero-field-in-a-long-list-gets-409.md) A zero field in a long list got 409.
-- [`zero_struct_is_refused`](bug-zero-struct-is-refused.md) A struct that reads as zero is refused beneath JSON methods.
 - [`zero_under_replicated_stops_the_cluster`](bug-zero-under-replicated-stops-the-cluster.md) With no shard under-replicated, stopping a node stopped the cluster.
 - [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.
 - [`zone_that_cannot_call_out_keeps_its_mail`](bug-zone-that-cannot-call-out-keeps-its-mail.md) Nodes that can call only each other keep their shards, and their mail.
+
+### Superseded: stamps and probes
+
+The runtime now writes values by their fields ([181](181-the-runtime-writes-values.md), and [182](182-the-22-bugs-of-stored-values.md) for the bugs that were open). The writer that these mended is deleted. Their reader is frozen, and reads only old values ([183](183-freezing-the-old-reader.md)).
+
+- [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
+- [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
+- [`added_field_stops_values_beside_a_convert`](bug-added-field-stops-values-beside-a-convert.md) An added field stopped the values that were saved beside a `Convert`.
+- [`back_pointer_leaves_a_field_unguarded`](bug-back-pointer-leaves-a-field-unguarded.md) A cycle left a field of a binary state unguarded.
+- [`binary_enum_passes_for_derived`](bug-binary-enum-passes-for-derived.md) An enum in a binary form may pass for derived, and be read as another.
+- [`binary_state_with_equal_loses_new_field`](bug-binary-state-with-equal-loses-new-field.md) A binary state with `Equal` lost a new field.
+- [`bytes_misread_as_raw_message`](bug-bytes-misread-as-raw-message.md) Bytes were misread as raw JSON.
+- [`changed_form_of_another_package_is_misread`](bug-changed-form-of-another-package-is-misread.md) A changed form of another package's type was misread.
+- [`clock_member_doubts_another_field`](bug-clock-member-doubts-another-field.md) A member from the clock casts doubt on another field.
+- [`clock_member_hides_list_field`](bug-clock-member-hides-list-field.md) One member from the clock excused every loss in its list.
+- [`cmp_passes_for_equality`](bug-cmp-passes-for-equality.md) A method `Cmp` passed for equality.
+- [`constant_graph_hides_later_nils`](bug-constant-graph-hides-later-nils.md) A constant graph hides the nils that come after it.
+- [`convert_fails_for_list_in_map_order`](bug-convert-fails-for-list-in-map-order.md) A `Convert` could not run on a list in a map's order.
+- [`convert_refuses_values_from_before_its_field`](bug-convert-refuses-values-from-before-its-field.md) A `Convert` refused values from before its field.
+- [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
+- [`copied_table_stops_an_upgrade`](bug-copied-table-stops-an-upgrade.md) A handler's copy of a table stopped an unchanged program after the upgrade.
+- [`dash_tag_hides_a_lost_gob_field`](bug-dash-tag-hides-a-lost-gob-field.md) The tag "-" hid the loss of a field within a gob.
+- [`deep_nil_is_read_as_zero`](bug-deep-nil-is-read-as-zero.md) A nil beneath three marshalers was read as zero.
+- [`default_added_to_an_unmarshaler_replaces_a_zero`](bug-default-added-to-an-unmarshaler-replaces-a-zero.md) A default that was added to an unmarshaler replaced a stored zero.
+- [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
+- [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
+- [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
+- [`digest_writes_out_a_vast_float`](bug-digest-writes-out-a-vast-float.md) A digest wrote out a vast `big.Float`.
+- [`dropped_field_in_list_form_stops_actor`](bug-dropped-field-in-list-form-stops-actor.md) `actor.Dropped` did not work in a map that is written as a list.
+- [`dropped_in_one_kind_erases_anothers_field`](bug-dropped-in-one-kind-erases-anothers-field.md) A field that one kind had dropped erased another kind's.
+- [`dropped_tagged_struct_beside_a_table_waits`](bug-dropped-tagged-struct-beside-a-table-waits.md) A gob that drops a tagged struct beside a table waits.
+- [`dropped_zero_struct_beside_a_table_waits`](bug-dropped-zero-struct-beside-a-table-waits.md) A gob could not drop a zero struct and lose a table at once.
+- [`embedded_interned_terms_lose_their_nils`](bug-embedded-interned-terms-lose-their-nils.md) An embedded struct that is interned loses its nils.
+- [`empty_list_makes_an_added_version_wait`](bug-empty-list-makes-an-added-version-wait.md) An empty list made an added version wait.
+- [`empty_number_stops_a_binary_state`](bug-empty-number-stops-a-binary-state.md) An empty number stops a binary state.
+- [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
+- [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
+- [`enum_cannot_stop_writing_its_zero`](bug-enum-cannot-stop-writing-its-zero.md) An enum could not stop writing its zero.
+- [`enum_zero_still_changes_its_name`](bug-enum-zero-still-changes-its-name.md) An omitted enum's zero still changed its name.
+- [`equal_lets_an_old_host_erase_a_zero`](bug-equal-lets-an-old-host-erase-a-zero.md) A method Equal let an old host erase a zero.
+- [`field_inserted_in_a_tuple`](bug-field-inserted-in-a-tuple.md) A field that was inserted in a tuple read the next one's element.
+- [`first_digests_range_over_a_shared_map`](bug-first-digests-range-over-a-shared-map.md) The first digests ranged over a map that other goroutines write.
+- [`float_rounds_a_stored_integer`](bug-float-rounds-a-stored-integer.md) A float rounded a stored integer.
+- [`gained_default_is_refused_despite_its_tag`](bug-gained-default-is-refused-despite-its-tag.md) A new field's default was refused despite its tag.
+- [`go_rename_changes_raw_json`](bug-go-rename-changes-raw-json.md) Raw JSON was respelled when a Go field was renamed.
+- [`gob_cannot_lose_a_cache_and_gain_an_array`](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) A gob could not lose a cache and gain an array in one release.
+- [`gob_in_an_envelope_cannot_lose_a_cache`](bug-gob-in-an-envelope-cannot-lose-a-cache.md) A gob in an envelope could not lose a cache.
+- [`gob_interface_hides_a_lost_amount`](bug-gob-interface-hides-a-lost-amount.md) An interface in a gob hid a lost amount.
+- [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
+- [`gob_rename_of_the_same_length_loses_an_amount`](bug-gob-rename-of-the-same-length-loses-an-amount.md) A rename in a gob lost the amounts of one size.
+- [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
+- [`gob_state_cannot_drop_a_field`](bug-gob-state-cannot-drop-a-field.md) A gob state could not drop a field as advised.
+- [`gob_state_overruns_from_version_8`](bug-gob-state-overruns-from-version-8.md) A large binary state overran from cluster version 8.
+- [`gob_state_with_derived_field_stops_at_failover`](bug-gob-state-with-derived-field-stops-at-failover.md) A gob state with a derived field stopped after a restart.
+- [`gob_struct_cannot_become_a_pointer`](bug-gob-struct-cannot-become-a-pointer.md) In a binary state, a struct cannot become a pointer.
+- [`grown_gob_hides_a_lost_field`](bug-grown-gob-hides-a-lost-field.md) A gob that grows hides a lost field.
+- [`held_sum_vouches_for_a_stored_zero`](bug-held-sum-vouches-for-a-stored-zero.md) A digest of what fields held let a new default replace a stored zero.
+- [`held_sums_follow_back_pointers`](bug-held-sums-follow-back-pointers.md) The digests of omitted fields followed pointers back.
+- [`hidden_field_passes_for_its_equal`](bug-hidden-field-passes-for-its-equal.md) A hidden field passed for its equal.
+- [`indented_raw_json_overfills_a_turn`](bug-indented-raw-json-overfills-a-turn.md) Indented raw JSON overfilled a turn.
+- [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
+- [`inserted_raw_field_takes_anothers_original`](bug-inserted-raw-field-takes-anothers-original.md) An inserted raw field takes another's value.
+- [`json_state_ranges_over_a_shared_map`](bug-json-state-ranges-over-a-shared-map.md) The checks of a JSON value range over a map that other goroutines write.
+- [`json_union_escapes_its_stamp`](bug-json-union-escapes-its-stamp.md) A union in JSON escaped its stamp.
+- [`large_state_with_clock_member_stops_later`](bug-large-state-with-clock-member-stops-later.md) A large state with a member from the clock stopped later.
+- [`large_union_state_overruns_after_the_upgrade`](bug-large-union-state-overruns-after-the-upgrade.md) A large JSON state with unions overran after the upgrade.
+- [`late_migrate_runs_on_new_actors`](bug-late-migrate-runs-on-new-actors.md) A late migration runs on actors that are already in the new type.
+- [`late_migration_strands_new_actors`](bug-late-migration-strands-new-actors.md) A late migration stopped the actors that were begun without it.
+- [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
+- [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
+- [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hides an omitted nil.
+- [`lock_respells_raw_json`](bug-lock-respells-raw-json.md) Raw JSON behind a lock comes back in another spelling.
+- [`long_list_leaves_a_field_unguarded`](bug-long-list-leaves-a-field-unguarded.md) A long linked list left a field of a binary state unguarded.
+- [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host dropped a newer zero.
+- [`many_union_items_overrun_after_the_upgrade`](bug-many-union-items-overrun-after-the-upgrade.md) A turn that puts many unions overruns after the upgrade.
+- [`marshaler_bars_rollback_of_a_pointer`](bug-marshaler-bars-rollback-of-a-pointer.md) JSON methods barred the roll-back from `*int` to `int`.
+- [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md) A marshaler changes a value's meaning, and no stamp shows it.
+- [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
+- [`marshaler_erases_explicit_zero`](bug-marshaler-erases-explicit-zero.md) A marshaler hid a pointer from the stamps.
+- [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
+- [`moved_state_finds_a_field_empty`](bug-moved-state-finds-a-field-empty.md) A state that had moved to another package found a field empty.
+- [`moved_type_stops_a_binary_state`](bug-moved-type-stops-a-binary-state.md) A type that moved to another package stopped a binary state.
+- [`namesake_hides_a_lost_field`](bug-namesake-hides-a-lost-field.md) A field of the same name hides one that a binary state has lost.
+- [`namesake_tries_regress`](bug-namesake-tries-regress.md) The tries of 66da3db misread, stopped or hung types that were sound.
+- [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
+- [`new_default_replaces_a_stored_zero`](bug-new-default-replaces-a-stored-zero.md) A new default replaced a stored zero.
+- [`new_display_zone_stops_an_encrypted_state`](bug-new-display-zone-stops-an-encrypted-state.md) A new display zone stops an encrypted state.
+- [`nil_element_is_read_as_zero`](bug-nil-element-is-read-as-zero.md) A binary state's nil element was read as zero.
+- [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
+- [`null_is_read_as_empty_struct`](bug-null-is-read-as-empty-struct.md) A nil pointer was read as an empty struct.
+- [`null_rename_reads_as_zero`](bug-null-rename-reads-as-zero.md) An old host read a renamed field that was null as zero.
+- [`old_convert_takes_newer_message`](bug-old-convert-takes-newer-message.md) An old map form swallowed a new field.
+- [`old_host_drops_explicit_null`](bug-old-host-drops-explicit-null.md) An old host dropped an explicit null.
+- [`old_host_erases_a_bit_within_a_gob`](bug-old-host-erases-a-bit-within-a-gob.md) An old host erased a bit within a gob.
+- [`old_host_erases_a_hidden_pointer_to_zero`](bug-old-host-erases-a-hidden-pointer-to-zero.md) An old host erased a hidden pointer to a zero.
+- [`old_host_erases_a_pointer_into_a_table`](bug-old-host-erases-a-pointer-into-a-table.md) An old host erased a pointer into a table.
+- [`old_host_erases_a_times_offset`](bug-old-host-erases-a-times-offset.md) An old host erased the offset of a time.
+- [`old_host_erases_a_zero_at_the_end_of_a_form`](bug-old-host-erases-a-zero-at-the-end-of-a-form.md) An old host erased a zero at the end of a binary form.
+- [`old_host_erases_an_encrypted_field`](bug-old-host-erases-an-encrypted-field.md) An old host erased a field within an encrypted form.
+- [`old_host_erases_an_offset_in_a_plain_gob`](bug-old-host-erases-an-offset-in-a-plain-gob.md) An old host erased an offset in a plain gob.
+- [`old_host_erases_explicit_zero`](bug-old-host-erases-explicit-zero.md) An old host erased an explicit zero.
+- [`old_host_erases_field_of_another_package`](bug-old-host-erases-field-of-another-package.md) An old host erased a field of another package's type.
+- [`old_host_erases_library_value_in_gob`](bug-old-host-erases-library-value-in-gob.md) An old host erased a library's value in a gob state.
+- [`old_host_fills_in_an_unset_field`](bug-old-host-fills-in-an-unset-field.md) An old host filled in a field that was not set.
+- [`old_host_merges_keys_of_a_gob_map`](bug-old-host-merges-keys-of-a-gob-map.md) An old host merged the keys of a gob's map.
+- [`old_host_pads_a_list_and_prunes_a_map`](bug-old-host-pads-a-list-and-prunes-a-map.md) An old host padded a list, and pruned a map.
+- [`old_host_turns_zero_into_nil`](bug-old-host-turns-zero-into-nil.md) A zero that passed through a pointer could not be read again.
+- [`omitted_array_of_nils_is_read_as_zeros`](bug-omitted-array-of-nils-is-read-as-zeros.md) An omitted array of nil pointers was read as zeros.
+- [`omitted_nil_is_read_as_zero`](bug-omitted-nil-is-read-as-zero.md) An omitted nil was read as zero.
+- [`omitted_struct_erases_explicit_zero`](bug-omitted-struct-erases-explicit-zero.md) An omitted struct erases a pointer to zero.
+- [`omitted_text_becomes_year_one`](bug-omitted-text-becomes-year-one.md) An omitted text came back as the year 1.
+- [`omitzero_on_an_optional_stops_its_actor`](bug-omitzero-on-an-optional-stops-its-actor.md) To take `omitzero` off an optional stopped its actor.
+- [`open_request_is_converted_twice`](bug-open-request-is-converted-twice.md) An open call's request was converted twice.
+- [`owed_migrate_is_passed_over`](bug-owed-migrate-is-passed-over.md) A migration that was owed was passed over.
+- [`pointer_into_a_table_passes_for_a_new_field`](bug-pointer-into-a-table-passes-for-a-new-field.md) A pointer into a table passed for a new field.
+- [`raw_message_changes`](bug-raw-message-changes.md) A `json.RawMessage` came back as other bytes.
+- [`raw_message_hides_binary_field`](bug-raw-message-hides-binary-field.md) A `json.RawMessage` switched off its neighbours' digests.
+- [`renamed_field_escapes_its_digests`](bug-renamed-field-escapes-its-digests.md) A renamed field of a binary state escaped its digests.
+- [`renamed_fields_are_refused`](bug-renamed-fields-are-refused.md) A nil was refused, since any of two fields might have had it.
+- [`renamed_kind_loses_its_nils`](bug-renamed-kind-loses-its-nils.md) A union's kind lost its nils when it was renamed.
+- [`renumbered_enum_changes_an_omitted_zero`](bug-renumbered-enum-changes-an-omitted-zero.md) A renumbered enum changed the meaning of an omitted zero.
+- [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
+- [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
+- [`rollback_of_an_array_of_pointers_waits`](bug-rollback-of-an-array-of-pointers-waits.md) The rollback of an array of pointers waits.
+- [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
+- [`runtime_upgrade_stops_a_working_program`](bug-runtime-upgrade-stops-a-working-program.md) An upgrade of the runtime stopped a program that had not changed.
+- [`save_enters_a_table_behind_a_lock`](bug-save-enters-a-table-behind-a-lock.md) A save entered a table behind a lock.
+- [`save_enters_an_embedded_table`](bug-save-enters-an-embedded-table.md) A save entered an embedded table.
+- [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
+- [`saved_floats_stop_their_actor`](bug-saved-floats-stop-their-actor.md) A state of tiny floats could be saved and never read.
+- [`second_digests_range_over_a_shared_map`](bug-second-digests-range-over-a-shared-map.md) The second digests ranged over a map that other goroutines write.
+- [`set_reorders_a_list`](bug-set-reorders-a-list.md) A set that is written in any order reorders another release's list.
+- [`shared_default_hides_a_stored_map`](bug-shared-default-hides-a-stored-map.md) A shared default hid a stored map.
+- [`shared_default_passes_for_a_map_of_its_size`](bug-shared-default-passes-for-a-map-of-its-size.md) A shared default passed for a map of its size.
+- [`shifted_reader_moves_an_address`](bug-shifted-reader-moves-an-address.md) A shifted reader moved an address without a text.
+- [`small_map_with_clock_member_stops_actor`](bug-small-map-with-clock-member-stops-actor.md) A small map with a member from the clock stopped its actor.
+- [`sound_changes_are_newly_refused`](bug-sound-changes-are-newly-refused.md) A sound change is refused, since a fix for a loss.
+- [`stamps_and_scopes_outgrow_a_turn`](bug-stamps-and-scopes-outgrow-a-turn.md) Stamps and scopes both counted on the same room.
+- [`stored_field_passes_for_derived`](bug-stored-field-passes-for-derived.md) A stored field passed for a derived one.
+- [`stored_time_passes_for_the_clock`](bug-stored-time-passes-for-the-clock.md) A stored time passed for the clock.
+- [`table_without_a_map_is_walked`](bug-table-without-a-map-is-walked.md) A table without a map is walked.
+- [`text_read_as_quoted_number_loses_its_zeros`](bug-text-read-as-quoted-number-loses-its-zeros.md) A text that was read as a quoted number lost its zeros.
+- [`time_loses_its_offset`](bug-time-loses-its-offset.md) A time lost its offset.
+- [`traded_pointers_pass_for_a_rename`](bug-traded-pointers-pass-for-a-rename.md) Two fields that trade a pointer pass for renamed ones.
+- [`tuple_that_ends_in_zero_is_refused`](bug-tuple-that-ends-in-zero-is-refused.md) A tuple that ended in zero was refused.
+- [`unmarked_string_is_retyped`](bug-unmarked-string-is-retyped.md) A string with no mark is still misread after a change to `[]byte`.
+- [`unmarshaler_only`](bug-unmarshaler-only.md) A type with only an unmarshaler changed stored values in silence.
+- [`unsaved_field_stops_its_actor`](bug-unsaved-field-stops-its-actor.md) A change to a field that is never stored stopped its actor.
+- [`unstamped_value_is_misread`](bug-unstamped-value-is-misread.md) A value without a stamp can still be misread.
+- [`unstored_nil_stops_a_deploy`](bug-unstored-nil-stops-a-deploy.md) A nil that is not stored stops a deploy.
+- [`unstored_table_stops_a_deploy`](bug-unstored-table-stops-a-deploy.md) A table that is not stored stopped a deploy.
+- [`widened_uint8_list_stops_its_actor`](bug-widened-uint8-list-stops-its-actor.md) A list of uint8 cannot be widened.
+- [`wire_struct_hides_a_retype`](bug-wire-struct-hides-a-retype.md) A marshaler's second struct hides a retyped field.
+- [`zero_struct_is_refused`](bug-zero-struct-is-refused.md) A struct that reads as zero is refused beneath JSON methods.
+
+### Superseded: a receiver's guesses at repeated mail
+
+Stubs, tallies and trails are deleted. A recovered shard scans for what it has forgotten ([199](199-a-scan-for-forgotten-mail.md)).
+
+- [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
+- [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
+- [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
+- [`recovery_mistakes_kept_mail`](bug-recovery-mistakes-kept-mail.md) Mail of a kept turn passed for the mail of a lost one.
+- [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
+- [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
+- [`recovery_repeats_mail_behind_made_up_keys`](bug-recovery-repeats-mail-behind-made-up-keys.md) After a forced recovery, mail by way of an actor with a made-up key was applied twice.
+- [`recovery_repeats_mail_of_a_dropped_hop`](bug-recovery-repeats-mail-of-a-dropped-hop.md) After a forced recovery, mail through three actors with made-up keys was applied twice.
+- [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
+- [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
+- [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
+- [`restore_parks_reused_id`](bug-restore-parks-reused-id.md) After a restore, the mail of an id that was used again was parked.
+- [`restore_parks_sound_mail`](bug-restore-parks-sound-mail.md) After a plain restore, sound mail was parked.
+- [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
+
+### Superseded: rivals, and going back by a vouch
+
+Every recovery founds a history, and going back to old folders is a recovery ([194](194-every-recovery-founds-a-history.md)). Tokens go by the date ([195](195-tokens-by-the-date.md)).
+
+- [`abandoned_recovery_takes_a_cluster_that_shrank_again`](bug-abandoned-recovery-takes-a-cluster-that-shrank-again.md) An abandoned recovery takes a cluster that has grown and shrunk again.
+- [`abandoned_recovery_takes_the_cluster_back`](bug-abandoned-recovery-takes-the-cluster-back.md) A recovery that was abandoned takes the cluster back.
+- [`disk_is_deleted_across_an_old_vouch`](bug-disk-is-deleted-across-an-old-vouch.md) A damaged disk was deleted for its room, though it had turns that a vouch had given up.
+- [`given_up_nodes_serve_after_meeting_the_recovery`](bug-given-up-nodes-serve-after-meeting-the-recovery.md) Nodes that were given up served again, after they had met the recovery.
+- [`given_up_nodes_that_wake_stop_a_sound_recovery`](bug-given-up-nodes-that-wake-stop-a-sound-recovery.md) Nodes that were given up stopped a sound recovery when they woke.
+- [`given_up_pair_serves_beside_the_cluster`](bug-given-up-pair-serves-beside-the-cluster.md) Two nodes that were given up served beside the recovered cluster.
+- [`given_up_table_returns_after_a_vouch`](bug-given-up-table-returns-after-a-vouch.md) After a vouch, a node that returned brought back the table that was given up.
+- [`majority_side_recovery_is_no_rival`](bug-majority-side-recovery-is-no-rival.md) If both sides of an uneven cut are recovered, the smaller one wins.
+- [`missed_removal_passes_for_another_recovery`](bug-missed-removal-passes-for-another-recovery.md) A missed removal passed for another recovery.
+- [`needless_vouch_spoils_a_first_return`](bug-needless-vouch-spoils-a-first-return.md) A vouch in the history that was given up spoilt the next.
+- [`newcomer_follows_a_rival_without_a_quorum`](bug-newcomer-follows-a-rival-without-a-quorum.md) An empty node waited for a rival that could admit nobody.
+- [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
+- [`old_disk_is_superseded_across_a_vouch`](bug-old-disk-is-superseded-across-a-vouch.md) Before version 8, a disk with the only copy of some turns was marked as superseded.
+- [`one_death_hands_the_cluster_to_an_abandoned_recovery`](bug-one-death-hands-the-cluster-to-an-abandoned-recovery.md) One death hands the cluster to an abandoned recovery.
+- [`recover_tokens_above`](bug-recover-tokens-above.md) `recover --tokens-above` missed some shards, and outran a later restore.
+- [`recovered_on_both_sides`](bug-recovered-on-both-sides.md) Two sides that were both recovered served two histories after the heal.
+- [`recovery_takes_a_damaged_rivals_replica`](bug-recovery-takes-a-damaged-rivals-replica.md) A recovery took the replica of a rival's damaged disk.
+- [`recovery_takes_a_rivals_set_aside_disk`](bug-recovery-takes-a-rivals-set-aside-disk.md) A recovery took a rival's set-aside disk by two other ways.
+- [`recovery_takes_an_older_rivals_replica`](bug-recovery-takes-an-older-rivals-replica.md) A recovery restarted a shard from an abandoned history.
+- [`removed_node_recovers_a_second_cluster`](bug-removed-node-recovers-a-second-cluster.md) A removed node was recovered into a second cluster, which served for ever.
+- [`restarted_node_waits_for_a_table_that_it_refuses`](bug-restarted-node-waits-for-a-table-that-it-refuses.md) A node that restarted waited for a table that it refused.
+- [`rival_answers_at_every_boot`](bug-rival-answers-at-every-boot.md) A rival of one node answered for a moment at every boot.
+- [`rival_table_comes_by_a_node_with_two_seats`](bug-rival-table-comes-by-a-node-with-two-seats.md) One recovered side took the other's table, and deleted its own replicas.
+- [`rivals_set_aside_disk_is_superseded`](bug-rivals-set-aside-disk-is-superseded.md) A rival's set-aside disk was called no longer needed, and deleted.
+- [`rivals_that_seat_each_other_both_serve`](bug-rivals-that-seat-each-other-both-serve.md) Two recovered sides went on serving if each had left a seat to a node of the other.
+- [`second_recovery_repeats_tokens`](bug-second-recovery-repeats-tokens.md) A second forced recovery gave out the tokens of the first.
+- [`twice_recovered_node_takes_the_cluster_back`](bug-twice-recovered-node-takes-the-cluster-back.md) A node that had been recovered twice took a cluster back to its own history.
+- [`unforced_recovery_escapes_the_set_aside_check`](bug-unforced-recovery-escapes-the-set-aside-check.md) A recovery took the set-aside disk of one that had restarted only shards.
+- [`unreadable_table_lets_a_rivals_disk_count`](bug-unreadable-table-lets-a-rivals-disk-count.md) A bad block in its table lets an abandoned recovery's disk count.
+
+### Superseded: guesses at a call's key
+
+The program names its calls ([196](196-naming-calls.md)), and none leaves after lost turns until it is released ([197](197-holding-and-ending-calls.md)). A call with no name still has the key that these describe.
+
+- [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
+- [`generated_key_pays_twice`](bug-generated-key-pays-twice.md) After a restore, a call from an actor with a made-up key was paid twice.
+- [`polling_before_a_call_pays_twice`](bug-polling-before-a-call-pays-twice.md) After a restore, a call that came after polling was paid twice.
+- [`raw_json_changes_call_key`](bug-raw-json-changes-call-key.md) Raw JSON that now comes back exactly can change a call's key.
+- [`restore_across_a_deploy_pays_twice`](bug-restore-across-a-deploy-pays-twice.md) After a restore, another release gives a call a second key.
+- [`restore_changes_request`](bug-restore-changes-request.md) After a restore, a message that finds another state makes a second call.
+- [`restore_mismatches_calls`](bug-restore-mismatches-calls.md) After a restore, a beat or one of several like messages paid twice.
+- [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
+- [`restore_repeats_beats`](bug-restore-repeats-beats.md) After a restore, later beats are taken for the ones that were lost.
+- [`timer_name_pays_twice`](bug-timer-name-pays-twice.md) After a restore, a call behind a timer with a made-up name was paid twice.
+
+### Superseded: others
+
+- [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox. Superseded by [198](198-providers-are-not-rehearsed.md).
+- [`empty_disk_behind_a_cut_halts_the_upgrade`](bug-empty-disk-behind-a-cut-halts-the-upgrade.md) An empty disk behind a cut link halted the upgrade. Superseded by [190](190-one-planned-stop.md).
+- [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade. Superseded by [190](190-one-planned-stop.md).
+- [`old_cluster_loses_more_than_planned`](bug-old-cluster-loses-more-than-planned.md) Below cluster version 7 a recovery lost more than its plan said. Superseded by [190](190-one-planned-stop.md).
+- [`rehearsal_reaches_a_service`](bug-rehearsal-reaches-a-service.md) A provider's rehearsal can reach its service. Superseded by [198](198-providers-are-not-rehearsed.md).
+- [`sandbox_lacks_service`](bug-sandbox-lacks-service.md) Two kills parked all calls of a sound service for good. Superseded by [198](198-providers-are-not-rehearsed.md).
+- [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox. Superseded by [198](198-providers-are-not-rehearsed.md).
+- [`tiny_repeats_starve_other_tokens`](bug-tiny-repeats-starve-other-tokens.md) Tiny repeats of a large body starved other tokens. Superseded by [185](185-redeliveries-by-digest.md).
+- [`typed_read_zeroes_a_moved_field`](bug-typed-read-zeroes-a-moved-field.md) A typed read gives 0 for a field that has moved, or a renamed optional one. Superseded by [186](186-typed-reads-ask-the-node.md).
+- [`upgraded_client_gets_409`](bug-upgraded-client-gets-409.md) An upgraded client got 409 for a redelivery. Superseded by [185](185-redeliveries-by-digest.md).
+- [`zero_field_in_a_long_list_gets_409`](bug-zero-field-in-a-long-list-gets-409.md) A zero field in a long list got 409. Superseded by [185](185-redeliveries-by-digest.md).
