@@ -57,3 +57,8 @@ Compression would have found much of that. What parting always saves is those 11
 | Saturated | 124, 125, 154 | 127, 142, 137 | 111, 106, 158 |
 
 At a fixed rate no difference shows. Saturated, parting was a tenth or more cheaper in the two quiet rounds, and not in the third. The last two columns have all else that version 11 changes.
+
+## Large values stay whole
+
+Parting a value copies it, and so does joining. A turn of an 8 MiB state thus held up to two copies that nothing had reserved, and `TestLargestTurns` once saw
+262 MiB on a node of 256. Values over 16 KiB now keep their schema. Their slice still gets its row, since a census finds values by that.

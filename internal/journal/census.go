@@ -126,6 +126,9 @@ func (c *census) row(key, value []byte) (err error) {
 	}
 	eachSlot(m, func(s slot) {
 		ref := app.RefOf(*s.data)
+		if whole := app.SchemaOf(*s.data); whole != nil {
+			ref = SchemaRef(whole)
+		}
 		if ref == nil && !isOld(m, s) || !c.wants(ref) || err != nil {
 			return
 		}

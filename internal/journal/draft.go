@@ -110,7 +110,7 @@ func (d *Draft) Append(done func(error)) {
 	a, s := d.actor, d.actor.s
 	a.position, a.state = ident.Position(d.turn.Position), d.state
 	if !d.turn.KeepsState {
-		a.parted = true
+		a.parted = len(d.state.Data) <= maxParted
 	}
 	if !d.turn.Headless {
 		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false

@@ -122,6 +122,10 @@ func (s *Session) join(slice ident.Slice, m codec.Message) (err error) {
 	return err
 }
 
+// maxParted is the largest value that is parted. To part or join one is to copy it, which for a
+// larger one would cost memory that no turn or read has reserved, and save next to nothing.
+const maxParted = 16 << 10
+
 // parted returns a value as a row has it, and notes that the draft needs its schema.
 func (d *Draft) parted(data []byte) (_ []byte, changed bool) {
 	whole := app.SchemaOf(data)
@@ -131,6 +135,9 @@ func (d *Draft) parted(data []byte) (_ []byte, changed bool) {
 	known := d.actor.s.internSchema(whole)
 	if !slices.Contains(d.schemas, known) {
 		d.schemas = append(d.schemas, known)
+	}
+	if len(data) > maxParted {
+		return data, false // its slice has the schema all the same, since a census finds values by that
 	}
 	return app.Part(data, known.ref), true
 }

@@ -65,6 +65,30 @@ func (w world) wantSchemasInPlace() {
 	}
 }
 
+// Each state but the first travels as a delta from the one before, whose stored bytes it must know.
+func TestStateGrowsAndShrinksPastTheSizeThatIsParted(t *testing.T) {
+	inWorld(t, 3, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], week)
+		box := ident.Actor{Type: "shipment", Key: "large"}
+		actor := w.activate(s, box)
+		for i, kib := range []int{17, 15, 17, 18, 15, 14, 17} {
+			state := valueOf("a", strings.Repeat("crate", kib<<10/5))
+			w.Must(<-w.begin(actor, &journal.Turn{Record: &pb.Record{Timer: "none"}, Output: app.Output{State: app.State{Version: 1, Data: state}}}))
+			_, read, err := s.Read(t.Context(), box)
+			if w.Must(err); !bytes.Equal(read.Data, state) {
+				t.Fatalf("state %d has changed", i)
+			}
+			found, _, err := s.Census(t.Context(), ident.Range{Start: box.Slice(), End: box.Slice() + 1}, [][]byte{journal.SchemaRef(app.SchemaOf(state))})
+			if w.Must(err); len(found.Counts) != 1 || found.Counts[0].Count != 1 {
+				t.Fatalf("a census of state %d has %d counts", i, len(found.Counts))
+			}
+			if i%3 == 2 {
+				actor = w.activate(s, box)
+			}
+		}
+	})
+}
+
 func TestSchemaIsStoredOnceInASliceAndInAnEntry(t *testing.T) {
 	inWorld(t, 3, func(t *testing.T, w world) {
 		s, log := w.host(w.Nodes[0], week)
