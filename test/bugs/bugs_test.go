@@ -63,19 +63,40 @@ func TestEveryMarkedTestIsListed(t *testing.T) {
 // A known issue names each of its bugs by a link to a test of it.
 var issueLink = regexp.MustCompile("\\[`([a-z0-9_]+)`\\]\\(([^)]+)\\)")
 
+// byKind parts the open bugs from the limits of the fault model.
+func byKind(t *testing.T) (open, limits []bug) {
+	all := listed(t)
+	limits, err := parse(read(t, "test/bugs/open/limits.txt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	isLimit := func(b bug) bool { return slices.ContainsFunc(limits, func(l bug) bool { return l.file == b.file }) }
+	return slices.DeleteFunc(all, isLimit), limits
+}
+
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
-	bugs := listed(t)
-	section := read(t, "docs/known-issues.md")
+	open, _ := byKind(t)
+	wantTold(t, "docs/known-issues.md", read(t, "docs/known-issues.md"), open)
+}
+
+func TestTheFaultModelHasTheLimits(t *testing.T) {
+	_, limits := byKind(t)
+	_, section, _ := strings.Cut(read(t, "docs/guarantees.md"), "\n## The fault model\n")
+	wantTold(t, "docs/guarantees.md", section, limits)
+}
+
+func wantTold(t *testing.T, page, text string, bugs []bug) {
+	t.Helper()
 	told := map[string]bool{}
-	for _, link := range issueLink.FindAllStringSubmatch(section, -1) {
+	for _, link := range issueLink.FindAllStringSubmatch(text, -1) {
 		told[link[1]] = true
 		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == link[1] && "../"+b.file == link[2] }) {
-			t.Errorf("docs/known-issues.md has %s, and %s has no such line", link[0], listFile)
+			t.Errorf("%s has %s, and %s has no such line for that page", page, link[0], listFile)
 		}
 	}
 	for _, b := range bugs {
 		if !told[b.name] {
-			t.Errorf("docs/known-issues.md lacks [`%s`](../%s)", b.name, b.file)
+			t.Errorf("%s lacks [`%s`](../%s)", page, b.name, b.file)
 		}
 	}
 }
