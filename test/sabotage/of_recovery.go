@@ -81,6 +81,27 @@ var _ = guard([]safeguard{
 		unseen: inItsOwnTest,
 	},
 	{
+		name: "tokens: a chosen side begins above its rivals",
+		file: "internal/cluster/recovery/plan.go",
+		find: "known = max(known, h.TokenFloor)", put: "if !BROKEN { known = max(known, h.TokenFloor) }",
+		pkg: "test/memcluster", test: "TestChosenSideHasTokensAboveItsRivals",
+		unseen: inItsOwnTest,
+	},
+	{
+		name: "tokens: rivals with one floor begin apart",
+		file: "internal/cluster/recovery/tokens.go",
+		find: "return floor + ident.Token(id", put: "if BROKEN { return floor }; return floor + ident.Token(id",
+		pkg: "test/memcluster", test: "TestRivalsWithOneFloorShareNoToken",
+		unseen: inItsOwnTest,
+	},
+	{
+		name: "tokens: a read's count of recoveries goes by the floor",
+		file: "internal/cluster/recovery/tokens.go",
+		find: "if epoch == 0 ||", put: "if BROKEN || epoch == 0 ||",
+		pkg: "test/memcluster", test: "TestWatchAfterARivalsReadExpires",
+		unseen: inItsOwnTest,
+	},
+	{
 		name: "reboot: a disk is trusted on the setting only if it is on",
 		file: "internal/cluster/witness/evidence.go",
 		find: "return t.DisksNeverRestored &&", put: "return (BROKEN || t.DisksNeverRestored) &&",

@@ -160,7 +160,7 @@ type Ack struct {
 type State struct {
 	Position ident.Position  `json:"position"`
 	State    json.RawMessage `json:"state"`
-	// Recoveries counts the forced recoveries and restores of the actor's shard. Each may give positions out again.
+	// Recoveries is zero until the actor's shard is recovered by force or restored, which may give positions out again. It rises with each, by any amount.
 	Recoveries uint32 `json:"recoveries,omitempty"`
 }
 

@@ -13,6 +13,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -171,7 +172,9 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if charter.Backup == "" {
 		charter.Ancestor = cluster.ScopedLineage()
 	}
-	charter.History = d.drawHistory()
+	if charter.History = d.drawHistory(); charter.TokenFloor != 0 {
+		charter.TokenFloor = recovery.Stagger(charter.TokenFloor, charter.History)
+	}
 	if t, err = placement.Found(cluster, version, founders, charter); err != nil {
 		return nil, api.Errorf(api.CodeConflict, "%v", err)
 	}

@@ -260,14 +260,17 @@ func decodeHistories(ids []uint64) []ident.History {
 
 func encodeMeetings(m recovery.Meetings) *pb.Greeting {
 	encode := func(h recovery.History) *pb.History {
-		return &pb.History{Id: uint64(h.ID), Ancestors: encodeHistories(h.Ancestors), Rivals: encodeHistories(h.Rivals)}
+		return &pb.History{Id: uint64(h.ID), Ancestors: encodeHistories(h.Ancestors), Rivals: encodeHistories(h.Rivals), TokenFloor: uint64(h.TokenFloor)}
 	}
 	return &pb.Greeting{Own: encode(m.Own), Met: mapped(m.Met, encode)}
 }
 
 func decodeMeetings(g *pb.Greeting) recovery.Meetings {
 	decode := func(h *pb.History) recovery.History {
-		return recovery.History{ID: ident.History(h.GetId()), Ancestors: decodeHistories(h.GetAncestors()), Rivals: decodeHistories(h.GetRivals())}
+		return recovery.History{
+			ID: ident.History(h.GetId()), Ancestors: decodeHistories(h.GetAncestors()), Rivals: decodeHistories(h.GetRivals()),
+			TokenFloor: ident.Token(h.GetTokenFloor()),
+		}
 	}
 	return recovery.Meetings{Own: decode(g.GetOwn()), Met: mapped(g.GetMet(), decode)}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 )
 
 // maxListed bounds the lists in a status or an error.
@@ -214,13 +215,13 @@ func (d *Directory) Placement(a ident.Actor) (api.Placement, error) {
 	return placementOf(t, t.Locate(a.Slice()), d.members.View()), nil
 }
 
-// Recoveries counts the forced recoveries and restores of an actor's shard that this node has heard of.
+// Recoveries is the [recovery.Count] of an actor's shard, as far as this node has heard.
 func (d *Directory) Recoveries(a ident.Actor) uint32 {
 	t, err := d.enrolled()
 	if err != nil {
 		return 0
 	}
-	return t.Locate(a.Slice()).Epoch
+	return recovery.Count(t.Locate(a.Slice()).Epoch, t.Descent.TokenFloor)
 }
 
 func placementOf(t *placement.Table, s *placement.Shard, view *membership.View) api.Placement {

@@ -23,11 +23,13 @@ type History struct {
 	Ancestors []ident.History
 	// Rivals are the others, of which it has no turn.
 	Rivals []ident.History
+	// TokenFloor is where its tokens began. Those of a history that gives it up begin above them.
+	TokenFloor ident.Token
 }
 
 // HistoryOf is the history that a table belongs to.
 func HistoryOf(t *placement.Table) History {
-	return History{t.History, t.Descent.Ancestors, t.Descent.Rivals}
+	return History{t.History, t.Descent.Ancestors, t.Descent.Rivals, t.Descent.TokenFloor}
 }
 
 // Continues reports whether id is this history or an ancestor. Zero, which is from before there were ids, is an ancestor of all.

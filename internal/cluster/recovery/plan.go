@@ -48,6 +48,9 @@ func (s *Survey) Plan(request api.Recover, now time.Time) (*Plan, error) {
 		return nil, conflict("%s has no seat in the cluster; ask a node that has", s.Coordinator.Name)
 	}
 	known := max(t.Descent.TokenFloor, request.TokensAbove)
+	for _, h := range s.Met {
+		known = max(known, h.TokenFloor)
+	}
 	for _, shard := range p.Next.Shards {
 		known = max(known, ident.Token(shard.Epoch+1)*api.TokensPerRecovery)
 	}
@@ -61,7 +64,7 @@ func conflict(format string, args ...any) error { return api.Errorf(api.CodeConf
 // Found puts the settings of the plan's history, which has that id, among its rows. They are written together.
 func (p *Plan) Found(id ident.History) {
 	next, settings := p.successor(id), p.Next.Settings
-	settings.History, settings.Descent = id, placement.Descent{Ancestors: next.Ancestors, Rivals: next.Rivals, TokenFloor: p.floor}
+	settings.History, settings.Descent = id, placement.Descent{Ancestors: next.Ancestors, Rivals: next.Rivals, TokenFloor: Stagger(p.floor, id)}
 	p.Rows.Settings = &settings
 }
 

@@ -1296,6 +1296,7 @@ type History struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Ancestors     []uint64               `protobuf:"fixed64,2,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Rivals        []uint64               `protobuf:"fixed64,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	TokenFloor    uint64                 `protobuf:"varint,4,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1350,13 @@ func (x *History) GetRivals() []uint64 {
 		return x.Rivals
 	}
 	return nil
+}
+
+func (x *History) GetTokenFloor() uint64 {
+	if x != nil {
+		return x.TokenFloor
+	}
+	return 0
 }
 
 // SetAsideStore is one that has replicas to offer, and that no operator has let count.
@@ -2466,11 +2474,13 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x1b\x10\x1c\"h\n" +
 	"\bGreeting\x12-\n" +
 	"\x03own\x18\x01 \x01(\v2\x1b.keelhaul.directory.HistoryR\x03own\x12-\n" +
-	"\x03met\x18\x02 \x03(\v2\x1b.keelhaul.directory.HistoryR\x03met\"O\n" +
+	"\x03met\x18\x02 \x03(\v2\x1b.keelhaul.directory.HistoryR\x03met\"p\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tancestors\x18\x02 \x03(\x06R\tancestors\x12\x16\n" +
-	"\x06rivals\x18\x03 \x03(\x06R\x06rivals\"[\n" +
+	"\x06rivals\x18\x03 \x03(\x06R\x06rivals\x12\x1f\n" +
+	"\vtoken_floor\x18\x04 \x01(\x04R\n" +
+	"tokenFloor\"[\n" +
 	"\rSetAsideStore\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x1c\n" +

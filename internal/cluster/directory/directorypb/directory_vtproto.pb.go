@@ -1258,6 +1258,11 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenFloor))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Rivals) > 0 {
 		for iNdEx := len(m.Rivals) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2776,6 +2781,9 @@ func (m *History) SizeVT() (n int) {
 	}
 	if len(m.Rivals) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Rivals)*8)) + len(m.Rivals)*8
+	}
+	if m.TokenFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6099,6 +6107,25 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rivals", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFloor", wireType)
+			}
+			m.TokenFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11326,6 +11353,25 @@ func (m *History) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rivals", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFloor", wireType)
+			}
+			m.TokenFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
