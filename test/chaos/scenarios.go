@@ -171,11 +171,25 @@ func (s *stage) waitsFor(n *cluster.Node, away *fault) {
 	wait := s.begin("no-witness", func() error { return nil }, n)
 	outage(wait)
 	s.sleep(4*time.Second, 5*time.Second)
-	if err := n.Get(s.ctx, "/readyz", nil); err == nil || !strings.Contains(err.Error(), away.Nodes[0]) {
-		s.try(fmt.Errorf("%s should be waiting for %s, and says: %v", n.Name, away.Nodes[0], err))
+	if why := s.whyWaiting(n); !strings.Contains(why, away.Nodes[0]) {
+		s.try(fmt.Errorf("%s should be waiting for %s, and says %q", n.Name, away.Nodes[0], why))
 	}
 	away.end()
 	wait.end()
+}
+
+// whyWaiting is what a rebooted node's /readyz says of its wait, if anything. On three nodes it must not be ready.
+// On more it may be, for the shards that it has no part in.
+func (s *stage) whyWaiting(n *cluster.Node) string {
+	var ready struct {
+		AwaitsVouch string `json:"awaits_vouch"`
+	}
+	if err := n.Get(s.ctx, "/readyz", &ready); err != nil {
+		return err.Error()
+	} else if len(s.Nodes) == 3 {
+		return ""
+	}
+	return ready.AwaitsVouch
 }
 
 func pauseAll(s *stage) {
@@ -300,7 +314,7 @@ func vouch(s *stage) {
 	wait := s.begin("no-witness", func() error { return s.journal[1].Post(s.ctx, "/v1/cluster/vouch", struct{}{}, nil) }, s.journal[1])
 	wait.Outage, wait.Detail = true, "until an operator vouches for its disk"
 	s.sleep(3*time.Second, 5*time.Second)
-	if s.journal[1].Get(s.ctx, "/readyz", nil) == nil {
+	if s.whyWaiting(s.journal[1]) == "" {
 		s.try(fmt.Errorf("%s trusted its disk on the word of one peer", s.journal[1].Name))
 	}
 	wait.end()
