@@ -15,6 +15,9 @@ import (
 // A call ends without its service's answer in two steps. Its Stop is committed, which keeps further
 // attempts from beginning. Then, once none is under way, the Stop becomes its result.
 
+// answeredByOperator stands beside the values of [app.Why] in the metrics.
+const answeredByOperator = "answered_by_operator"
+
 // errLater has an ending looked at again.
 var errLater = errors.New("the call cannot end yet")
 
@@ -51,7 +54,7 @@ func endingJob(due journal.Firing) *job {
 func (a *activation) conclude(j *job, call *pb.Timer) error {
 	sh := a.shard
 	result := app.Result{Ending: app.Ending(call.Call.Stop.Ending), Data: call.Call.Stop.Data}
-	how := "answered_by_operator"
+	how := answeredByOperator
 	if result.Ending == app.Unanswered {
 		none := app.NoAnswerOf(result.Data)
 		none.MayHaveActed, none.LastError = sh.mayHaveActed(call), call.Call.LastError

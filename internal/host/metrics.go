@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -86,6 +87,9 @@ func newMetrics(h *Host) metrics {
 	for name := range h.Services {
 		for _, outcome := range endings {
 			m.attempts.WithLabelValues(name, outcome) // Prometheus misses the first rise of a series that is new
+		}
+		for _, why := range []app.Why{app.PastDeadline, app.Cancelled, app.GaveUp, app.Skipped, answeredByOperator} {
+			m.callsEnded.WithLabelValues(name, string(why))
 		}
 		for _, why := range []string{"deadline", "cancelled", "gave_up", "skipped", "answered_by_operator"} {
 			m.callsEnded.WithLabelValues(name, why)
