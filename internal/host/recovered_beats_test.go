@@ -1,11 +1,14 @@
 package host_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // A meter counts beats: those of its own timer, or those that it is told of.
@@ -77,4 +80,28 @@ func TestSumOfLostBeatsComesRightIfItIsLeftParked(t *testing.T) {
 		s.wantParked(1)
 		time.Sleep(4*meterInterval + meterInterval/2)
 	})
+}
+
+// The message for three beats is a repeat and nothing else, so the operator skips it: before the fourth beat, around it, or later.
+func TestSkipOfASumOfBeatsLosesNoLaterOne(t *testing.T) {
+	for after := time.Second; after < 2*meterInterval; after += time.Second {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			afterLostBeats(t, true, func(s *shards) {
+				time.Sleep(after)
+				var err error
+				s.retry(func() error { // the sender's answer may be lost
+					if err = s.unpark(s.wantParked(1)[0], true).err; api.HasCode(err, api.CodeConflict) {
+						return nil
+					}
+					return err
+				})
+				if after == time.Second && err != nil {
+					s.t.Errorf("before any later beat, the skip gave %v", err)
+				}
+				time.Sleep(6*meterInterval - after)
+				s.forgotten(pb.ScanQuestion_FORGET) // after a skip, the later beats wait for this
+				time.Sleep(meterInterval + meterInterval/2)
+			})
+		})
+	}
 }

@@ -8,4 +8,18 @@ var _ = guard([]safeguard{
 		pkg: "internal/host", test: "TestReleaseOfMailDoesNotOutlastItsRecovery",
 		unseen: noForcedRecovery,
 	},
+	{
+		name: "a sum of beats is not skipped once a later beat is dropped",
+		file: "internal/journal/sums.go",
+		find: "if m.Emptied == rootAndName(sum) {", put: "if !BROKEN && m.Emptied == rootAndName(sum) {",
+		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
+		unseen: noForcedRecovery,
+	},
+	{
+		name: "no beat is dropped once a sum may be skipped",
+		file: "internal/journal/sums.go",
+		find: "return f.NoteDecided(r, []*pb.Mail{sum})", put: "if BROKEN { return nil }; return f.NoteDecided(r, []*pb.Mail{sum})",
+		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
+		unseen: noForcedRecovery,
+	},
 })

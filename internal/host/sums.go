@@ -1,0 +1,45 @@
+package host
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// unpark carries out an operator's order. The skip of a sum of beats comes back undone,
+// and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
+func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
+	sh.accept(a, admission.Promised, &job{order: o, done: func(ack api.Ack, err error) {
+		if err != nil || o.sum == nil {
+			done(ack, err)
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(sh.session.Context(), api.DefaultTimeout)
+			defer cancel()
+			from, _ := ident.ParseActor(o.sum.From)
+			if _, err := sh.scan.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{o.sum}}); err != nil {
+				done(api.Ack{}, err)
+			} else {
+				sh.unpark(a, &order{id: o.id, skip: true, allowed: true}, done)
+			}
+		}()
+	}})
+}
+
+// allowSkip is the sender's part.
+func (s *scan) allowSkip(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+	forgotten := s.forgotten.Load()
+	if forgotten == nil || len(q.Pairs) != 1 {
+		return nil, journal.ErrScanning
+	}
+	err := forgotten.AllowSkip(q.Pairs[0])
+	if err == journal.ErrEnded {
+		err = ErrNotHost
+	}
+	return new(pb.ScanAnswer), err
+}

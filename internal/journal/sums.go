@@ -1,0 +1,47 @@
+package journal
+
+import (
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// After a recovery, a timer's lost beats fire as one. A message for their sum equals none on the list, and is parked. Later beats
+// do equal those, and are dropped in their place, until the list is empty and the sum is applied. An operator may instead skip
+// the sum as their repeat. Either comes out right, but both would lose the later beats. So whichever begins first bars the other.
+
+var errSumNeeded = api.Errorf(api.CodeConflict, "that message comes of several beats, and later beats have been dropped in place of those that it repeats, so a skip would lose them; "+
+	"leave it parked until `keelhaul mail` lists no more of its sender's, or if no more beats will come, retry it and take back what is still listed")
+
+func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), listedRoot(m))[0] }
+
+// AllowSkip returns nil once no later beat can be dropped in place of those that a parked sum stands for.
+func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
+	f.striking.Lock()
+	defer f.striking.Unlock()
+	from, _ := ident.ParseActor(parked.From)
+	to, _ := ident.ParseActor(parked.To)
+	var count pb.Count
+	if _, err := f.s.get(ownerOf(from).key(kindSent, nil, []byte(parked.To)), &count); err != nil {
+		return f.s.checked(err)
+	}
+	r := Route{From: from, To: to, Topic: Topic(count.Topic)}
+	number := parked.Number - f.Series(r)
+	run, _, err := f.s.Outbox(r, number, 1, 0)
+	if err != nil || len(run) == 0 || run[0].Number != number {
+		return err // a further recovery has forgotten it, so it is on the list itself
+	}
+	sum := run[0]
+	for len(run) > 0 { // what is dropped waits behind it, emptied
+		for _, m := range run {
+			if m.Emptied == rootAndName(sum) {
+				return errSumNeeded
+			}
+		}
+		if run, _, err = f.s.Outbox(r, run[len(run)-1].Number+1, MaxMails, runBytes); err != nil {
+			return err
+		}
+	}
+	sum.Doubt = pb.Doubt_LISTED_SUM
+	return f.NoteDecided(r, []*pb.Mail{sum})
+}
