@@ -134,6 +134,8 @@ func (j *job) piece() journal.Piece {
 var doubts = map[pb.Doubt]struct{ kind, reason string }{
 	pb.Doubt_LISTED_ROOT: {api.Traced, "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
 		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news"},
+	pb.Doubt_LISTED_SUM: {api.Traced, "it comes of several beats of a timer, of which a forced recovery may have lost some whose mail was applied; " +
+		"leave it parked, and it is applied once later beats have been dropped in place of those; see `keelhaul mail`"},
 	pb.Doubt_UNTRACED: {api.Untraced, "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
 		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
 	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -14,7 +13,7 @@ import (
 // [Host.Send], it never blocks.
 func (h *Host) Unpark(a ident.Actor, id string, skip bool, done func(api.Ack, error)) {
 	if sh := h.shardOf(a.Slice()); sh != nil {
-		sh.accept(a, admission.Promised, &job{order: &order{id: id, skip: skip}, done: done})
+		sh.unpark(a, &order{id: id, skip: skip}, done)
 	} else {
 		done(api.Ack{}, ErrNotHost)
 	}

@@ -155,6 +155,10 @@ type order struct {
 	id    string
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
+
+	// The skip of a sum needs its sender's leave: see sums.go.
+	sum     *pb.Pair
+	allowed bool
 }
 
 // screenOrder turns an order into the job of the message that it names.
@@ -168,6 +172,11 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	}
 	r := p.Record
+	if j.order.skip && p.Doubt == pb.Doubt_LISTED_SUM && !j.order.allowed {
+		j.order.sum = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
+		a.answerWhenSaved(j, api.Ack{}, nil)
+		return false, nil
+	}
 	j.parked, j.message, j.body, j.trace, j.cause, j.scope = p, r.Message, r.Body, r.Trace, p.Cause, p.Scope
 	j.from, j.number, j.timer = r.From, p.Number, string(p.Timer)
 	j.exchange, j.service, j.result = r.Exchange, r.Service, r.Result

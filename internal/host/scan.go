@@ -28,10 +28,7 @@ func newScan(sh *shard) *scan {
 
 // run lets the shard's mail leave as soon as it may, and returns when the session ends.
 func (s *scan) run() {
-	scanner := journal.Scanner{Session: s.session, Peers: s.Peers, Waits: s.noteWait}
-	if s.Peers == nil {
-		scanner.Peers = s.Answer
-	}
+	scanner := journal.Scanner{Session: s.session, Peers: s.peers(), Waits: s.noteWait}
 	forgotten, err := scanner.List()
 	if err != nil {
 		return
@@ -44,6 +41,13 @@ func (s *scan) run() {
 	scanner.Waits = func(ident.Slice, error) {}
 	losses.Go(func() { _ = scanner.ListLosses() }) // the next host goes on with it
 	s.relay.serve(s.outbox, forgotten)
+}
+
+func (s *scan) peers() journal.Peers {
+	if s.Peers == nil {
+		return s.Answer
+	}
+	return s.Peers
 }
 
 func (s *scan) noteWait(at ident.Slice, err error) {
@@ -78,6 +82,8 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 		return nil, ErrNotHost
 	}
 	switch q.For {
+	case pb.ScanQuestion_SKIP:
+		return sh.scan.allowSkip(q)
 	case pb.ScanQuestion_RELEASE, pb.ScanQuestion_FORGET:
 		// A session has one epoch, so no recovery can add to its list after this.
 		if epoch, history := h.Recovered(journal.Cursor(q.Cursor).Slice()); history != ident.History(q.History) || epoch < sh.session.Epoch() {

@@ -71,7 +71,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
 		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
-		News: j.parked.GetDoubtful(),
+		News: j.parked.GetDoubtful(), Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
 	if j.id != "" {
 		t.Identity = journal.IdentityOf(j.message, out.Identity)

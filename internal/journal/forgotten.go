@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,8 @@ type Forgotten struct {
 	peers  Peers
 	series map[ident.Slice]uint64
 	empty  atomic.Bool // and so it stays
+
+	striking sync.RWMutex // is read-locked by strikes, and locked to keep them out
 }
 
 // Series is what a route's numbers are raised by in a delivery.
@@ -86,10 +89,12 @@ func (f *Forgotten) Check(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 	return run, f.doubt(run)
 }
 
+// runBytes bounds a read of mail that the relay has not counted.
+const runBytes = 32 << 10
+
 // Clears is for a route whose oldest piece is parked, and reports whether that is free of doubt. The
 // repeats that would clear it may wait behind it, so it first checks the mail from one number up to another.
 func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
-	const runBytes = 32 << 10 // the relay has not counted them
 	for first < end {
 		run, _, err := f.s.Outbox(r, first, MaxMails, runBytes)
 		if err != nil || len(run) == 0 {
@@ -122,7 +127,9 @@ func (f *Forgotten) doubt(run []*pb.Mail) error {
 			listed[string(root)], err = f.listed(root)
 		}
 		if listed[string(root)] {
-			m.Doubt = pb.Doubt_LISTED_ROOT
+			if m.Doubt = pb.Doubt_LISTED_ROOT; m.Summed {
+				m.Doubt = pb.Doubt_LISTED_SUM
+			}
 		} else if untraced {
 			m.Doubt = pb.Doubt_UNTRACED
 		}
@@ -147,6 +154,8 @@ func listedRoot(m *pb.Mail) []byte {
 // strike takes the pieces off the list that a run repeats. One entry does that and empties the
 // repeats in the outbox, so no piece on the list can answer for two, and none of the run needs two.
 func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
+	f.striking.RLock()
+	defer f.striking.RUnlock()
 	run = slices.Clone(run)
 	from, to, slice := ownerOf(r.From), r.To.String(), r.From.Slice()
 	step, struck := new(pb.ScanStep), map[string][]byte{} // the last key of each likeness
@@ -159,7 +168,7 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 				alike := append(pieces, likeness(from.address, to, m.Message, wayOf(m.Scope, m.Cause), m.Body)...)
 				if has(alike, slices.Concat(alike, struck[string(alike)])) {
 					struck[string(alike)] = slices.Concat(it.Key()[len(alike):], []byte{0})
-					run[i] = &pb.Mail{Number: m.Number, Repeat: true}
+					run[i] = &pb.Mail{Number: m.Number, Repeat: true, Emptied: rootAndName(m)}
 					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())},
 						&pb.Row{Key: from.key(kindOutbox, r.Topic.order(), mailName(to, m.Number)), Value: codec.Encode(run[i])})
 				}
@@ -205,7 +214,7 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 func (f *Forgotten) NoteDecided(r Route, saved []*pb.Mail) error {
 	step := new(pb.ScanStep)
 	for _, m := range saved {
-		if m.Doubt == pb.Doubt_LISTED_ROOT {
+		if m.Doubt == pb.Doubt_LISTED_ROOT || m.Doubt == pb.Doubt_LISTED_SUM {
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(r.From.Slice(), tagDecided, listedRoot(m)), Value: []byte{}})
 		}
 	}

@@ -61,7 +61,7 @@ func (d *Draft) send(t *Turn) error {
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last++
-		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i]}
+		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i], Summed: t.Summed}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}

@@ -22,6 +22,8 @@ type Turn struct {
 	Scope *pb.Scope
 	// Root is handed on too, and is how a recovery knows the turn's mail again.
 	Root []byte
+	// Summed says that the turn stands for several beats.
+	Summed bool
 
 	// For a client's message.
 	Fingerprint Digest

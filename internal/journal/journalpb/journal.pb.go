@@ -128,6 +128,7 @@ const (
 	Doubt_LISTED_ROOT Doubt = 1 // forgotten mail has its root
 	Doubt_UNTRACED    Doubt = 2 // there is forgotten mail whose root is not known
 	Doubt_BEHIND_GAP  Doubt = 3 // its receiver has forgotten mail before it
+	Doubt_LISTED_SUM  Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
 )
 
 // Enum value maps for Doubt.
@@ -137,12 +138,14 @@ var (
 		1: "LISTED_ROOT",
 		2: "UNTRACED",
 		3: "BEHIND_GAP",
+		4: "LISTED_SUM",
 	}
 	Doubt_value = map[string]int32{
 		"NO_DOUBT":    0,
 		"LISTED_ROOT": 1,
 		"UNTRACED":    2,
 		"BEHIND_GAP":  3,
+		"LISTED_SUM":  4,
 	}
 )
 
@@ -285,6 +288,7 @@ const (
 	ScanQuestion_LIST     ScanQuestion_For = 5 // forgotten mail, for an operator
 	ScanQuestion_RELEASE  ScanQuestion_For = 6 // likewise, and takes all but traced mail off the list
 	ScanQuestion_FORGET   ScanQuestion_For = 7 // and that too
+	ScanQuestion_SKIP     ScanQuestion_For = 8 // whether the summed piece that a pair names may be skipped
 )
 
 // Enum value maps for ScanQuestion_For.
@@ -298,6 +302,7 @@ var (
 		5: "LIST",
 		6: "RELEASE",
 		7: "FORGET",
+		8: "SKIP",
 	}
 	ScanQuestion_For_value = map[string]int32{
 		"RECEIVED": 0,
@@ -308,6 +313,7 @@ var (
 		"LIST":     5,
 		"RELEASE":  6,
 		"FORGET":   7,
+		"SKIP":     8,
 	}
 )
 
@@ -2172,6 +2178,8 @@ type Mail struct {
 	Scope         *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	Repeat        bool                   `protobuf:"varint,105,opt,name=repeat,proto3" json:"repeat,omitempty"`                           // it equalled forgotten mail, and only its number is left
 	Doubt         Doubt                  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // in a delivery
+	Summed        bool                   `protobuf:"varint,107,opt,name=summed,proto3" json:"summed,omitempty"`                           // its turn stood for several beats
+	Emptied       uint64                 `protobuf:"fixed64,108,opt,name=emptied,proto3" json:"emptied,omitempty"`                        // in a repeat: a digest of the root and the name that it had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2274,6 +2282,20 @@ func (x *Mail) GetDoubt() Doubt {
 		return x.Doubt
 	}
 	return Doubt_NO_DOUBT
+}
+
+func (x *Mail) GetSummed() bool {
+	if x != nil {
+		return x.Summed
+	}
+	return false
+}
+
+func (x *Mail) GetEmptied() uint64 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
 }
 
 // Scope is the work that one actor does for one client's message. See scope.go.
@@ -3783,7 +3805,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\"\xa2\x02\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xd4\x02\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -3794,7 +3816,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
 	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x16\n" +
 	"\x06repeat\x18i \x01(\bR\x06repeat\x12-\n" +
-	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\"\xb1\x01\n" +
+	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
+	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
+	"\aemptied\x18l \x01(\x06R\aemptied\"\xb1\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
@@ -3916,7 +3940,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x123\n" +
 	"\x06parked\x18\x06 \x01(\v2\x1b.keelhaul.journal.ForgottenR\x06parked\x12\x14\n" +
-	"\x05above\x18\a \x01(\x04R\x05above\"\xc5\x02\n" +
+	"\x05above\x18\a \x01(\x04R\x05above\"\xcf\x02\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -3924,7 +3948,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\rR\x03end\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"a\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"k\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -3935,7 +3959,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04LIST\x10\x05\x12\v\n" +
 	"\aRELEASE\x10\x06\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\a\"\x9f\x01\n" +
+	"\x06FORGET\x10\a\x12\b\n" +
+	"\x04SKIP\x10\b\"\x9f\x01\n" +
 	"\n" +
 	"ScanAnswer\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +
@@ -3949,13 +3974,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*D\n" +
+	"\aSKIPPED\x10\x02*T\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
 	"\bUNTRACED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"BEHIND_GAP\x10\x03B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"BEHIND_GAP\x10\x03\x12\x0e\n" +
+	"\n" +
+	"LISTED_SUM\x10\x04B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once

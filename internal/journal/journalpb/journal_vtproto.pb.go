@@ -1731,6 +1731,26 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Emptied != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Emptied))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe1
+	}
+	if m.Summed {
+		i--
+		if m.Summed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Doubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
 		i--
@@ -3712,6 +3732,12 @@ func (m *Mail) SizeVT() (n int) {
 	}
 	if m.Doubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubt))
+	}
+	if m.Summed {
+		n += 3
+	}
+	if m.Emptied != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8996,6 +9022,36 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Summed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Summed = bool(v != 0)
+		case 108:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			m.Emptied = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Emptied = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17046,6 +17102,36 @@ func (m *Mail) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Summed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Summed = bool(v != 0)
+		case 108:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			m.Emptied = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Emptied = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
