@@ -91,9 +91,6 @@ func newMetrics(h *Host) metrics {
 		for _, why := range []app.Why{app.PastDeadline, app.Cancelled, app.GaveUp, app.Skipped, answeredByOperator} {
 			m.callsEnded.WithLabelValues(name, string(why))
 		}
-		for _, why := range []string{"deadline", "cancelled", "gave_up", "skipped", "answered_by_operator"} {
-			m.callsEnded.WithLabelValues(name, why)
-		}
 	}
 	return m
 }
