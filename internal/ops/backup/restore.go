@@ -152,17 +152,34 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 	return attempt.name(), attempt.resumes(&view)
 }
 
-// foundOnAnyRelease leaves the lineage out if the nodes are of the first release, which refuses
-// the member. Their program has no version to ask for until they are in a cluster.
+// foundOnAnyRelease leaves out the members that the nodes of an earlier release refuse, if the backup can do
+// without them. Their program has no version to ask for until they are in a cluster.
 func (t Target) foundOnAnyRelease(ctx context.Context, request api.Init) error {
+	r := request.Restore
+	tooNew := api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and the nodes' program is older; upgrade them", r.ClusterVersion)
 	err := t.Found(ctx, request)
-	if !api.HasCode(err, api.CodeInvalid) || !strings.Contains(err.Error(), `"lineage"`) {
-		return err
-	} else if v := request.Restore.ClusterVersion; v >= api.LineageVersion {
-		return api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and the nodes' program is older; upgrade them", v)
+	if refuses(err, "schemas") || refuses(err, "tokens_above") {
+		if r.ClusterVersion >= api.ScansVersion {
+			return tooNew
+		} else if r.TokensAbove >= ident.Token(r.Recoveries)*api.TokensPerRecovery { // their tokens follow only the count
+			return api.Errorf(api.CodeConflict, "the nodes' program is older than this command, which cannot put tokens above %d there; restore with the command of their release", r.TokensAbove)
+		}
+		r.TokensAbove = 0
+		err = t.Found(ctx, request)
 	}
-	request.Restore.Lineage = 0
-	return t.Found(ctx, request)
+	if refuses(err, "lineage") {
+		if r.ClusterVersion >= api.LineageVersion {
+			return tooNew
+		}
+		r.Lineage = 0
+		err = t.Found(ctx, request)
+	}
+	return err
+}
+
+// refuses reports whether a node has refused a request for a member that it does not know.
+func refuses(err error, member string) bool {
+	return api.HasCode(err, api.CodeInvalid) && strings.Contains(err.Error(), "unknown object member name "+strconv.Quote(member))
 }
 
 // loader gives rows to the new cluster's shards.
