@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
@@ -109,7 +110,7 @@ func (c *schemaCluster) check(ctx context.Context, w io.Writer, release gate.Rel
 			"Nothing would be lost, and their actors would wait for a release that can")
 	case !survey.Complete:
 		return errors.New("it may not be safe to run this binary: it read every value of a sample, but there are more that may not fit")
-	case len(verdict.Warnings) > 0:
+	case len(verdict.Warnings) > 0 || slices.ContainsFunc(record.Schemas, func(e gate.Entry) bool { return values.HasWords(e.Schema) }):
 		fmt.Fprintln(w, "It is safe to run this binary as things stand: no stored value would wait. While another release runs, that may yet store one.")
 	default:
 		fmt.Fprintln(w, "It is safe to run this binary: it reads all that any recorded release can have stored.")

@@ -54,6 +54,6 @@ func (id identifier[M]) identify(in app.Input, first uint32) app.Identity {
 		}
 	}
 	_, identity, err := id.read(in)
-	identity.Misfit = err != nil
+	identity.Misfit = err != nil && !values.HasWords(id.message.codec.Schema()) // another release may have had that name in its enum
 	return identity
 }

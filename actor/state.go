@@ -79,7 +79,7 @@ func (c *stateCodec[S]) at(number uint32) version[S] {
 
 func (c *stateCodec[S]) places() (places []app.Place) {
 	for n := uint32(1); n <= c.version(); n++ {
-		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version(), Judge: c.at(n).judge})
+		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version(), Judge: c.at(n).judge, Fits: c.at(n).codec.Fits})
 	}
 	return places
 }

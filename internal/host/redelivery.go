@@ -35,9 +35,12 @@ const (
 	otherMessage
 )
 
-func sameIf(equal bool) likeness {
+// sameIf takes whether a message has the first one's digest.
+func sameIf(equal bool, again app.Identity) likeness {
 	if equal {
 		return sameMessage
+	} else if again.Varies {
+		return undecided
 	}
 	return otherMessage
 }
@@ -90,7 +93,7 @@ func (r redelivery) compare() (likeness, error) {
 	}
 	sameDigest := first.SameValue(journal.IdentityOf(j.message, again))
 	if hasDigest && again.Schema == schema && (again.Known() || again.Misfit) { // the first body did fit that schema
-		return sameIf(sameDigest), nil
+		return sameIf(sameDigest, again), nil
 	}
 
 	if like, err := r.compareBodies(again); like != undecided || err != nil {
@@ -98,7 +101,7 @@ func (r redelivery) compare() (likeness, error) {
 	} else if sameDigest {
 		return sameMessage, nil
 	} else if hasDigest && again.Known() && r.a.shard.SameDigests(r.a.typ.Name, j.message, schema) {
-		return otherMessage, nil
+		return sameIf(false, again), nil
 	}
 	return undecided, nil
 }
@@ -122,7 +125,7 @@ func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
 	if err != nil || !first.Known() {
 		return undecided, err
 	}
-	return sameIf(first.Digest == again.Digest), nil
+	return sameIf(first.Digest == again.Digest, again), nil
 }
 
 // identify decodes a body, under the schema with that id if the program still has it and the body fits.

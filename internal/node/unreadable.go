@@ -66,7 +66,7 @@ func (u *unreadable) refresh(hosting []api.Hosted) (done <-chan struct{}) {
 	due := slices.DeleteFunc(slices.Clone(hosting), func(h api.Hosted) bool { return time.Since(u.surveys[h].at) < resurveyAfter })
 	if u.running == nil && len(due) > 0 {
 		u.running = make(chan struct{})
-		go u.pass(due) // the life's end does not wait for it, since it runs the application's unmarshalers
+		go u.pass(due)
 	}
 	return u.running
 }

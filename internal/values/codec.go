@@ -118,6 +118,31 @@ func (c *Codec) Decode(data []byte, form int, pointer any) (err error) {
 	return nil
 }
 
+// Fits fails for a stored value that the table lets no form read. It runs no method of the program, and so passes every word and sealed type.
+func (c *Codec) Fits(data []byte) error {
+	r, v, err := c.readingOf(data)
+	if err != nil {
+		return err
+	}
+	fits := func(form int) (err error) {
+		defer catch(&err)
+		d := &decoder{b: fieldsOf(v), inert: true}
+		r.forms[form].read(d, reflect.New(c.forms[form].typ).UnsafePointer())
+		d.end()
+		return nil
+	}
+	if err = fits(r.chosen[0]); err != nil && len(r.chosen) > 1 {
+		return fits(r.chosen[1])
+	}
+	return err
+}
+
+// HasWords reports whether a schema has a word in any of its forms. No schema says which texts a word reads: an enum may have gained a name.
+func HasWords(stored []byte) bool {
+	s, _ := parseSchema(stored)
+	return slices.ContainsFunc(s.forms, func(f form) bool { return f.has(kindWord) })
+}
+
 // Loaded calls the methods of that name within a value of the type itself, which has not come from [Codec.Decode].
 func (c *Codec) Loaded(pointer any) {
 	if f := c.forms[0]; f.loads {
@@ -186,9 +211,7 @@ func (s schema) reading(writer schema) *reading {
 		}
 	}
 	r.chosen = s.choose(writer, r.forms)
-	r.total = len(r.forms[r.chosen[0]].misfits) == 0 &&
-		!slices.ContainsFunc(s.forms[r.chosen[0]].all(), func(n *node) bool { return n.kind == kindWord || n.kind == kindSealed }) &&
-		!slices.ContainsFunc(w.all(), func(n *node) bool { return n.kind == kindWord })
+	r.total = len(r.forms[r.chosen[0]].misfits) == 0 && !s.forms[r.chosen[0]].hasLeaves() && !w.has(kindWord)
 	return r
 }
 

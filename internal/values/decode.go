@@ -19,6 +19,8 @@ type decoder struct {
 	at, depth int
 	// absent says that a field which was left out is being read. All its bytes are zero.
 	absent bool
+	// inert says that no method of the program may run. Leaves stay zero, so nothing can be judged by them.
+	inert bool
 }
 
 func (d *decoder) check(sound bool) {

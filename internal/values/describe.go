@@ -212,7 +212,7 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 			if slices.Contains(outer, f.Type.Elem()) || !d.fields(n, inner.of(f.Type.Elem()), at.through(f.Type.Elem()), outer, path) {
 				n.hollow = append(n.hollow, hollow{at.through(f.Type.Elem()), from, len(n.fields)})
 			}
-		case stored == "" && (hidden || !f.IsExported()):
+		case stored == "" && (hidden || !f.IsExported() && !(f.Anonymous && shown != "" && f.Type.Kind() == reflect.Struct)): // JSON shows such a struct
 			d.refuse("%s is hidden from JSON: tag it `store:\"name\"` to store it, or `store:\"-\"` to have it zero at each turn; "+
 				"or if you cannot change the type, declare it actor.ByMethods", path)
 		default:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -13,9 +14,9 @@ import (
 
 // Digest is the fingerprint of a decoded message. Receipts keep it, so it is part of the disk format.
 //
-// It does not depend on the order of fields, on those that are zero, on the types of numbers, on a pointer to what is not zero,
+// It does not depend on the order of fields, on those that are zero and no enums, on the types of numbers, on a pointer to what is not zero,
 // or on a string's marshalers. Nor does it on the white space, the escapes and the order of keys within raw JSON.
-// It fails for a message that could not be saved, or that has a value in a field which is not stored.
+// It fails for a message that could not be saved, that has a value in a field which is not stored, or a word that is written differently each time.
 func (c *Codec) Digest(pointer any) (digest [16]byte, err error) {
 	err = c.encode(pointer, true, func(fields []byte) {
 		sum := sha256.Sum256((&decoder{b: fields}).canonical(make([]byte, 0, 256), c.forms[0].node))
@@ -106,6 +107,16 @@ func (d *decoder) skipUngiven(n *node) bool {
 	case n.kind == kindRaw:
 		raw := d.optional()
 		return raw == nil || string(raw) == "null"
+	case n.kind == kindWord && n.typ.Kind() < reflect.Array:
+		// A number that has names may be renumbered, so its zero is one value in this release, and another in the next.
+		data, _ := d.leaf()
+		return data == nil
+	case n.kind == kindArray && n.size > 0 && !n.elem.isByte():
+		blank := true
+		for range n.size {
+			blank = d.skipUngiven(n.elem) && blank
+		}
+		return blank
 	case n.kind == kindStruct:
 		blank, present := true, d.bitmap(n)
 		for i, f := range n.fields {

@@ -32,7 +32,7 @@ func TestDigestOutlivesFreeChanges(t *testing.T) {
 		}
 		later struct {
 			Peer  netip.Addr
-			Stage stage
+			Stage *stage
 			Rate  json.Number
 			Due   time.Time
 			Note  json.RawMessage
@@ -51,12 +51,24 @@ func TestDigestOutlivesFreeChanges(t *testing.T) {
 	was := digestOf[first](t, `{"Cents":900,"Lines":[{"Kind":"toll"}],"By":{"a":1,"b":2},"Port":"OSL","Extra":{"a":[{"x":"<","y":9007199254740993}],"b":2}}`)
 	const same = `{"Cents":900,"By":{"b":2,"a":1},"Lines":[{"Grams":0,"Kind":"toll"}],"Port":"osl","Extra":{"b":2, "a":[{"y":9007199254740993,"x":"\u003c"}]},`
 	for more, alike := range map[string]bool{
-		`"Peer":"","Stage":"booked","Due":"0001-01-01T00:00:00Z","Limit":null,"Rate":0,"Note":null,"W":0`: true,
+		`"Peer":"","Stage":null,"Due":"0001-01-01T00:00:00Z","Limit":null,"Rate":0,"Note":null,"W":0`: true,
 		`"Cents":901`: false, `"Limit":0`: false, `"Stage":"loaded"`: false, `"Rate":1`: false, `"W":1`: false, `"Port":"BGO"`: false, `"Lines":[]`: false,
 		`"Extra":{"a":[{"x":"<","y":9007199254740992}],"b":2}`: false,
 	} {
 		if (digestOf[later](t, same+more+"}") == was) != alike {
 			t.Errorf("with %s, want the same digest: %v", more, alike)
 		}
+	}
+}
+
+func TestDigestOutlivesARenumberedEnum(t *testing.T) {
+	defer func(was []string) { stages = was }(stages)
+	digests := func(name string) [2][16]byte {
+		return [2][16]byte{digestOf[of[stage]](t, `{"V":"`+name+`"}`), digestOf[of[[1]stage]](t, `{"V":["`+name+`"]}`)}
+	}
+	booked, loaded := digests("booked"), digests("loaded")
+	stages = []string{"loaded", "booked"}
+	if digests("booked") != booked || digests("loaded") != loaded || booked[0] == loaded[0] || booked[1] == loaded[1] {
+		t.Error("the digest goes by the number, and not by the name")
 	}
 }

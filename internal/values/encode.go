@@ -43,7 +43,7 @@ type encoder struct {
 	field int
 	// steps counts the pointers that are open, which are no levels of JSON.
 	steps int
-	// whole says that the value must have nothing in a field that is not stored.
+	// whole says that the value must have nothing in a field that is not stored, and no word whose text varies.
 	whole bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 	"unicode/utf8"
 	"unsafe"
 )
@@ -16,6 +17,13 @@ const (
 	wasZero = 1 << iota
 	echoes  // its writer wrote the same again after reading it, so a reader must too
 )
+
+// has reports whether a node, or one within it, is of one of some kinds.
+func (n *node) has(kinds ...kind) bool {
+	return slices.ContainsFunc(n.all(), func(n *node) bool { return slices.Contains(kinds, n.kind) })
+}
+
+func (n *node) hasLeaves() bool { return n.has(kindWord, kindSealed) }
 
 func (n *node) isBinary() bool { return n.kind == kindSealed && n.size == 1 }
 
@@ -79,6 +87,8 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	if n.kind == kindWord {
 		if again, err := n.marshal(back.UnsafePointer()); err == nil && bytes.Equal(again, data) {
 			flags |= echoes
+		} else if e.whole && flags != wasZero {
+			e.fail("is written differently each time")
 		}
 	}
 	e.uvarint(uint64(len(data)+1)<<2 | flags)
@@ -94,12 +104,14 @@ func (d *decoder) leaf() (data []byte, flags uint64) {
 	return d.take(head>>2 - 1), head & 3
 }
 
-func (n *node) readLeaf(data []byte, flags uint64, p unsafe.Pointer, path string) {
-	if n.unmarshal(data, p) != nil { // its error may quote the value
+func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer, path string) {
+	if d.inert {
+		return
+	} else if n.unmarshal(data, p) != nil { // its error may quote the value
 		Misfit{Path: path, Why: "holds a value that its unmarshaler refuses"}.raise()
 	}
-	// A zero that is read as zero has lost nothing, whatever it is now called.
-	if flags&echoes != 0 && !(flags&wasZero != 0 && n.at(p).IsZero()) {
+	// A zero is no exception: an unmarshaler may give one for a name that it has lost, and the next name may have moved up to 0.
+	if flags&echoes != 0 {
 		if again, err := n.marshal(p); err != nil || !bytes.Equal(again, data) {
 			Misfit{Path: path, Why: "holds a value that its type reads as another, or writes in another way"}.raise()
 		}

@@ -36,28 +36,21 @@ type Identifier struct {
 
 // Identifier returns that of the codec's type.
 func (c *Codec) Identifier() Identifier {
-	return Identifier{ShortID(c.stored), c, slices.ContainsFunc(c.forms[0].all(), func(n *node) bool { return n.kind == kindSealed })}
+	return Identifier{ShortID(c.stored), c, c.forms[0].has(kindSealed)}
 }
 
 // Of takes a pointer. A message that could not be saved has no digest, and may still take its turn.
-// Nor has one whose own methods write it differently each time, as a cipher's do: two such digests would prove nothing.
 func (i Identifier) Of(pointer any) (identity app.Identity) {
-	identity.Schema = i.Schema
+	identity.Schema, identity.Varies = i.Schema, i.sealed
 	defer func() { _ = recover() }() // of a marshaler
-	digest, err := i.codec.Digest(pointer)
-	if err == nil && i.sealed {
-		if again, _ := i.codec.Digest(pointer); again != digest {
-			return identity
-		}
-	}
-	if err == nil {
+	if digest, err := i.codec.Digest(pointer); err == nil {
 		identity.Digest = digest
 	}
 	return identity
 }
 
 // SameDigests reports whether a message has one [Codec.Digest] under both schemas, so that two digests
-// which differ are of two messages. That holds if the reader has only gained fields, or has other types of numbers.
+// which differ are of two messages. That holds if the reader has only gained fields without words, or has other types of numbers.
 func SameDigests(written, reader []byte) bool {
 	w, err := parseSchema(written)
 	if err != nil {
@@ -74,6 +67,9 @@ func sameDigests(w, r *node, seen map[[2]*node]bool) bool {
 		return false
 	}
 	seen[[2]*node{w, r}] = true
+	if slices.ContainsFunc(r.fields, func(f field) bool { return w.find(f.name) < 0 && f.has(kindWord) }) {
+		return false // it may be an enum, whose zero is in the digest
+	}
 	return sameDigests(w.key, r.key, seen) && sameDigests(w.elem, r.elem, seen) && !slices.ContainsFunc(w.fields, func(f field) bool {
 		i := r.find(f.name)
 		return i < 0 && f.kind != kindDropped || i >= 0 && !sameDigests(f.node, r.fields[i].node, seen)

@@ -154,7 +154,7 @@ func (n *node) readSame(path string) op {
 	}
 	return func(d *decoder, p unsafe.Pointer) {
 		if data, flags := d.leaf(); data != nil {
-			n.readLeaf(data, flags, p, path)
+			d.readLeaf(n, data, flags, p, path)
 		}
 	}
 }
@@ -173,14 +173,14 @@ func (x *resolver) otherMethods(w, r *node, path string) op {
 	if w.kind == kindWord {
 		return func(d *decoder, p unsafe.Pointer) {
 			if data, _ := d.leaf(); data != nil {
-				r.readLeaf(data, echoes, p, path)
+				d.readLeaf(r, data, echoes, p, path)
 			}
 		}
 	}
 	return func(d *decoder, p unsafe.Pointer) {
 		if text := d.text(); text != "" {
 			data, _ := json.Marshal(text)
-			r.readLeaf(data, echoes, p, path)
+			d.readLeaf(r, data, echoes, p, path)
 		}
 	}
 }
@@ -247,9 +247,12 @@ func (x *resolver) field(w, r field, path string) step {
 			}
 		}
 	case r.omits && w.kind == kindPointer && r.kind != kindPointer && r.kind != kindDropped:
+		leaves := w.hasLeaves() || r.hasLeaves()
 		s.read = func(d *decoder, p unsafe.Pointer) {
 			// It is the reader's value that counts, since that may have lost a pointer within, or dropped a field.
-			read(d, p)
+			if read(d, p); d.inert && leaves {
+				return
+			}
 			var e encoder
 			if e.value(r.node, p, 0); (&decoder{b: e.b}).skip(r.node) {
 				Misfit{Path: path, Why: "points to a zero, which this release would take for none: keep the pointer, or convert"}.raise()
@@ -308,6 +311,7 @@ func (x *resolver) elements(w, r *node, path string) op {
 
 func (x *resolver) entries(w, r *node, path string) op {
 	readKey, readElem := x.resolve(w.key, r.key, path+"{key}"), x.resolve(w.elem, r.elem, path+"{}")
+	leaves := w.key.hasLeaves() || r.key.hasLeaves()
 	return func(d *decoder, p unsafe.Pointer) {
 		count := d.count()
 		if count < 0 {
@@ -322,7 +326,7 @@ func (x *resolver) entries(w, r *node, path string) op {
 			d.check(r.readKey == nil || key.Elem().Comparable())
 			m.SetMapIndex(key.Elem(), elem.Elem())
 		}
-		if m.Len() != count {
+		if m.Len() != count && !(d.inert && leaves) {
 			Misfit{Path: path, Why: "has keys that this release takes for one"}.raise()
 		}
 		r.at(p).Set(m)

@@ -264,6 +264,26 @@ func TestEnumIsReadByItsName(t *testing.T) {
 	if got, err := load(t, last, of[stage]{}); !errors.As(err, new(Misfit)) {
 		t.Errorf("a name that is gone is read as %v, %v", got, err)
 	}
+	stages = []string{"loaded", "landed"}
+	if got, err := load(t, first, omitting[stage]{}); !errors.As(err, new(Misfit)) {
+		t.Errorf("a zero whose name is gone is read as %v, %v", got, err)
+	}
+}
+
+func TestUnexportedStructThatIsEmbeddedUnderANameIsStored(t *testing.T) {
+	type (
+		audit struct{ By string }
+		order struct {
+			audit `json:"audit"`
+		}
+	)
+	change{"it", order{audit{"ada"}}, order{audit{"ada"}}, admitted, reads}.check(t)
+}
+
+// Its zero is all that shows the pointer not to be nil, for all that the reader knows.
+func TestFieldAddedBehindAnEmbeddedPointerWaitsOnAnOldHost(t *testing.T) {
+	change{"nil", pointing{V: 1}, of[int]{1}, refused, reads}.check(t)
+	change{"not nil", pointing{1, &More{}}, of[int]{}, refused, waits}.check(t)
 }
 
 func TestSchemaDoesNotDependOnGoTypes(t *testing.T) {

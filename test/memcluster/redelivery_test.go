@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
@@ -58,7 +59,31 @@ func (s *salted) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func init() { actor.ByMethods[salted]("salted-1") }
+// stamped is stored in a form that stays the same for minutes.
+type stamped struct{ Text string }
+
+func (s stamped) MarshalJSON() ([]byte, error) {
+	return json.Marshal([]string{s.Text, time.Now().Truncate(3 * time.Minute).String()})
+}
+
+func (s *stamped) UnmarshalJSON(data []byte) error { return (*salted)(s).UnmarshalJSON(data) }
+
+// saltedWord needs no declaration, as an encrypted string does not.
+type saltedWord string
+
+func (s saltedWord) MarshalJSON() ([]byte, error) { return salted{string(s)}.MarshalJSON() }
+
+func (s *saltedWord) UnmarshalJSON(data []byte) error {
+	var read salted
+	err := read.UnmarshalJSON(data)
+	*s = saltedWord(read.Text)
+	return err
+}
+
+func init() {
+	actor.ByMethods[salted]("salted-1")
+	actor.ByMethods[stamped]("stamped-1")
+}
 
 const firstAnswer api.Code = "the first answer"
 
@@ -75,6 +100,10 @@ func TestRedeliveries(t *testing.T) {
 		dropped struct {
 			Cents int
 			Note  actor.Dropped `json:",omitzero"`
+		}
+		withLevel struct {
+			Cents int
+			Level slog.Level
 		}
 		unstored struct {
 			Cents int
@@ -137,6 +166,20 @@ func TestRedeliveries(t *testing.T) {
 		}},
 		"a form that varies": {[]actor.Definition{events[salted]()}, `["a","1"]`, []again{
 			{`["a","2"]`, unverified, unverified},
+		}},
+		"a form that varies now and then": {[]actor.Definition{events[stamped]()}, `["a","1"]`, []again{
+			{`["a","2"]`, firstAnswer, unverified},
+		}},
+		"a word that varies": {[]actor.Definition{events[saltedWord]()}, `["a","1"]`, []again{
+			{`["a","2"]`, unverified, unverified},
+		}},
+		"a name that an enum lacks": {[]actor.Definition{events[withLevel]()}, `{"Level":"WARN"}`, []again{
+			{`{"Level":"ERROR"}`, reused, reused},
+			{`{"Level":"FATAL"}`, unverified, unverified},
+		}},
+		"a new enum": {[]actor.Definition{events[inCents](), events[withLevel]()}, `{"Cents":900}`, []again{
+			{`{"Cents":900,"Level":"INFO"}`, firstAnswer, unverified},
+			{`{"Cents":900,"Level":"WARN"}`, reused, unverified},
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -39,7 +39,7 @@ var _ = guard([]safeguard{
 	{
 		name: "redelivery: another value under the same id is no repeat",
 		file: "internal/host/redelivery.go",
-		find: "return sameIf(sameDigest), nil", put: "return sameIf(BROKEN || sameDigest), nil",
+		find: "return sameIf(sameDigest, again), nil", put: "return sameIf(BROKEN || sameDigest, again), nil",
 		pkg: "test/memcluster", test: "TestRedeliveries",
 		unseen: "its clients reuse no id",
 	},
@@ -48,6 +48,27 @@ var _ = guard([]safeguard{
 		file: "internal/host/redelivery.go",
 		find: "r.a.shard.SameDigests(r.a.typ.Name, j.message, schema)", put: "(BROKEN || r.a.shard.SameDigests(r.a.typ.Name, j.message, schema))",
 		pkg: "test/memcluster", test: "TestRedeliveries",
+		unseen: oneRelease,
+	},
+	{
+		name: "redelivery: a form that may vary proves no difference",
+		file: "internal/host/redelivery.go",
+		find: "} else if again.Varies {", put: "} else if !BROKEN && again.Varies {",
+		pkg: "test/memcluster", test: "TestRedeliveries",
+		unseen: "its clients reuse no id",
+	},
+	{
+		name: "gate: going back is judged by an enum's names too",
+		file: "internal/values/gate/survey.go",
+		find: "if methods && own != nil", put: "if !BROKEN && methods && own != nil",
+		test:   "TestSurveyFindsANameThatAnEnumLacks",
+		unseen: oneRelease,
+	},
+	{
+		name: "gate: a node's survey runs none of the program's methods",
+		file: "internal/values/gate/gate.go",
+		find: "g.release, census, false)", put: "g.release, census, BROKEN)",
+		test:   "TestNodeSurveysWithoutRunningTheProgram",
 		unseen: oneRelease,
 	},
 	{

@@ -43,7 +43,7 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a word is written again",
 		file: "internal/values/leaf.go",
-		find: "if flags&echoes != 0 &&", put: "if !BROKEN && flags&echoes != 0 &&",
+		find: "if flags&echoes != 0 {", put: "if !BROKEN && flags&echoes != 0 {",
 		test: "TestEnumIsReadByItsName", unseen: soundValues,
 	},
 	{

@@ -6,6 +6,9 @@ type Identity struct {
 	Schema uint32
 	// Digest is that of the value. It is zero if the value has parts that no digest covers.
 	Digest [16]byte
+	// Varies says that the value has a part which its own methods store, and nothing binds those to write the same bytes twice.
+	// So an equal digest shows the same message, but another shows nothing.
+	Varies bool
 	// Misfit says that there is no value, since the body does not fit the schema.
 	Misfit bool
 }

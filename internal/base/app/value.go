@@ -92,4 +92,6 @@ type Place struct {
 	Written bool
 	// Judge fails for a stored value that the program could not read. It runs no conversion.
 	Judge func(value []byte) error
+	// Fits is Judge as far as that needs none of the program's methods, which may hang or end the process.
+	Fits func(value []byte) error
 }

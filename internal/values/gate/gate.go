@@ -215,9 +215,9 @@ func (g *Gate) copy() *parsedRecord {
 // Suspects is [Record.Suspects] for this node.
 func (g *Gate) Suspects() bool { return g.copy().suspects }
 
-// Survey is [Record.Survey] for this node.
+// Survey is [Record.Survey] for this node. No quarantine guards it, so it runs none of the program's methods, and passes every word.
 func (g *Gate) Survey(ctx context.Context, census Census) (Survey, error) {
-	return g.copy().Survey(ctx, g.release, census)
+	return g.copy().survey(ctx, g.release, census, false)
 }
 
 // SameDigests reports whether a message's digest under the recorded schema with a [values.ShortID] is the same as under this release's.

@@ -47,7 +47,7 @@ type Entry struct {
 	Fields string `json:"fields,omitempty"`
 	Schema []byte `json:"schema"`
 
-	judge func(value []byte) error // as in app.Place; only in a [Release]
+	judge, fits func(value []byte) error // as in app.Place; only in a [Release]
 }
 
 // Name is what an operator calls a schema: its place, and the start of its id.

@@ -32,14 +32,14 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 	for _, name := range slices.Sorted(maps.Keys(types)) {
 		for _, p := range types[name].Places {
 			if !strings.HasPrefix(p.Name, "reply/") {
-				r = append(r, Entry{Place: PlaceOf(name, p.Name), ReadOnly: !p.Written, Build: build, Schema: p.Schema, judge: p.Judge})
+				r = append(r, Entry{Place: PlaceOf(name, p.Name), ReadOnly: !p.Written, Build: build, Schema: p.Schema, judge: p.Judge, fits: p.Fits})
 			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		for _, p := range services[name].Places {
 			if p.Name == "request" {
-				r = append(r, Entry{Place: RequestsTo(name), Build: build, Schema: p.Schema, judge: p.Judge})
+				r = append(r, Entry{Place: RequestsTo(name), Build: build, Schema: p.Schema, judge: p.Judge, fits: p.Fits})
 			}
 		}
 	}

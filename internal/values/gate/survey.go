@@ -67,8 +67,20 @@ func (r Record) Suspects(release Release) bool {
 	})
 }
 
-// Survey reads values with the release's own types, and so runs their unmarshalers.
+// Survey reads values with the release's own types, and so runs their unmarshalers. It also reads those whose
+// schemas fit but have words, since only its unmarshaler can say whether an enum knows a name.
 func (r Record) Survey(ctx context.Context, release Release, census Census) (Survey, error) {
+	return r.survey(ctx, release, census, true)
+}
+
+func (r Record) survey(ctx context.Context, release Release, census Census, methods bool) (Survey, error) {
+	doubts := func(written Entry) (*Entry, []values.Misfit) {
+		own, misfits := release.misfits(written)
+		if methods && own != nil && (values.HasWords(written.Schema) || values.HasWords(own.Schema)) {
+			misfits = append(misfits, values.Misfit{Why: "may hold a text that this release does not read"})
+		}
+		return own, misfits
+	}
 	suspect := map[[16]byte]bool{} // one that is not here may have been forgotten
 	for _, e := range release {
 		for _, id := range values.IDs(e.Schema) {
@@ -76,7 +88,7 @@ func (r Record) Survey(ctx context.Context, release Release, census Census) (Sur
 		}
 	}
 	for _, e := range r.Schemas {
-		if _, misfits := release.misfits(e); !e.ReadOnly {
+		if _, misfits := doubts(e); !e.ReadOnly {
 			suspect[values.ID(e.Schema)] = suspect[values.ID(e.Schema)] || len(misfits) > 0
 		}
 	}
@@ -87,7 +99,7 @@ func (r Record) Survey(ctx context.Context, release Release, census Census) (Sur
 	s := Survey{Complete: found.Exact}
 	for _, c := range found.Counts {
 		place := placeOf(c)
-		own, misfits := release.misfits(Entry{Place: place, Schema: schemaOf(found, c)})
+		own, misfits := doubts(Entry{Place: place, Schema: schemaOf(found, c)})
 		if len(misfits) == 0 || len(c.Samples) == 0 {
 			continue
 		}
@@ -100,7 +112,11 @@ func (r Record) Survey(ctx context.Context, release Release, census Census) (Sur
 			s.Unreadable = append(s.Unreadable, u)
 		default:
 			u.Exact = found.Exact && int64(len(c.Samples)) == c.Count
-			if s.Complete = s.Complete && u.Exact; own.try(c.Samples, &u) {
+			read := own.fits
+			if methods {
+				read = own.read
+			}
+			if s.Complete = s.Complete && u.Exact; try(read, c.Samples, &u) {
 				s.Unreadable = append(s.Unreadable, u)
 			}
 		}
@@ -110,10 +126,10 @@ func (r Record) Survey(ctx context.Context, release Release, census Census) (Sur
 }
 
 // try reads the samples, cuts a count down to the share that has failed, and reports whether any has.
-func (e Entry) try(samples []api.Sample, u *api.Unreadable) bool {
+func try(read func(value []byte) error, samples []api.Sample, u *api.Unreadable) bool {
 	failed := int64(0)
 	for _, sample := range samples {
-		if err := e.read(sample.Value); err != nil {
+		if err := read(sample.Value); err != nil {
 			if failed++; failed == 1 {
 				if misfit, ok := errors.AsType[values.Misfit](err); ok {
 					err = misfit
