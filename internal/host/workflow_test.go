@@ -178,6 +178,9 @@ func TestAnswerOrTimeOutResumesOnce(t *testing.T) {
 		w.run("late", "ask", errand{Ask: "z", Query: note{Line: "q", Hang: time.Second}, Within: time.Second / 2})
 		w.run("self", "ask", errand{Ask: "self", Query: note{Line: "q"}, Within: time.Minute})
 		time.Sleep(5 * time.Second)
+		if p, err := w.host.Load().Pending(t.Context(), ident.Actor{Type: "diary", Key: "answered"}); err != nil || len(p.Timers) > 0 {
+			t.Errorf("an answered question has left its time-out: %+v, %v", p.Timers, err)
+		}
 		w.moveTo(w.Nodes[1])
 		w.loseReceipts.Store(false)
 		w.Must(w.send("z", note{Line: "tell", Tell: "late", Then: &note{Line: "behind the dropped answer"}}).err)
