@@ -46,7 +46,7 @@ var _ = guard([]safeguard{
 		name: "what fails in a sandbox is tried in the node",
 		file: "internal/host/quarantine/vet.go",
 		find: "case !failed && err != nil:", put: "case BROKEN && failed, !failed && err != nil:",
-		pkg: "test/poison", test: "TestBugSuspectCallNeverAcquitted",
+		pkg: "internal/host/quarantine", test: "TestASuspectThatFailsInASandboxRunsInTheNode",
 		unseen: "a simulated sandbox has all that its node has",
 	},
 	{
