@@ -363,7 +363,7 @@ var _ = guard([]safeguard{
 		name: "a replica from before a recovery stops",
 		file: "internal/replication/obsolete.go",
 		find: "if !g.stopped &&", put: "if !BROKEN && !g.stopped &&",
-		pkg: "test/resize", test: "TestBugGivenUpNodesReviveTheOldGroup",
+		pkg: "internal/replication", test: "TestReplicasFromBeforeARecoveryElectNoLeader",
 		unseen: "it never recovers by force",
 	},
 	{
