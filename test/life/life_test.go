@@ -31,8 +31,11 @@ import (
 var (
 	oldProgram = flag.String("old", "", "the last release's parcelwise; by default it is built")
 	bin        = flag.String("bin", "", "a folder with today's parcelwise and keelhaul; by default they are built")
+	midMove    = flag.Bool("mid-move", false, "against the manual, stop the old release while its shards split and move")
 	logs       = flag.String("logs", "", "a folder in which to keep the nodes' logs")
 )
+
+const shards = 6 // too few for four nodes
 
 // A life is a cluster and its clients.
 type life struct {
@@ -52,7 +55,7 @@ type life struct {
 func TestLife(t *testing.T) {
 	l := &life{T: t, began: time.Now()}
 	old, program := l.programs()
-	l.c = clustertest.Start(t, cluster.Config{Program: old, Dir: *logs, Shards: 6, Isolate: true, Secure: true, Payments: &l.bank,
+	l.c = clustertest.Start(t, cluster.Config{Program: old, Dir: *logs, Shards: shards, Isolate: true, Secure: true, Payments: &l.bank,
 		Args: []string{"--memory", "512MiB"}, Env: []string{"GOMAXPROCS=1"}}) // on one core the sweep lasts through the faults
 	l.transport = &http.Transport{MaxIdleConnsPerHost: 64,
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return l.c.Dial(ctx, addr) }}
@@ -78,11 +81,19 @@ func TestLife(t *testing.T) {
 	l.step("the stop, with calls in doubt and without n3", func() {
 		l.bank.mute.Store(true)
 		time.Sleep(2 * time.Second)
-		n[1].Kill()
-		must.Do(t, n[0].Terminate(t.Context()))
-		must.Do(t, n[2].Terminate(t.Context()))
+		if *midMove {
+			l.grow(old)
+			time.Sleep(rand.N(time.Second))
+			for _, v := range l.c.Nodes {
+				v.Kill()
+			}
+		} else {
+			n[1].Kill()
+			must.Do(t, n[0].Terminate(t.Context()))
+			must.Do(t, n[2].Terminate(t.Context()))
+		}
 		l.upgraded = time.Now()
-		l.start(program, n[0], n[1])
+		l.start(program, l.others(n[2])...)
 	})
 	readers := l.startReaders()
 	time.Sleep(8 * time.Second)
@@ -109,16 +120,7 @@ func TestLife(t *testing.T) {
 	for round := range 2 {
 		for i, f := range faults {
 			if round == 0 && i == 1 {
-				l.step("a fourth node, and so splits", func() {
-					added := must.Get(l.c.Add())
-					added.Kill()
-					l.start(program, added)
-					l.learnNodes()
-					l.await("a split", func() bool {
-						var view api.Cluster
-						return l.insist("/v1/cluster", nil, &view) && view.Shards.Total > 6
-					})
-				})
+				l.step("another node, and so splits", func() { l.grow(program) })
 			}
 			victim := l.c.Nodes[rand.IntN(len(l.c.Nodes))]
 			l.step(f.name+" "+victim.Name, func() {
@@ -172,6 +174,18 @@ func (l *life) start(program string, nodes ...*cluster.Node) {
 		n.Program = program
 		must.Do(l, n.Start())
 	}
+}
+
+// grow adds a node, and returns once a shard has split.
+func (l *life) grow(program string) {
+	added := must.Get(l.c.Add())
+	added.Kill()
+	l.start(program, added)
+	l.learnNodes()
+	l.await("a split", func() bool {
+		var view api.Cluster
+		return l.insist("/v1/cluster", nil, &view) && view.Shards.Total > shards
+	})
 }
 
 func (l *life) others(than *cluster.Node) (others []*cluster.Node) {

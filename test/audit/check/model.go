@@ -71,8 +71,10 @@ func (m *model) apply(s *step, debits map[string]*record.Event) (reply record.Re
 		m.Charges, m.ChargedCents = m.Charges+1, m.ChargedCents+b.Cents
 	case "settle":
 	case "debited":
-		if d := debits[s.Exchange]; d == nil || d.Status != http.StatusPaymentRequired {
+		if d := debits[s.Exchange]; d == nil {
 			m.SettledCents += b.Cents
+		} else if d.Status != http.StatusPaymentRequired {
+			m.SettledCents += d.Body.Fields().Cents // what was taken
 		}
 	case "end":
 		*m = model{}

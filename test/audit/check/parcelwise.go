@@ -59,13 +59,20 @@ func timers(j *judge) {
 
 // settle: each call keeps its key and has one sequel, and in the end the books
 // agree with those of a provider that lied about its decisions as often as it could.
+// A debit that a restore has lost comes again under its key, perhaps for another amount.
+// If for less, the account may end with that much credit.
 func settle(j *judge) {
+	asked := map[string]*record.Event{} // the last request under each key
 	for _, e := range j.of[record.Debit] {
-		j.that(e.ID != "" && e.Body == j.debits[e.ID].Body, "two debits under one key", e, j.debits[e.ID])
+		asked[e.ID] = e
+	}
+	for _, e := range j.of[record.Debit] {
+		last := asked[e.ID]
+		j.that(e.ID != "" && (e.Body == last.Body || e.Actor == last.Actor && j.mayBeLost(e)), "two debits under one key", e, last)
 	}
 	resumed := map[string]bool{}
 	for _, journal := range j.journals {
-		var settling int64
+		var settling, credit int64
 		open := map[int64]int{} // calls, by their cents
 		for _, s := range journal {
 			switch s.Message {
@@ -76,8 +83,11 @@ func settle(j *judge) {
 				}
 			case "debited":
 				d, cents := j.debits[s.Exchange], s.body.Cents
-				j.that(d != nil && d.Status != record.NoAnswer && d.Actor == s.Actor && d.Body.Fields().Cents == cents && d.Start.Ms() <= s.TimeMs &&
+				j.that(d != nil && d.Status != record.NoAnswer && d.Actor == s.Actor && asked[d.ID].Body.Fields().Cents == cents && d.Start.Ms() <= s.TimeMs &&
 					open[cents] > 0 && !resumed[s.Exchange], "a result without its debit", s, d)
+				if d != nil {
+					credit += max(0, d.Body.Fields().Cents-cents)
+				}
 				resumed[s.Exchange] = true
 				settling -= cents
 				open[cents]--
@@ -85,7 +95,8 @@ func settle(j *judge) {
 		}
 		if len(journal) > 0 {
 			last := journal[len(journal)-1]
-			j.that(settling == 0 && last.state.SettledCents == last.state.ChargedCents, "not collected", last, last.state)
+			surplus := last.state.SettledCents - last.state.ChargedCents
+			j.that(settling == 0 && surplus >= 0 && surplus <= credit, "not collected", last, last.state)
 		}
 	}
 	for key, d := range j.debits {

@@ -53,6 +53,15 @@ func lessRestored(events []*record.Event) []*record.Event {
 	return slices.Concat(kept, []*record.Event{gap}, restored)
 }
 
+// mayBeLost reports whether an event came between a backup's start and its restore's.
+func (f *facts) mayBeLost(e *record.Event) bool {
+	old, restored := eras(f.recorded)
+	first := func(events []*record.Event, kind record.Kind) *record.Event {
+		return events[slices.IndexFunc(events, func(e *record.Event) bool { return e.Kind == kind })]
+	}
+	return old != nil && e.Start >= first(old, record.Backup).Start && e.Start < first(restored, record.Restore).Start
+}
+
 // restore: each history is a start of the old one and goes on under higher tokens,
 // and the cluster does nothing until a restore has run to its end.
 func restore(j *judge) {

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -139,7 +140,7 @@ func (s *stage) sendAgain() {
 func (s *stage) collectDebts() {
 	for _, account := range accounts {
 		for range 15 {
-			if e := s.look(record.Read, s.anyNode(), account, "", 2000); e.OK() && e.State.SettledCents == e.State.ChargedCents {
+			if e := s.look(record.Read, s.anyNode(), account, "", 2000); e.OK() && e.State.SettledCents >= e.State.ChargedCents {
 				break
 			}
 			s.insist(s.compose(account, "settle", object{}), s.anyNode)
@@ -149,6 +150,7 @@ func (s *stage) collectDebts() {
 }
 
 // serveProvider starts a payment provider that decides once for each key, and is unreliable about saying so.
+// If a key comes again for another amount, as after a restore, its receipt says what was taken.
 func (s *stage) serveProvider() {
 	var decisions sync.Map
 	serve(recorderIP+":9000", func(w http.ResponseWriter, r *http.Request) {
@@ -170,8 +172,13 @@ func (s *stage) serveProvider() {
 		if !honest && chance(25) {
 			decision = http.StatusPaymentRequired
 		}
-		first, _ := decisions.LoadOrStore(e.ID, decision)
-		e.Status = first.(int)
+		type verdict struct {
+			status int
+			cents  int64
+		}
+		stored, _ := decisions.LoadOrStore(e.ID, verdict{decision, e.Body.Fields().Cents})
+		first := stored.(verdict)
+		e.Status = first.status
 		s.record.Add(e)
 		switch {
 		case honest:
@@ -181,6 +188,11 @@ func (s *stage) serveProvider() {
 			panic(http.ErrAbortHandler)
 		case mood < 48:
 			sleep(4 * rand.Float64())
+		}
+		if e.Status/100 == 2 && first.cents != e.Body.Fields().Cents {
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, `{"cents": %d}`, first.cents)
+			return
 		}
 		w.WriteHeader(e.Status)
 	})
