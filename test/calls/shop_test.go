@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,6 +154,8 @@ type bank struct {
 	mood     mood
 	taken    map[string]int // by key
 	attempts []time.Time
+
+	noReceipts atomic.Bool // its answers to Parcelwise have no amount
 }
 
 func (b *bank) debit(ctx context.Context, key string, cents int) (taken int, err error) {
@@ -209,6 +212,9 @@ func inShop(t *testing.T, story func(*shop)) {
 			payments.Provide(func(ctx context.Context, key string, d debit) (int, error) { return s.debit(ctx, key, d.Cents) }, actor.Limits{Concurrency: 4, Timeout: time.Minute}),
 			freight.Payments.Provide(func(ctx context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
 				taken, err := s.debit(ctx, key, int(d.Cents))
+				if s.noReceipts.Load() {
+					taken = 0
+				}
 				return freight.DebitReceipt{Cents: int64(taken)}, err
 			}, actor.Limits{}),
 		)
