@@ -36,8 +36,16 @@ If the timer stops halfway, the operator must retry the sum and take back what i
 The runtime cannot split a request. The documents now say to make one call or message for each beat. Half of the meters did so, and the provider had every one of their beats, once.
 
 **`settle` can take a fee twice.** That was known, and thought to need a rare order. But the first run that sent the lost messages again in their first order met it: one account in ten paid 11,067 for 10,181,
-since a settle overtook a fee's mail. With all fees before any settle, no account overpaid in eight runs. It is open, as `settle_takes_a_fee_twice`. One debit at a time would end it, and a debit that hangs would then delay the next.
-A handler that could tell that calls are held could wait only then.
+since a settle overtook a fee's mail. With all fees before any settle, no account overpaid in eight runs.
+
+| Option | |
+| --- | --- |
+| One debit at a time, always | A debit that hangs delays the next, in a cluster that has never lost anything. |
+| One at a time while calls are held | Lost messages may be sent again after the release. |
+| **One at a time once the cluster has had a restore or a recovery** | Handlers learn that from `t.AfterLoss()`. The same run then balanced to the cent. |
+
+Settles that wait keep their own amounts, and are not merged. A provider whose receipts have no amount needs each repeat to ask for what it did the first time.
+Such a provider still makes the account believe a repeat's new amount, unless an operator answers that call from the books.
 
 It also takes one `settle` to go through each lost debit, so an account can stay open after several. The documents now say so.
 

@@ -22,4 +22,11 @@ var _ = guard([]safeguard{
 		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
 		unseen: noForcedRecovery,
 	},
+	{
+		name: "a turn knows that turns have been lost",
+		file: "internal/host/turn.go",
+		find: "AfterLoss: sh.session.Hold().AfterLoss", put: "AfterLoss: !BROKEN && sh.session.Hold().AfterLoss",
+		pkg: "test/calls", test: "TestSettleThatFindsLessOpenTakesNoFeeTwice",
+		unseen: noForcedRecovery,
+	},
 })

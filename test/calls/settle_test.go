@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package calls_test
 
 import (
@@ -8,8 +6,8 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 )
 
-// The lost debit took both fees. Its repeat asks for one, and a second debit for the other is made before its receipt has come.
-func TestBugSettleTakesAFeeTwice(t *testing.T) {
+// The lost debit took both fees. Its repeat asks for one, and the other is settled before its receipt has come.
+func TestSettleThatFindsLessOpenTakesNoFeeTwice(t *testing.T) {
 	afterEachLoss(t, func(s *shop, mark loss) {
 		fee := func(id string, cents int) {
 			s.send("shipment/1/customs_fee", id, map[string]any{"account": "acme", "cents": cents})
