@@ -23,6 +23,8 @@ type Turn[S any] struct {
 	now      time.Time
 	result   app.Result // for a sequel
 	beat     app.Beat   // for a timer
+
+	afterLoss bool
 	effects
 }
 
@@ -71,6 +73,10 @@ func (t *Turn[S]) Due() time.Time {
 //
 // Make one call or message for each beat, and not one for their sum: a restore or a recovery groups the beats anew.
 func (t *Turn[S]) Beats() int { return t.beat.Count }
+
+// AfterLoss reports whether the cluster has ever had a restore or a recovery. Any call may then repeat one whose
+// turn was lost, so a service may have done more, or less, under its name than it asks for now.
+func (t *Turn[S]) AfterLoss() bool { return t.afterLoss }
 
 // Send sends m to another actor, or to this one, once the turn is saved. The
 // message is applied exactly once, and after all that this actor sent there
@@ -180,7 +186,7 @@ func (e *effects) marshal(m any, encode func(any) ([]byte, error)) (body []byte,
 // time, which is what lets a refusal or a panic leave no trace.
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
-		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result, beat: in.Beat,
+		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result, beat: in.Beat, afterLoss: in.AfterLoss,
 		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {

@@ -65,7 +65,7 @@ func (w *World) Failover() {
 }
 
 // HoldCalls keeps all calls from leaving, and stops their deadlines, until release is called. So does a restore or a recovery,
-// after which any call that ends unanswered may have acted.
+// after which any call that ends unanswered may have acted, and [actor.Turn.AfterLoss] is true.
 func (w *World) HoldCalls() (release func()) {
 	w.t.Helper()
 	if w.callsHeld {

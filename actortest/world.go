@@ -214,7 +214,8 @@ func (w *World) run(d alarm) (out app.Output, err error) {
 	defer w.guard(&err)
 	a := w.actors[d.to]
 	in := app.Input{
-		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
+		AfterLoss: w.afterLoss,
+		Actor:     d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand,
 	}
 	if d.timer != "" && d.exchange == "" {

@@ -111,7 +111,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	}
 	in := app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
-		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
+		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
 	if j.fired != nil {
 		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())

@@ -24,6 +24,10 @@ type Account struct {
 	SettlingCents int64 `json:"settling_cents,omitempty"`
 	// Debits counts the calls to the provider, and so names them.
 	Debits int64 `json:"debits,omitempty"`
+	// UnknownCents is the part of SettlingCents whose debits have ended with no answer.
+	UnknownCents int64 `json:"unknown_cents,omitempty"`
+	// Waiting has the cents of each [Settle] that waits for an earlier debit.
+	Waiting []int64 `json:"waiting,omitempty"`
 }
 
 // Charge passes one of a shipment's fees on to an account.

@@ -46,7 +46,7 @@ func TestFeesAreChargedToTheAccount(t *testing.T) {
 	if got, want := actortest.Read(w, box), (freight.Shipment{Events: 4, Status: "HELD", Fees: 2, FeesCents: 950, PaidCents: 400}); !reflect.DeepEqual(got, want) {
 		t.Errorf("shipment = %+v, want %+v", got, want)
 	}
-	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 2, ChargedCents: 950}); got != want {
+	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 2, ChargedCents: 950}); !reflect.DeepEqual(got, want) {
 		t.Errorf("account = %+v, want %+v", got, want)
 	}
 	if got := actortest.History(w, acme)[1]; got.From != "shipment/MSKU 305/4" || got.Body != `{"shipment":"MSKU 305/4","number":2,"cents":50}` {
@@ -73,7 +73,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 			if _, err := actortest.Ask(w, box, e); err == nil {
 				t.Error("accepted")
 			}
-			if !reflect.DeepEqual(actortest.Read(w, box), shipment) || actortest.Read(w, acme) != account {
+			if !reflect.DeepEqual(actortest.Read(w, box), shipment) || !reflect.DeepEqual(actortest.Read(w, acme), account) {
 				t.Errorf("left %+v and %+v", actortest.Read(w, box), actortest.Read(w, acme))
 			}
 		})
@@ -86,7 +86,7 @@ func TestAFullAccountKeepsAChargeThatItCannotBook(t *testing.T) {
 	actortest.Send(w, acme, freight.Charge{Cents: math.MaxInt64})
 	report(t, w, freight.CustomsFee{Account: acme, Cents: 1})
 
-	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 1, ChargedCents: math.MaxInt64}); got != want {
+	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 1, ChargedCents: math.MaxInt64}); !reflect.DeepEqual(got, want) {
 		t.Errorf("account = %+v, want %+v", got, want)
 	}
 	if parked := w.Parked(); len(parked) != 1 || parked[0].Message != "charge" {

@@ -79,10 +79,12 @@ type Input struct {
 	// release of the program. If it does not fit, that is a failure and no [BadMessage].
 	Stored bool
 	State  State
-	Rows   Rows       // of the actor's collections
-	Result Result     // for a sequel
-	Beat   Beat       // for a timer
-	Rand   *rand.Rand // for the ids of exchanges
+	Rows   Rows   // of the actor's collections
+	Result Result // for a sequel
+	Beat   Beat   // for a timer
+	// AfterLoss says that the cluster has had a restore or a recovery.
+	AfterLoss bool
+	Rand      *rand.Rand // for the ids of exchanges
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

@@ -36,6 +36,8 @@ type begin struct {
 	State    app.State
 	Result   app.Result
 	Beat     app.Beat
+
+	AfterLoss bool
 }
 
 // response comes from the child. It asks for rows, or else ends a call. What the call
