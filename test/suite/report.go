@@ -42,6 +42,29 @@ func (r result) missing() string {
 	return ""
 }
 
+var speaker = regexp.MustCompile(`^(?:=== \w+|--- \w+:) +([^/\s]+)`)
+
+// withoutPassed leaves out what was printed by the tests that have passed.
+func withoutPassed(output string) string {
+	var kept strings.Builder
+	passed := map[string]bool{}
+	for _, v := range verdict.FindAllStringSubmatch(output, -1) {
+		passed[v[2]] = v[1] == "PASS"
+	}
+	test := ""
+	for line := range strings.Lines(output) {
+		if m := speaker.FindStringSubmatch(line); m != nil {
+			test = m[1]
+		} else if !strings.HasPrefix(line, " ") { // a panic, or a race
+			test = ""
+		}
+		if !passed[test] {
+			kept.WriteString(line)
+		}
+	}
+	return kept.String()
+}
+
 func (p *report) add(r result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -75,7 +98,7 @@ func (p *report) add(r result) {
 			name += fmt.Sprint(", -seed ", r.seed)
 		}
 		p.failed = append(p.failed, fmt.Sprint(name, " ", failed))
-		if len(r.output) > 2*shown {
+		if r.output = withoutPassed(r.output); len(r.output) > 2*shown {
 			r.output = r.output[:shown] + "\n[...]\n" + r.output[len(r.output)-shown:]
 		}
 		fmt.Printf("%s\nFAIL %s: %v\n", r.output, name, r.err)
