@@ -228,6 +228,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [200](200-the-shape-of-the-list.md) Where the list of that mail lives, and how mail is numbered after it.
 - [202](202-one-stream-from-many-shards.md) The feed: one stream from many shards.
 - [203](203-what-the-feed-costs.md) What the feed costs.
+- [209](209-one-clusters-life.md) One cluster's life, and the broad checks at version 11.
 - [211](211-a-process-for-each-test.md) A process for each test, and a seed for each bubble.
 
 ## Bugs
