@@ -16,7 +16,7 @@ read -ra node_cores <<<"${NODE_CORES:-$all $all $all}"
 load_cores=${LOAD_CORES:-$all}
 urls=http://127.0.0.1:7700,http://127.0.0.1:7701,http://127.0.0.1:7702
 work=$(mktemp -d)
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 go build -o "$work/read" ./bench/feed
 
 client() { taskset -c "$load_cores" "$@"; }
