@@ -35,3 +35,9 @@ A test that allocates over 1.5 GiB may vary from its first collection on. Tests 
 
 `make sabotage` still quotes source. Of its 360 edits, 171 add `&& !BROKEN` to a condition, 58 add `|| BROKEN`, 26 skip a statement, and 105 are something else,
 so marks in the source could stand for about seven in ten. That was not built while most of those files were being rewritten.
+
+## A test whose aim had moved
+
+`TestDamagedTablesCostOnlyWhatThePlanNames` damages one block of ids, at 92 to 96% of their span, and failed once with 95 of 200 shipments whole.
+Mail's stubs had filled most of that span. Without them the aim fell on the last block, which runs on into a kind with one small row for each shipment: the very case that the test's comment
+sets out to avoid. It now aims at the middle, with the same assertions. On one node 187 shipments were whole at 3d76f26, 111 with the stale aim, and 191 with the new one.

@@ -334,7 +334,7 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 			killAll(c)
 			for i, n := range c.Nodes {
 				condemn(t, n)
-				damageTurns(t, n, 0.92+0.02*float64(i)) // the shipments' ids; the account's rows fill the middle
+				damageTurns(t, n, 0.48+0.02*float64(i)) // not the last block, which runs on into the next kind of row
 			}
 			if n := c.Nodes[0]; nodes == 1 {
 				op.refused(n, "keelhaul disk set-aside", "disk", "take-back", "--data", n.Data())
@@ -369,7 +369,7 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 	}
 }
 
-// damageTurns inverts a byte at a fraction of the rows that each turn leaves: its id, and its mail's stubs.
+// damageTurns inverts a byte at a fraction of the rows that each turn leaves: its id.
 // Elsewhere one block may hold a small row of nearly every one of so few actors.
 //
 // It goes by a condemned store's manifest. Its folder may also hold tables
