@@ -227,9 +227,15 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [199](199-a-scan-for-forgotten-mail.md) A recovered shard scans for the mail that it has forgotten.
 - [200](200-the-shape-of-the-list.md) Where the list of that mail lives, and how mail is numbered after it.
 - [202](202-one-stream-from-many-shards.md) The feed: one stream from many shards.
-- [203](203-what-the-feed-costs.md) What the feed costs.
+- [203](203-what-the-feed-costs.md) What the feed costs. **Partly superseded**: its figures by [212](212-version-11-on-a-quiet-machine.md).
+- [205](205-checking-the-books.md) The books after restores and recoveries, checked on real processes.
+- [206](206-an-independent-check-of-deploys.md) An independent check of stored values and deploys.
+- [207](207-the-proofs-and-the-histories-checked.md) The proofs and the histories, checked.
+- [208](208-a-review-of-the-tests-at-version-11.md) A review of the tests that version 11 changed.
 - [209](209-one-clusters-life.md) One cluster's life, and the broad checks at version 11.
+- [210](210-the-way-back-with-the-new-command.md) The way back to an earlier release, with the new command.
 - [211](211-a-process-for-each-test.md) A process for each test, and a seed for each bubble.
+- [212](212-version-11-on-a-quiet-machine.md) Version 11 and the feed, measured on a quiet machine.
 
 ## Bugs
 
