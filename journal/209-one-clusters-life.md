@@ -51,6 +51,9 @@ No name can mend it, since only the provider knows what it took.
 The audit's provider now gives a receipt when a key comes again for another amount, and answers as before otherwise. The check allows another amount only for a debit between the backup and the restore, and a credit only as far as a repeat asked for less.
 It still does not count a lost debit whose key is never used again.
 
+`settle` was then changed to have one debit at a time after a loss. On that code `backup` failed 14 times on the check's old model, which was given the same rule, and the same record then held.
+In that run the provider took 0.5% more than the restored accounts were charged, on two accounts of eight.
+
 ## Not tried
 
 Forced recoveries beside readers, the edge of the retention, the client libraries, states of other programs than Parcelwise, and most of the audit's plans and the recorder's seeds.

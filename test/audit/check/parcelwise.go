@@ -60,7 +60,7 @@ func timers(j *judge) {
 // settle: each call keeps its key and has one sequel, and in the end the books
 // agree with those of a provider that lied about its decisions as often as it could.
 // A debit that a restore has lost comes again under its key, perhaps for another amount.
-// If for less, the account may end with that much credit.
+// If for less, the account may end with that much credit. A restored account has one debit at a time.
 func settle(j *judge) {
 	asked := map[string]*record.Event{} // the last request under each key
 	for _, e := range j.of[record.Debit] {
@@ -74,12 +74,16 @@ func settle(j *judge) {
 	for _, journal := range j.journals {
 		var settling, credit int64
 		open := map[int64]int{} // calls, by their cents
+		var waiting []int64     // the cents of settles that have no debit yet
 		for _, s := range journal {
 			switch s.Message {
 			case "settle":
-				if cents := s.state.ChargedCents - s.state.SettledCents - settling; cents > 0 {
-					settling += cents
-					open[cents]++
+				cents := s.state.ChargedCents - s.state.SettledCents - settling
+				for _, earlier := range waiting {
+					cents -= earlier
+				}
+				if cents > 0 {
+					waiting = append(waiting, cents)
 				}
 			case "debited":
 				d, cents := j.debits[s.Exchange], s.body.Cents
@@ -91,6 +95,13 @@ func settle(j *judge) {
 				resumed[s.Exchange] = true
 				settling -= cents
 				open[cents]--
+			}
+			restored := len(j.of[record.Restore]) > 0 && s.Time() >= j.of[record.Restore][0].Start
+			for ; len(waiting) > 0 && (!restored || settling == 0); waiting = waiting[1:] {
+				if cents := min(waiting[0], s.state.ChargedCents-s.state.SettledCents-settling); cents > 0 {
+					settling += cents
+					open[cents]++
+				}
 			}
 		}
 		if len(journal) > 0 {
