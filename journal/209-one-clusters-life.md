@@ -52,7 +52,7 @@ The audit's provider now gives a receipt when a key comes again for another amou
 It still does not count a lost debit whose key is never used again.
 
 `settle` was then changed to have one debit at a time after a loss. On that code `backup` failed 14 times on the check's old model, which was given the same rule, and the same record then held.
-In that run the provider took 0.5% more than the restored accounts were charged, on two accounts of eight.
+In that run the provider took 0.5% more than the restored accounts were charged, on two accounts of eight. Those had not caught up with the old cluster, since only answered sends are sent again: the provider had exactly what the old cluster had charged them.
 
 ## Not tried
 
