@@ -55,5 +55,8 @@ A cell has the p99 of the median second and of the worst, in ms: before the loss
 | 20,000 | d362696a | 10 / 32 | 16 / 50 | 17 / 92 | 1,851 | 636 | 15 | Met |
 | 20,000 | d362696a | 8 / 22 | 17 / 27 | 15 / 67 | 1,901 | 597 | 1 | Met |
 | 20,000 | d362696a | 7 / 20 | 18 / 35 | 11 / 69 | 1,819 | 597 | 1 | Met |
+| 40,000 | 3d76f26 | 762 / 1,892 | 168 / 1,393 | 1,729 / 2,753 | 4,620 | 449 | 64 | Missed |
+| 40,000 | d362696a | 36 / 76 | 130 / 840 | 1,368 / 1,565 | 2,277 | 429 | 35 | Missed |
+| 40,000 | d362696a | 44 / 74 | 195 / 1,262 | 1,278 / 1,876 | 2,769 | 429 | 75 | Missed |
 
-We did not look for which change lowered the tail while the zone is down.
+We did not look for which change lowered the tail at 20,000 while the zone is down. The runs at 40,000 are too few, and had too much stolen, to compare the commits. Both miss by far.
