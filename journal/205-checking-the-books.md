@@ -52,3 +52,8 @@ It also takes one `settle` to go through each lost debit, so an account can stay
 ## Not tried
 
 Untraced mail and a lagging table on real processes, a recovery of the directory itself, `--old-folders`, cuts of the network, and large scans.
+
+## The checker's model
+
+One debit at a time failed six drills of restores in the simulator, whose checker expected every settle to set its amount aside at once. The model now has the
+same rule, and knows a turn after a loss by its token. Without a loss it is as it was.

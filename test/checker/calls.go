@@ -3,6 +3,8 @@ package checker
 import (
 	"maps"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Debit is one request that reached the payment provider.
@@ -29,10 +31,11 @@ func checkCalls(x *index, v *Verdict) {
 		open := map[int64][]*Turn{} // settles that wait, by amount, oldest first
 		for i := range a.turns {
 			t := &a.turns[i]
-			if cents := a.states[i+1].SettlingCents - a.states[i].SettlingCents; t.Message == Settle && cents > 0 {
-				v.Checked++
-				open[cents] = append(open[cents], t)
-			} else if t.Message == Debited {
+			cents := a.states[i+1].SettlingCents - a.states[i].SettlingCents
+			if t.Message == Debited && t.Outcome == api.Applied {
+				cents += t.Body.Cents // it may make the debit of a settle that has waited
+			}
+			if t.Message == Debited {
 				settles := open[t.Body.Cents]
 				if len(settles) == 0 {
 					v.violate(a.name, "no settle waits for the result %s", show(t))
@@ -41,6 +44,10 @@ func checkCalls(x *index, v *Verdict) {
 				checkCall(x, v, a, settles[0], t, attempts[t.Exchange])
 				open[t.Body.Cents] = settles[1:]
 				delete(attempts, t.Exchange)
+			}
+			if cents > 0 {
+				v.Checked++
+				open[cents] = append(open[cents], t)
 			}
 		}
 		for _, cents := range slices.Sorted(maps.Keys(open)) {

@@ -42,6 +42,7 @@ func (s *story) commit(actor string, at time.Duration, t Turn) Turn {
 	f.Position, f.At = f.Position+1, at+sec
 	t.Position, t.Token, t.Node, t.TimeMs = f.Position, s.token, s.host, wall(at)
 	f.State, t.Outcome = f.State.after(&t)
+	new(settles).debit(&f.State, &t)
 	f.Turns = append(f.Turns, t)
 	return t
 }

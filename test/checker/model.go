@@ -74,10 +74,12 @@ func (s State) apply(message string, b Body) (State, api.Outcome) {
 // replay returns the state at each position of a journal, from 0.
 func replay(turns []Turn) []State {
 	states := make([]State, len(turns)+1)
+	var waiting settles
 	for i, t := range turns {
 		states[i+1] = states[i]
 		if t.Outcome == api.Applied {
 			states[i+1], _ = states[i].after(&turns[i])
+			waiting.debit(&states[i+1], &turns[i])
 		}
 	}
 	return states

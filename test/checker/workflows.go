@@ -25,11 +25,30 @@ type Ending struct {
 
 var replied, refused, timedOut = Ending{"replied"}, Ending{"refused"}, Ending{"timed_out"}
 
+// settles has the cents of each of an account's settles that has no debit yet. A settle gets its debit at
+// once, except after a restore or a recovery, which the turn's token shows. An account then has one at a time.
+type settles []int64
+
+// debit sets aside the cents of the debit that a turn makes, if it makes one.
+func (waiting *settles) debit(s *State, t *Turn) {
+	if t.Message == Settle {
+		open := s.ChargedCents - s.SettledCents - s.SettlingCents
+		for _, cents := range *waiting {
+			open -= cents
+		}
+		if open > 0 {
+			*waiting = append(*waiting, open)
+		}
+	}
+	if len(*waiting) > 0 && (t.Token < api.DatedTokens || s.SettlingCents == 0) {
+		s.SettlingCents, *waiting = s.SettlingCents+(*waiting)[0], (*waiting)[1:]
+	}
+}
+
 // after extends the model to these messages.
 func (s State) after(t *Turn) (State, api.Outcome) {
 	switch t.Message {
-	case Settle:
-		s.SettlingCents = s.ChargedCents - s.SettledCents
+	case Settle: // see [settles]
 	case Debited:
 		s.SettlingCents -= t.Body.Cents
 		if t.Result == replied {
