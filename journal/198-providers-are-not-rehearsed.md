@@ -32,3 +32,8 @@ On three real nodes, with a service whose every answer is fatal and takes 4 s, o
 
 `fatal_provider_kills_again` is open in its place, with the two tests that no longer hold. A parked call does not show what its process printed, and a provider that calls `log.Fatal` is never parked.
 Running the application in a worker process would end both.
+
+## A case that showed later
+
+A provider whose goroutine panics after it has returned killed four nodes in one run of `TestRealPanicBehindACallKillsNoHostAfterHost`, where three are allowed. It had passed three full runs before.
+That case is unchanged, and is now an expected failure of `fatal_provider_kills_again`. The case of a timer stays in the suite.

@@ -158,26 +158,24 @@ func TestRealEndlessLoopsAreShakenOff(t *testing.T) {
 }
 
 // The handler has returned by the time that its goroutine panics, but its turn is not saved.
-func TestRealPanicBehindACallKillsNoHostAfterHost(t *testing.T) {
+func TestRealPanicBehindACallKillsNoHostAfterHost(t *testing.T) { panicBehindACall(t, "timer") }
+
+func panicBehindACall(t *testing.T, by string) {
 	if testing.Short() {
 		t.Skip("skipped under -short: it runs real processes")
 	}
-	for _, by := range []string{"timer", "call"} {
-		t.Run(by, func(t *testing.T) {
-			s := supervise(t)
-			s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": "fire and forget"}`, by)))
-			s.until(func(n *cluster.Node) error {
-				var read struct{ State Box }
-				var list api.StuckList
-				err := errors.Join(n.Get(t.Context(), "/v1/actors/box/a", &read), n.Get(t.Context(), "/v1/parked", &list))
-				if read.State.Done+read.State.Replies+len(list.Messages) == 0 {
-					return fmt.Errorf("it is neither applied nor parked: %v", err)
-				}
-				return nil
-			})
-			if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
-				t.Fail()
-			}
-		})
+	s := supervise(t)
+	s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": "fire and forget"}`, by)))
+	s.until(func(n *cluster.Node) error {
+		var read struct{ State Box }
+		var list api.StuckList
+		err := errors.Join(n.Get(t.Context(), "/v1/actors/box/a", &read), n.Get(t.Context(), "/v1/parked", &list))
+		if read.State.Done+read.State.Replies+len(list.Messages) == 0 {
+			return fmt.Errorf("it is neither applied nor parked: %v", err)
+		}
+		return nil
+	})
+	if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
+		t.Fail()
 	}
 }
