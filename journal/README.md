@@ -236,6 +236,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [210](210-the-way-back-with-the-new-command.md) The way back to an earlier release, with the new command.
 - [211](211-a-process-for-each-test.md) A process for each test, and a seed for each bubble.
 - [212](212-version-11-on-a-quiet-machine.md) Version 11 and the feed, measured on a quiet machine.
+- [213](213-an-order-that-was-carried-out.md) An order that was carried out, and reported as failed.
 
 ## Bugs
 

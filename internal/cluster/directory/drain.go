@@ -30,7 +30,13 @@ func (d *Directory) ChangeNode(ctx context.Context, change api.NodeChange) error
 	if err != nil {
 		return err
 	}
-	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
+	leader, err := d.callLeader(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
+	if err != nil {
+		return asProblem(err)
+	}
+	// The change is made. The pull is only for this node's next status, and a slow disk may hold that up for longer than the caller waits.
+	_ = d.pull(ctx, leader)
+	return nil
 }
 
 func (g *governor) setState(t *placement.Table, change *pb.StateChange, present func(ident.Node) bool) (placement.Rows, error) {
