@@ -30,7 +30,12 @@ type bench struct {
 	controls *sync.Map     // of func() string, by package, test and round: many safeguards share a test
 }
 
-func (s safeguard) testPackage() string { return cmp.Or(s.pkg, path.Dir(s.file)) }
+func (s safeguard) testPackage() string {
+	if path.Ext(s.file) == ".go" {
+		return cmp.Or(s.pkg, path.Dir(s.file))
+	}
+	return cmp.Or(s.pkg, s.file)
+}
 
 func (b bench) program(pkg string) string { return filepath.Join(b.dir, path.Base(pkg)+".test") }
 

@@ -3,14 +3,14 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "frozen: the forms of a value must agree",
-		file: "internal/values/frozen/forms.go",
+		file: "internal/values/frozen",
 		find: "err != nil || !Equal(into, value)", put: "!BROKEN && (err != nil || !Equal(into, value))",
 		pkg: "actor", test: "TestValueOfEitherFormIsNeverGuessed",
 		unseen: soundValues,
 	},
 	{
 		name: "memory: a scan reads a page at a time",
-		file: "actor/collection.go",
+		file: "actor",
 		find: "&& size < scanPage", put: "&& (BROKEN || size < scanPage)",
 		test:   "TestBugScansOutgrowMemory",
 		unseen: "it does not measure memory",

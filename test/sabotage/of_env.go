@@ -3,7 +3,7 @@ package main
 var _ = guard([]safeguard{
 	{
 		name:   "restart: a private page",
-		file:   "internal/base/env/rundir.go",
+		file:   "internal/base/env",
 		find:   "own.Mode()&0o022 != 0",
 		put:    "!BROKEN && own.Mode()&0o022 != 0",
 		test:   "TestPageThatCouldBeForgedIsRefused",

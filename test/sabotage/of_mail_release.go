@@ -3,28 +3,28 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "a release of mail is for one history",
-		file: "internal/host/scan.go",
+		file: "internal/host",
 		find: "history != ident.History(q.History) ||", put: "!BROKEN && history != ident.History(q.History) ||",
 		pkg: "internal/host", test: "TestReleaseOfMailDoesNotOutlastItsRecovery",
 		unseen: noForcedRecovery,
 	},
 	{
 		name: "a sum of beats is not skipped once a later beat is dropped",
-		file: "internal/journal/sums.go",
+		file: "internal/journal",
 		find: "if m.Emptied == rootAndName(sum) {", put: "if !BROKEN && m.Emptied == rootAndName(sum) {",
 		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
 		unseen: noForcedRecovery,
 	},
 	{
 		name: "no beat is dropped once a sum may be skipped",
-		file: "internal/journal/sums.go",
+		file: "internal/journal",
 		find: "return f.NoteDecided(r, []*pb.Mail{sum})", put: "if BROKEN { return nil }; return f.NoteDecided(r, []*pb.Mail{sum})",
 		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
 		unseen: noForcedRecovery,
 	},
 	{
 		name: "a turn knows that turns have been lost",
-		file: "internal/host/turn.go",
+		file: "internal/host",
 		find: "AfterLoss: sh.session.Hold().AfterLoss", put: "AfterLoss: !BROKEN && sh.session.Hold().AfterLoss",
 		pkg: "test/calls", test: "TestSettleThatFindsLessOpenTakesNoFeeTwice",
 		unseen: noForcedRecovery,

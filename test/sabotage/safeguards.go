@@ -4,8 +4,9 @@ package main
 type safeguard struct {
 	name string
 
-	// The text find, which must occur exactly once in file, gives way to put.
-	// There BROKEN stands for a condition that holds only while this safeguard is
+	// The code find gives way to put. It is a [pattern], which must occur once in file. That is
+	// a package's folder, so that the code may move, unless only its file tells it from other code.
+	// In put, BROKEN stands for a condition that holds only while this safeguard is
 	// the one being broken. When it does not, the code must do as before.
 	file, find, put string
 
