@@ -92,8 +92,11 @@ func (r redelivery) compare() (likeness, error) {
 		return undecided, err
 	}
 	sameDigest := first.SameValue(journal.IdentityOf(j.message, again))
-	if hasDigest && again.Schema == schema && (again.Known() || again.Misfit) { // the first body did fit that schema
+	if hasDigest && again.Schema == schema && again.Known() {
 		return sameIf(sameDigest, again), nil
+	} else if again.Misfit && ident.Token(r.receipt.Token) == r.a.shard.session.Token() {
+		// This very program has read the first body. No schema says which bodies another release took.
+		return otherMessage, nil
 	}
 
 	if like, err := r.compareBodies(again); like != undecided || err != nil {

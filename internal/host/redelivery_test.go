@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -151,4 +152,60 @@ func TestTinyRedeliveryDoesNotDecodeALargeFirstBody(t *testing.T) {
 		}
 		w.Must((<-w.beginDue("due", "old", large[:len(large)-1]+`,"Note":""}`)).err)
 	})
+}
+
+// lenientDue takes its amount as a number or as a text.
+type lenientDue struct{ Cents int }
+
+func (lenientDue) Apply(*actor.Turn[dues]) error { return nil }
+
+func (m *lenientDue) UnmarshalJSON(data []byte) error {
+	var fields struct{ Cents json.Number }
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	cents, err := fields.Cents.Int64()
+	m.Cents = int(cents)
+	return err
+}
+
+// strictDue and plainDue have its schema, and take only a number.
+type (
+	strictDue struct{ Cents int }
+	plainDue  struct{ Cents int }
+)
+
+func (strictDue) Apply(*actor.Turn[dues]) error { return nil }
+
+func (plainDue) Apply(*actor.Turn[dues]) error { return nil }
+
+func (m *strictDue) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*plainDue)(m)) }
+
+func init() {
+	actor.ByFields[lenientDue]()
+	actor.ByFields[strictDue]()
+}
+
+// A schema does not say which bodies a release took, so one that is refused now may have been the first message then.
+func TestRedeliveryThatAStricterReleaseCannotReadIsUnverified(t *testing.T) {
+	for name, stricter := range map[string]actor.Definition{
+		"stricter unmarshaler": actor.Define("dues", actor.On[strictDue]("due")),
+		"no unmarshaler":       actor.Define("dues", actor.On[plainDue]("due")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[lenientDue]("due"))}
+				w.moveTo(w.Nodes[1])
+				w.Must((<-w.beginDue("due", "text", `{"Cents":"900"}`)).err)
+				w.Must((<-w.beginDue("due", "number", `{"Cents":900}`)).err)
+				w.moreTypes = []actor.Definition{stricter}
+				w.moveTo(w.Nodes[2])
+				for _, id := range []string{"text", "number"} {
+					w.wantCode(<-w.beginDue("due", id, `{ "Cents": "900" }`), api.CodeIDUnverified)
+					w.wantCode(<-w.beginDue("due", id, `{"Cents":901}`), api.CodeIDReused)
+					w.Must((<-w.beginDue("due", id, `{ "Cents": 900 }`)).err)
+				}
+			})
+		})
+	}
 }
