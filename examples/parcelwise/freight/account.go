@@ -26,6 +26,9 @@ type Account struct {
 	Debits int64 `json:"debits,omitempty"`
 	// UnknownCents is the part of SettlingCents whose debits have ended with no answer.
 	UnknownCents int64 `json:"unknown_cents,omitempty"`
+	// UnconfirmedCents is the part of SettledCents that only the provider's books can confirm. Its debits
+	// may have repeated lost ones, of other amounts, and their receipts did not say what was taken.
+	UnconfirmedCents int64 `json:"unconfirmed_cents,omitempty"`
 	// Waiting has the cents of each [Settle] that waits for an earlier debit.
 	Waiting []int64 `json:"waiting,omitempty"`
 }

@@ -19,7 +19,7 @@ type Debit struct {
 
 // DebitReceipt is the provider's word for a [Debit].
 type DebitReceipt struct {
-	// Cents is what it has taken under the debit's key. If it is zero, that is what was asked for.
+	// Cents is what it has taken under the debit's key. It is zero if the provider does not say.
 	Cents int64 `json:"cents,omitempty"`
 }
 
@@ -85,6 +85,9 @@ func (m Debited) Resume(t *actor.Turn[Account], receipt DebitReceipt, err error)
 		t.State.UnknownCents += m.Cents
 	} else if t.State.SettlingCents -= m.Cents; err == nil {
 		t.State.SettledCents += cmp.Or(receipt.Cents, m.Cents)
+		if receipt.Cents == 0 && t.AfterLoss() {
+			t.State.UnconfirmedCents += m.Cents
+		}
 	}
 	debitWaiting(t)
 	return nil
