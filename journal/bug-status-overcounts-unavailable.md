@@ -1,6 +1,6 @@
 # With many shards, the status counted too many as unavailable
 
-`status_overcounts_unavailable`. **Fixed up to about 2,000 shards, and open beyond.** It loses nothing, and errs only towards caution.
+`status_overcounts_unavailable`. **Fixed,** first up to about 2,000 shards, and [in cluster version 11](#exact-for-any-number) for any number, together with `history_takes_gossips_room`. It lost nothing, and erred only towards caution.
 
 **How it showed.** [With 200 shards on 7 nodes](bug-true-disk-waits-for-retired-disk.md), two of them down and one waiting after a reboot, the status counted 63 shards as unavailable where 56 were.
 The admission of an empty disk asks the same question, so it could be put off for a shard that has its majority. Both end when the replica stops waiting.
@@ -17,7 +17,7 @@ checks sizes, with names of up to 460 bytes, and that no waiting replica is ever
 **Cost.** A field in gossip, held back until version 5. While replicas wait, it takes 4 or 5 bytes and then about one for each of them, or one for eight shards if that is less. The profile now also changes
 when a replica stops waiting whose bit another still sets, but no more than once a second, as before.
 
-**What is left.** If names and addresses take 200 bytes, the set is exact for any number of waiting replicas among 2,048 shards, and for 150 on one node among all 16,384. With more of both it may not fit,
+**What was left.** If names and addresses take 200 bytes, the set is exact for any number of waiting replicas among 2,048 shards, and for 150 on one node among all 16,384. With more of both it may not fit,
 and the count errs as before until enough have stopped waiting (`TestBugStatusOvercountsUnavailable`). No encoding fits every such set in a profile. To number only the node's own replicas would reach further,
 but a reader with another version of the table would then count a waiting replica as a vote, and that error can retire a disk that is needed. A call to each waiting node would be exact,
 but would make the status depend on calls during an outage. Neither was built.
@@ -32,3 +32,22 @@ but would make the status depend on calls during an outage. Neither was built.
 **Attacked,** and it held. Random bytes as a set cause no panic, and a set of 1 MiB is searched with no allocation. A profile with long names, a disk's moves and a set of any size stays within 512 bytes (`shards_damage_test.go`).
 The decoders of 8ebcda1 and 4c12670 read a profile of 486 bytes and skip the set, and the latter keeps the 64 bits. Older programs were not run as nodes for this: while one is a member, no set is sent.
 A set that is well formed but false is believed, like the rest of a member's profile.
+
+## Exact for any number
+
+A review found no proof that the rest could not be fixed, and version 11 had made it worse: the history's id took 10 bytes of the profile, so sets were folded sooner, and a node with the longest names no longer started (`history_takes_gossips_room`).
+
+**Fix.** A set that does not fit is gossiped as a digest of 5 bytes. A reader asks the node for the set, in one packet of at most 2 kB, and if that brings nothing asks others too. The digest vouches for the answer, so the set
+gets round a cut link as the profile did. The status still makes no call: it reads the view. The 64 folded bits are gone.
+
+While a set is on its way, for one round trip as a rule, the reader keeps the node's votes as they were, which is what a late profile would give. If it has not come in 4 s the node has no votes, so a waiting replica is not taken for one for good.
+
+The profile's flags, room and count of stalled shards now share one field. With the history's id and a digest, the fixed part is as long as it was in version 10, to the byte (`TestTheLongestProfileFits`).
+
+| Option | Why not |
+| --- | --- |
+| Always a digest, and never the set itself | One path in place of two, but after a reboot of 300 nodes each would answer 300 questions a second. |
+| The status calls each waiting node | The admission of a disk and a recovery's plan ask the same question, and a cut link would fail the call. |
+| The 64 bits while the set is on its way | They take 9 bytes, and would count too many for a moment at each change of the set. |
+
+**Tests.** `TestWaitingReplicasAreToldExactly` now runs on three nodes, with both bugs' sets and half of all 16,384 shards, under names of 20, 200 and 410 bytes. `TestALargeSetGetsRoundACutLink` cuts the reader off from the node.

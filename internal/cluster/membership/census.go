@@ -196,6 +196,7 @@ func (m *Membership) refresh() {
 
 	m.askChallenged()
 	m.askInquiries()
+	m.askForSets()
 
 	// Comparing, rather than remembering an edit, also repeats an update that
 	// memberlist dropped because it raced with a refutation.
@@ -215,11 +216,12 @@ func (m *Membership) publish(edited bool) {
 		m.census.resolve(m.self.Member, &m.twins)
 	}
 	hearsay := m.hearsay(now, reprieve)
-	if !changed && slices.Equal(hearsay, m.census.hearsay) && !m.returns.recent() && m.cfg.Lie == nil {
+	if !changed && slices.Equal(hearsay, m.census.hearsay) && !m.returns.recent() && len(m.largeSets) == 0 && m.cfg.Lie == nil {
 		return
 	}
 	m.census.hearsay = hearsay
 	members := m.census.members(m.self.Member)
+	m.largeSets.fill(members, old, now)
 	if m.cfg.Lie != nil {
 		members = m.cfg.Lie(members)
 	}

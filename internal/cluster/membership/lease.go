@@ -215,6 +215,11 @@ func (m *Membership) receive(packet []byte) {
 		m.receiveInquiry(&b, addr)
 		return
 	}
+	if len(b.AskShards)+len(b.Shards) > 0 {
+		m.mu.Unlock()
+		m.receiveSet(&b, addr)
+		return
+	}
 	if b.Refusal == "" && m.twins.heardAt(sender) { // one that refuses us must not keep out one that would not
 		m.census.dirty = true
 	}

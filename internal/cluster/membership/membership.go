@@ -123,6 +123,7 @@ type Membership struct {
 	census    census
 	twins     twins
 	returns   returns
+	largeSets largeSets
 	contacts  contacts
 	links     links
 	retired   []ident.Node  // sorted
@@ -176,6 +177,7 @@ func Start(cfg Config) (*Membership, error) {
 		self:      self,
 		census:    newCensus(),
 		returns:   returns{},
+		largeSets: largeSets{},
 		links:     links{},
 		contacts:  contacts{self: cfg.Self.ID},
 		stirred:   make(chan struct{}, 1),
@@ -262,7 +264,13 @@ func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalle
 func (m *Membership) SetReliant(reliant bool) { m.edit(func(p *profile) { p.Reliant = reliant }) }
 
 // SetVoteless tells every node in which shards this one's replicas wait.
-func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.setVoteless(shards) }) }
+func (m *Membership) SetVoteless(shards Shards) {
+	m.edit(func(p *profile) {
+		if p.setVoteless(shards); p.Voteless != shards {
+			m.largeSets[p.ID] = &largeSet{digest: p.Voteless, set: shards}
+		}
+	})
+}
 
 // SetRoom tells every node how short of space this one's disk is.
 func (m *Membership) SetRoom(room ident.Room) { m.edit(func(p *profile) { p.Room = room }) }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,22 +48,46 @@ type profile struct {
 	moves    moves
 }
 
+// flags lists the profile's bits, from the lowest. The order is part of the wire's format.
+func (p *profile) flags() []*bool {
+	return []*bool{&p.Willing, &p.left, &p.starting, &p.Behind, &p.SetAside, &p.Reliant}
+}
+
+const roomBits = 2
+
+// pack gives the flags, above them the room, and above that the number of stalled shards.
+func (p *profile) pack() uint32 {
+	bits := p.Stalled<<roomBits | uint32(p.Room)
+	for _, flag := range slices.Backward(p.flags()) {
+		if bits <<= 1; *flag {
+			bits |= 1
+		}
+	}
+	return bits
+}
+
+func (p *profile) unpack(bits uint32) {
+	for _, flag := range p.flags() {
+		*flag, bits = bits&1 != 0, bits>>1
+	}
+	p.Stalled, p.Room = bits>>roomBits, ident.Room(bits%(1<<roomBits))
+}
+
 func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
-		Cluster: uint64(p.Cluster), History: uint64(p.History), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
-		SetAside: p.SetAside, Reliant: p.Reliant, Room: uint32(p.Room), Moves: p.moves.encode(),
-		Voteless: p.Voteless.folded, VotelessExact: []byte(p.Voteless.exact),
+		Cluster: uint64(p.Cluster), History: uint64(p.History), Version: p.Version,
+		Condition: p.pack(), Moves: p.moves.encode(), VotelessExact: []byte(p.Voteless.form),
 	})
 }
 
 // checkSize makes sure that the profile will fit whatever is later set in it.
 // memberlist panics at one that does not.
 func (p profile) checkSize() error {
-	p.Cluster, p.Willing, p.Behind, p.starting, p.left = 1, true, true, true, true
-	p.Stalled, p.Voteless.folded = ident.Slices+1, 1
-	p.Room, p.History = ident.RoomGone, 1
-	p.Reliant = false // only a willing node is, and that has the room of starting and left to spare
+	p.Cluster, p.History, p.Stalled, p.Room = 1, 1, ident.Slices+1, ident.RoomGone // the room is above all flags
+	if len(p.Voteless.form) < digestSize {
+		p.Voteless = p.Voteless.digest()
+	}
 	if excess := len(p.encode()) - memberlist.MetaMaxSize; excess > 0 {
 		return fmt.Errorf("the node's name, addresses, machine and zone are together %d bytes too long to gossip: shorten them", excess)
 	}
@@ -82,11 +107,13 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	if _, _, err := splitAddr(pb.Addr); err != nil {
 		return gossipName{}, profile{}, fmt.Errorf("the address of node %v: %w", name.id, err)
 	}
-	return name, profile{starting: pb.Starting, left: pb.Left, moves: decodeMoves(pb.Moves), Member: Member{
+	p := profile{moves: decodeMoves(pb.Moves), Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
-		Cluster: ident.Cluster(pb.Cluster), History: ident.History(pb.History), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
-		SetAside: pb.SetAside, Reliant: pb.Reliant, Room: min(ident.Room(pb.Room), ident.RoomGone), Voteless: Shards{pb.Voteless, string(pb.VotelessExact)},
-	}}, nil
+		Cluster: ident.Cluster(pb.Cluster), History: ident.History(pb.History), Version: pb.Version,
+		Voteless: Shards{string(pb.VotelessExact)},
+	}}
+	p.unpack(pb.Condition)
+	return name, p, nil
 }
 
 // present reports whether the node belongs in the view of a member of that cluster.
@@ -125,9 +152,9 @@ func (p *profile) setMoves(list []ident.Move) {
 	}
 }
 
-// setVoteless takes the set as it is if that fits, and otherwise folded.
+// setVoteless takes the set as it is if that fits, and otherwise its digest.
 func (p *profile) setVoteless(shards Shards) {
-	if p.Voteless = shards; shards.exact != "" && p.checkSize() != nil {
-		p.Voteless = shards.Folded()
+	if p.Voteless = shards; len(shards.form) > digestSize && p.checkSize() != nil {
+		p.Voteless = shards.digest()
 	}
 }

@@ -4,29 +4,31 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// Shards is a set that can be gossiped. It may have more than it was given, and never has less.
-// It goes by the shards' ids, so it means the same whichever table its reader has.
+// Shards is a set that can be gossiped. It goes by the shards' ids, so it means the same whichever table its reader has.
 type Shards struct {
-	folded uint64 // a bit for each id, modulo 64
-	exact  string // if not empty, one of the forms below and then the ids in that form
+	form string // if not empty, one of the forms below and then the ids in that form
 }
 
 const (
-	formBits = 1 // a bit for each id from 0 on
-	formGaps = 2 // each id less the one before it, as a varint
+	formBits   = 1 // a bit for each id from 0 on
+	formGaps   = 2 // each id less the one before it, as a varint
+	formDigest = 3 // only a hash of one of those: see [largeSets]
+
+	digestSize = 5
 )
 
 // ShardsOf returns the set of exactly these shards, in the shorter form.
-func ShardsOf(ids ...ident.Shard) (s Shards) {
+func ShardsOf(ids ...ident.Shard) Shards {
 	if len(ids) == 0 {
-		return s
+		return Shards{}
 	}
 	form, last := []byte{formGaps}, ident.Shard(0)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		s.folded |= 1 << (id % 64)
 		form, last = binary.AppendUvarint(form, uint64(id-last)), id
 	}
 	if size := 2 + int(last/8); size < len(form) {
@@ -36,22 +38,22 @@ func ShardsOf(ids ...ident.Shard) (s Shards) {
 			form[1+id/8] |= 1 << (id % 8)
 		}
 	}
-	s.exact = string(form)
-	return s
+	return Shards{string(form)}
 }
 
-// Folded is the set in 64 bits. With each shard it has those whose ids are the same modulo 64.
-func (s Shards) Folded() Shards { return Shards{folded: s.folded} }
+// digest stands for the set where that does not fit.
+func (s Shards) digest() Shards {
+	return Shards{string(binary.BigEndian.AppendUint64([]byte{formDigest}, xxhash.Sum64String(s.form))[:digestSize])}
+}
 
-// has goes by the 64 bits alone if it cannot read the rest.
+func (s Shards) isDigest() bool { return len(s.form) == digestSize && s.form[0] == formDigest }
+
+// has is true of every shard if it cannot read the set, so that no replica that waits counts as a vote.
 func (s Shards) has(shard ident.Shard) bool {
-	if s.folded&(1<<(shard%64)) == 0 {
-		return false
+	if len(s.form) < 2 {
+		return s.form != ""
 	}
-	if len(s.exact) < 2 {
-		return true
-	}
-	switch ids := []byte(s.exact[1:]); s.exact[0] {
+	switch ids := []byte(s.form[1:]); s.form[0] {
 	case formBits:
 		return int(shard/8) < len(ids) && ids[shard/8]&(1<<(shard%8)) != 0
 	case formGaps:
