@@ -32,28 +32,13 @@ type Profile struct {
 	Zone    string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	Cluster uint64                 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	History uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
-	Willing bool                   `protobuf:"varint,7,opt,name=willing,proto3" json:"willing,omitempty"`
 	Version uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	// The member has announced a clean exit.
-	Left bool `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`
-	// The member has not yet been willing in this life.
-	Starting bool `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`
-	// The member has been away, and its replicas have not all caught up.
-	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
-	// How many shards have work on the member, and commit nothing.
-	Stalled uint32 `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The member only remembers its cluster, from a disk that it has set aside.
-	SetAside bool `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// Small facts, packed by profile.pack. A field each would take room from the names.
+	Condition uint32 `protobuf:"varint,145,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The latest changes of address that the member's disk has seen, oldest first.
 	Moves []*Move `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
-	// The shards in which the member's replica is of no help to a majority: a bit for each id, modulo 64.
-	Voteless uint64 `protobuf:"fixed64,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
-	// How short of space the member's disk is, as an ident.Room. From cluster version 4 on.
-	Room uint32 `protobuf:"varint,16,opt,name=room,proto3" json:"room,omitempty"`
-	// Which of the shards that share a bit of voteless are meant, if that fits: see membership.Shards. From cluster version 5 on.
+	// The shards in which the member's replica is of no help to a majority: see membership.Shards.
 	VotelessExact []byte `protobuf:"bytes,17,opt,name=voteless_exact,json=votelessExact,proto3" json:"voteless_exact,omitempty"`
-	// The member reaches some peer through a go-between, and knows of no other. From cluster version 8 on.
-	Reliant       bool `protobuf:"varint,18,opt,name=reliant,proto3" json:"reliant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,13 +122,6 @@ func (x *Profile) GetHistory() uint64 {
 	return 0
 }
 
-func (x *Profile) GetWilling() bool {
-	if x != nil {
-		return x.Willing
-	}
-	return false
-}
-
 func (x *Profile) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -151,39 +129,11 @@ func (x *Profile) GetVersion() uint32 {
 	return 0
 }
 
-func (x *Profile) GetLeft() bool {
+func (x *Profile) GetCondition() uint32 {
 	if x != nil {
-		return x.Left
-	}
-	return false
-}
-
-func (x *Profile) GetStarting() bool {
-	if x != nil {
-		return x.Starting
-	}
-	return false
-}
-
-func (x *Profile) GetBehind() bool {
-	if x != nil {
-		return x.Behind
-	}
-	return false
-}
-
-func (x *Profile) GetStalled() uint32 {
-	if x != nil {
-		return x.Stalled
+		return x.Condition
 	}
 	return 0
-}
-
-func (x *Profile) GetSetAside() bool {
-	if x != nil {
-		return x.SetAside
-	}
-	return false
 }
 
 func (x *Profile) GetMoves() []*Move {
@@ -193,32 +143,11 @@ func (x *Profile) GetMoves() []*Move {
 	return nil
 }
 
-func (x *Profile) GetVoteless() uint64 {
-	if x != nil {
-		return x.Voteless
-	}
-	return 0
-}
-
-func (x *Profile) GetRoom() uint32 {
-	if x != nil {
-		return x.Room
-	}
-	return 0
-}
-
 func (x *Profile) GetVotelessExact() []byte {
 	if x != nil {
 		return x.VotelessExact
 	}
 	return nil
-}
-
-func (x *Profile) GetReliant() bool {
-	if x != nil {
-		return x.Reliant
-	}
-	return false
 }
 
 // Move says that a disk had that sync number when it left that place.
@@ -323,7 +252,11 @@ type Beat struct {
 	ForwardTo uint64 `protobuf:"fixed64,27,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	Hops      uint32 `protobuf:"varint,28,opt,name=hops,proto3" json:"hops,omitempty"`
 	// With a note that was forwarded, as its reply must be.
-	Forwarded     bool `protobuf:"varint,29,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Forwarded bool `protobuf:"varint,29,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// A question, on a beat of its own: which set of shards has this digest?
+	AskShards []byte `protobuf:"bytes,145,opt,name=ask_shards,json=askShards,proto3" json:"ask_shards,omitempty"`
+	// The answer, likewise.
+	Shards        []byte `protobuf:"bytes,146,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,11 +466,25 @@ func (x *Beat) GetForwarded() bool {
 	return false
 }
 
+func (x *Beat) GetAskShards() []byte {
+	if x != nil {
+		return x.AskShards
+	}
+	return nil
+}
+
+func (x *Beat) GetShards() []byte {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xfa\x03\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xec\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -546,22 +493,15 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18P \x01(\x06R\ahistory\x12\x18\n" +
-	"\awilling\x18\a \x01(\bR\awilling\x12\x18\n" +
-	"\aversion\x18\b \x01(\rR\aversion\x12\x12\n" +
-	"\x04left\x18\t \x01(\bR\x04left\x12\x1a\n" +
-	"\bstarting\x18\n" +
-	" \x01(\bR\bstarting\x12\x16\n" +
-	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
-	"\astalled\x18\f \x01(\rR\astalled\x12\x1b\n" +
-	"\tset_aside\x18\r \x01(\bR\bsetAside\x12/\n" +
-	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\x12\x1a\n" +
-	"\bvoteless\x18\x0f \x01(\x06R\bvoteless\x12\x12\n" +
-	"\x04room\x18\x10 \x01(\rR\x04room\x12%\n" +
-	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExact\x12\x18\n" +
-	"\areliant\x18\x12 \x01(\bR\areliant\"0\n" +
+	"\aversion\x18\b \x01(\rR\aversion\x12\x1d\n" +
+	"\tcondition\x18\x91\x01 \x01(\rR\tcondition\x12/\n" +
+	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\x12%\n" +
+	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExactJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xe0\x04\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x99\x05\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -589,7 +529,10 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\n" +
 	"forward_to\x18\x1b \x01(\x06R\tforwardTo\x12\x12\n" +
 	"\x04hops\x18\x1c \x01(\rR\x04hops\x12\x1c\n" +
-	"\tforwarded\x18\x1d \x01(\bR\tforwardedBGZEgithub.com/keelhaul/keelhaul/internal/cluster/membership/membershippbb\x06proto3"
+	"\tforwarded\x18\x1d \x01(\bR\tforwarded\x12\x1e\n" +
+	"\n" +
+	"ask_shards\x18\x91\x01 \x01(\fR\taskShards\x12\x17\n" +
+	"\x06shards\x18\x92\x01 \x01(\fR\x06shardsBGZEgithub.com/keelhaul/keelhaul/internal/cluster/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_cluster_membership_membershippb_membership_proto_rawDescOnce sync.Once
