@@ -9,6 +9,7 @@
 #   whole       80,000 a second over 40 million stored actors, by full.sh; also in floors
 #   store       only stores those 40 million, which whole otherwise does first; they stay under DATA
 #   postgres    3 nodes on 12 cores after a fill, against PostgreSQL: uniform and Zipf keys (needs root)
+#   batching    the Go client on those nodes, against PostgreSQL behind a service that batches (needs root)
 #   failover    the longest wait under FAULT_RATE sends a second, as each node is killed and stopped (needs root)
 #   full        3 nodes on 12 cores, saturated: a store that compacts and expires, against an empty one
 #   form:NAME   a form of 'keelhaul bench local'
@@ -125,6 +126,15 @@ step_postgres() {
   figures 'map(.phases) as [$postgres, $keelhaul] |
     def row($i): $keelhaul[$i] | {keelhaul: .turns_per_s, postgres: $postgres[$i].turns_per_s, times: .turns_per_s | times($postgres[$i].turns_per_s), cpu_us: .server_cpu_us};
     {uniform: row(1), zipf: row(2), wrong: [.[].phases[].keys_wrong] | add}' --slurp <<<"$(cat "$WORK"/{postgres,keelhaul}.json)"
+}
+
+step_batching() {
+  peers
+  SECS=${SECS:-6} "$root/bench/peers/run.sh" batching fill batch:{uniform,zipf,hot}:32 >&2
+  SECS=${SECS:-6} "$root/bench/peers/run.sh" keelhaul fill client:{uniform,zipf,hot} >&2
+  figures 'map(.phases) as [$postgres, $keelhaul] |
+    def row($i): {keelhaul: $keelhaul[$i].events_per_s, postgres: $postgres[$i].turns_per_s} | .times = (.keelhaul | times($postgres[$i].turns_per_s));
+    {uniform: row(1), zipf: row(2), hot: row(3), wrong: [.[].phases[].keys_wrong] | add}' --slurp <<<"$(cat "$WORK"/{batching,keelhaul}.json)"
 }
 
 step_failover() {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -50,7 +51,9 @@ func (c *client) attempt(request []byte) (_ int64, err error) {
 	if err != nil || resp.StatusCode != http.StatusOK {
 		return 0, fmt.Errorf("%s: %s (%v)", resp.Status, body, err)
 	}
-	if !keelhaul {
+	if bytes.HasPrefix(body, []byte("[")) { // a batch's replies; the counters show whether it was applied
+		return 0, nil
+	} else if !keelhaul {
 		return strconv.ParseInt(strings.TrimSpace(string(body)), 10, 64)
 	}
 	var answer struct{ Reply, State struct{ Events int64 } } // a send fills one, a read the other
@@ -105,10 +108,28 @@ func (c *client) call(request []byte) int64 {
 	}
 }
 
-func applyRequest(key int) []byte {
-	id := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
-	body := fmt.Sprintf(`{"id":%q,"kind":"customs-fee","cents":%d,"port":"NLRTM","note":"container %016x inspected at berth %d and released to the carrier once the fee is paid in full"}`,
+func newEvent() (id, body string) {
+	id = fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
+	body = fmt.Sprintf(`{"id":%q,"kind":"customs-fee","cents":%d,"port":"NLRTM","note":"container %016x inspected at berth %d and released to the carrier once the fee is paid in full"}`,
 		id, rand.IntN(1e5), rand.Uint64(), rand.IntN(100))
+	return id, body
+}
+
+func batchRequest(keys []int) []byte {
+	var list []byte
+	for _, key := range keys {
+		_, body := newEvent()
+		list = fmt.Appendf(list, `,{"key":"s%d","event":%s}`, key, body)
+	}
+	return fmt.Appendf(nil, "POST /batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n[%s]", len(list)+1, list[1:])
+}
+
+func applyRequest(keys ...int) []byte {
+	if len(keys) > 1 {
+		return batchRequest(keys)
+	}
+	key := keys[0]
+	id, body := newEvent()
 	path := fmt.Sprintf("/Shipment/s%d/apply", key)
 	if keelhaul { // the same number of bytes, in Parcelwise's fields
 		path = fmt.Sprintf("/v1/actors/shipment/s%d/payment", key)

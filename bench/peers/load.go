@@ -107,12 +107,13 @@ func load(args []string) {
 	addrs := fs.String("addrs", "", "space-separated HTTP addresses")
 	dist := fs.String("dist", "zipf", "zipf, uniform, hot or fill")
 	conns := fs.Int("conns", 256, "closed loop: clients; open loop: most sends in flight")
+	batch := fs.Int("batch", 1, "closed loop: sends in a request, for a system that takes batches")
 	rate := fs.Int("rate", 0, "sends a second, open loop; 0 for a closed loop")
 	length := fs.Duration("for", 10*time.Second, "measured time")
 	servers := fs.String("servers", "", "server pids")
 	service := fs.String("service", "", "service pids")
 	fault := fs.String("fault", "", "bash command to run when the warm-up ends")
-	system := fs.String("system", "", "restate, postgres, floor or keelhaul")
+	system := fs.String("system", "", "restate, postgres, batching, floor or keelhaul")
 	fs.Func("keys", "Keelhaul's `folder` of keys, for TLS and a token", useKeys)
 	fs.Parse(args)
 	keelhaul = *system == "keelhaul"
@@ -133,7 +134,7 @@ func load(args []string) {
 	}
 	if *rate == 0 {
 		for _, c := range clients {
-			r.active.Go(func() { r.closedLoop(c) })
+			r.active.Go(func() { r.closedLoop(c, *batch) })
 		}
 	} else {
 		r.active.Go(func() { r.openLoop(clients, *rate) })
@@ -166,23 +167,29 @@ func load(args []string) {
 	json.NewEncoder(os.Stdout).Encode(out)
 }
 
-// send makes one event, and returns once it is acknowledged.
-func (r *run) send(c *client, key int, due time.Duration) {
-	request := applyRequest(key)
+// send makes an event for each key, and returns once they are acknowledged.
+func (r *run) send(c *client, due time.Duration, keys ...int) {
+	request := applyRequest(keys...)
 	c.call(request)
 	done := time.Since(r.zero)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sends = append(r.sends, send{key, due, done})
-	if sampled(key) && len(r.repeat) < 100 {
+	for _, key := range keys {
+		r.sends = append(r.sends, send{key, due, done})
+	}
+	if slices.ContainsFunc(keys, sampled) && len(r.repeat) < 100 {
 		r.repeat = append(r.repeat, request)
 	}
 }
 
-// closedLoop sends each event as soon as the last is acknowledged.
-func (r *run) closedLoop(c *client) {
+// closedLoop sends each request as soon as the last is acknowledged.
+func (r *run) closedLoop(c *client, batch int) {
+	var keys []int
 	for key := r.pick(); key >= 0 && time.Since(r.zero) < r.length; key = r.pick() {
-		r.send(c, key, time.Since(r.zero))
+		if keys = append(keys, key); len(keys) == batch {
+			r.send(c, time.Since(r.zero), keys...)
+			keys = keys[:0]
+		}
 	}
 }
 
@@ -201,7 +208,7 @@ func (r *run) openLoop(clients []*client, rate int) {
 		idle = idle[:len(idle)-1]
 		r.mu.Unlock()
 		r.active.Go(func() {
-			r.send(c, r.pick(), due)
+			r.send(c, due, r.pick())
 			r.mu.Lock()
 			idle = append(idle, c)
 			r.mu.Unlock()

@@ -36,8 +36,8 @@ func main() {
 	switch a := os.Args[1:]; {
 	case len(a) == 2 && a[0] == "restate":
 		log.Fatal(serveRestate(a[1]))
-	case len(a) == 3 && a[0] == "postgres":
-		log.Fatal(servePostgres(a[1], a[2]))
+	case len(a) == 3 && (a[0] == "postgres" || a[0] == "batching"):
+		log.Fatal(servePostgres(a[1], a[2], a[0] == "batching"))
 	case len(a) == 3 && a[0] == "floor":
 		log.Fatal(serveFloorFollower(a[1], a[2]))
 	case len(a) == 5 && a[0] == "floor":
@@ -51,6 +51,6 @@ func main() {
 			log.Fatal(err)
 		}
 	default:
-		log.Fatal("usage: peerbench restate ADDR | postgres ADDR DSN | floor ADDR FILE [FOLLOWER FOLLOWER] | load [flags] | flood [flags] | brief SYSTEM")
+		log.Fatal("usage: peerbench restate ADDR | postgres ADDR DSN | batching ADDR DSN | floor ADDR FILE [FOLLOWER FOLLOWER] | load [flags] | flood [flags] | brief SYSTEM")
 	}
 }

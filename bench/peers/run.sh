@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# usage (as root): run.sh restate|postgres|floor|keelhaul [PHASE...]
+# usage (as root): run.sh restate|postgres|batching|floor|keelhaul [PHASE...]
 # Installs the system, starts 3 nodes on loopback, runs the phases in order, stops
 # what it started and prints a line for each phase. Progress goes to stderr, and the
 # whole result to WORK/SYSTEM.json. Phases:
 #   fill               write each of the 100,000 keys once
 #   sat:DIST:CLIENTS   closed loop; DIST is zipf, uniform or hot
 #   open:DIST:RATE     open loop at RATE sends a second
+#   batch:DIST:CLIENTS batching only, which is Postgres behind a service that batches: closed loop, 500 sends a request
 #   client:DIST[:RATE] Keelhaul only: the same payments through its Go client, by `keelhaul bench`
 #   kill:N, stop:N     SIGKILL or SIGSTOP node N (1-3) under FAULT_RATE (200) uniform sends a second.
 #                      Use one fault a run, as its last phase. It matters which node: failover.sh tries each.
@@ -15,7 +16,7 @@
 # KEELHAUL (the one that makes the load of a client phase; default that same one),
 # BIDI=1 (streaming to the Restate service), RESTATE_VERSION and RESTATE_* for the server.
 set -euo pipefail
-system=${1:?usage: run.sh restate|postgres|floor|keelhaul [PHASE...]}
+system=${1:?usage: run.sh restate|postgres|batching|floor|keelhaul [PHASE...]}
 shift
 [ $# -gt 0 ] || set -- fill sat:uniform:1024 sat:zipf:256 sat:hot:16 open:zipf:1000 open:uniform:5000 kill:1
 here=$(cd "$(dirname "$0")" && pwd)
@@ -34,7 +35,7 @@ if [ -z "${PEERBENCH_ISOLATED:-}" ]; then
   case $system in
     restate) [ -d "restate-$RESTATE_VERSION/node_modules" ] || npm install --prefix "restate-$RESTATE_VERSION" \
       --no-package-lock --ignore-scripts --no-audit --no-fund "@restatedev/restate-server@$RESTATE_VERSION" ;;
-    postgres) [ -x $pg/postgres ] || { apt-get update && apt-get install -y postgresql-15; } ;;
+    postgres | batching) [ -x $pg/postgres ] || { apt-get update && apt-get install -y postgresql-15; } ;;
     keelhaul) [ -x "$PARCELWISE" ] || { echo "no program at $PARCELWISE" && exit 2; } ;;
     floor) ;;
     *) echo "unknown system $system" && exit 2 ;;
@@ -166,11 +167,12 @@ CONF
     await sql $n -c 'SELECT 1'
   done
   addr[0]=127.0.0.1:$PORT
-  start service env GOGC=400 "$bench" postgres "${addr[0]}" "host=127.0.0.1,127.0.0.1,127.0.0.1 \
+  start service env GOGC=400 "$bench" "$system" "${addr[0]}" "host=127.0.0.1,127.0.0.1,127.0.0.1 \
     port=$((PORT + 1)),$((PORT + 2)),$((PORT + 3)) user=postgres sslmode=disable \
     target_session_attrs=read-write connect_timeout=1 pool_max_conns=${POOL:-128}"
   service=$!
 }
+start_batching() { POOL=${POOL:-12} start_postgres; }
 # Promotes the standby that has received the most, and points the other at it.
 promote() {
   local new=2 other=3 lsn="SELECT pg_last_wal_receive_lsn() - '0/0'"
@@ -187,7 +189,7 @@ load() {
 }
 client() { # DIST RATE; its figures are key=value pairs, on the last line
   taskset -c "$LOAD_CPUS" "$KEELHAUL" --url "https://${addr[1]}" bench --distribution "$1" --rate "$2" \
-    --mix payment=100 --note-bytes 180 --duration "${SECS}s" 2>/dev/null | tail -n 1 |
+    --random-ids --mix payment=100 --note-bytes 180 --duration "${SECS}s" 2>/dev/null | tail -n 1 |
     sed -E "s/ wrong=/ keys_wrong=/; s/([a-z0-9_]+)=([^ ]+) ?/\"\1\":\2,/g; s/.*/{&\"name\":\"$phase\"}/" | tee -a "$data/results" >&2
 }
 fault() { # SIGNAL NODE; clients use only the other nodes, so their own failover is not timed
@@ -204,6 +206,7 @@ for phase; do
   case $kind in
     fill) load -dist fill -for 300s ;;
     sat) load -dist "$a" -conns "$b" ;;
+    batch) load -dist "$a" -conns "$b" -batch 500 ;;
     open) load -dist "$a" -rate "$b" -conns 2048 ;;
     client) client "$a" "${b:-0}" ;;
     stop) fault STOP "$a" ;;
