@@ -1,6 +1,6 @@
 # A recovery drops the turns that lie beyond a gap in a damaged disk's log
 
-`log_beyond_a_gap_is_not_replayed`. **Open.** It breaks P9 and P38. No fix can keep them, though one could lose less.
+`log_beyond_a_gap_is_not_replayed`. It broke P9 and P38. [Fixed](#the-fix) where the gap left the damaged slices alone. What follows was written before that.
 
 **Who found it.** A test.
 
@@ -39,6 +39,23 @@ A second build replayed only across a gap within one Raft term. That failed the 
 **Neither was kept.** The first makes up turns. A sound one would need the survey to carry each replica's token and count of such asides, in a new cluster version, and would help only if neither had changed in all the keeper's absence.
 The plan still could not say which actors were saved, so the same slices would have to be reconciled. To go back to one moment for all those slices, and say so, is true in every case.
 
-**Meanwhile.** Get another disk back, or reconcile the slices that the plan names. A log is kept for a replica that lags until it outgrows its share, so a gap takes a long absence or a second bad block.
+## The fix
 
-**Test.** `TestBugLogBeyondAGapIsNotReplayed`, an expected failure.
+Two facts were missing: which slices the gap wrote, and what it made of the shard's own value (token, count of asides, era). Both attempts above tried to infer them. Now they are recorded (`internal/replication/trail.go`).
+
+While another replica lags, by 256 entries or a second, a replica keeps a *trail*: a row for each entry that is the first to write some slice, with the shard's value from before it. It is written with the entry's own rows,
+and outlives the log. If the donor's log reaches back to the first write in a damaged range, the keeper takes one entry that sets the shard's value, and then the log from there. The machine resumes from the donor's very state, so it gives the donor's verdicts. Fences in the gap no longer matter.
+
+| Option | Why not |
+| --- | --- |
+| A row for every entry, always | Costs a healthy group a write and a deletion an entry, and grows without bound in an absence. |
+| Cross only a gap of empty entries | Passes the test, and helps nobody. |
+| **First writes, only while somebody lags** | Chosen: about a row a slice at most. A healthy group only scans each batch's keys. |
+
+**Tests.** `TestLogBeyondAGapIsReplayed` is the open test, unchanged. `TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone` has the gap end just before the block's first write, and just after. Its machine writes the shard's value into each row.
+
+## What is left
+
+- If the gap wrote a slice of a damaged range, the whole range goes back to the keeper's moment, as before, and the plan says so. The turn in the gap is on no disk. But its neighbours' later turns are, and are forgone with it: the trail knows slices, and not actors.
+  On a busy shard a long gap writes every slice, so the fix helps with short gaps and quiet slices.
+- The trail does not lead through a split that the keeper has missed, or through a snapshot that the donor has taken. Nor does it exist if the donor restarted before the keeper counted as lagging.

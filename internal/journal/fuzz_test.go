@@ -31,7 +31,7 @@ func FuzzEntry(f *testing.F) {
 		tx := &replication.Tx{Read: db, Write: db.NewBatch(), Descriptor: desc}
 		defer tx.Write.Close()
 		_, _ = Machine{}.Apply(tx, command)
-		for key := range tx.Write.Keys() {
+		for key := range tx.Write.Writes() {
 			if !slices.ContainsFunc(Machine{}.Spans(*desc), func(s replication.Span) bool {
 				return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
 			}) {

@@ -30,6 +30,8 @@ import (
 // If the keeper has missed the split that made the donor's shard, it gets the parent's log up to that split, and
 // then the whole log of the upper half. They become one log. That gives the rows which the donor had, since a split
 // moves no row, the upper half inherits [Tx.Meta], and the machine is not told an entry's index or term.
+//
+// If the donor's log does not reach back to the keeper's, its [trail] may show that the gap does not matter.
 
 // errOtherHistory says that two logs have different entries of the same index and term.
 var errOtherHistory = errors.New("the two logs are of different histories")
@@ -45,20 +47,26 @@ type Replay struct {
 
 // Fits reports whether a replica that was set aside can be the donor.
 func (r Replay) Fits(donor Salvageable) bool {
-	_, _, ok := r.jointWith(donor)
+	_, ok := r.jointWith(donor)
 	return ok
 }
 
-// jointWith also says which logs come before the donor's own, and after which entry the first of them all is needed.
-func (r Replay) jointWith(donor Salvageable) (parents ident.ParentLogs, joint uint64, ok bool) {
-	if r.SplitOff == 0 {
-		joint, ok = donor.Log.Continues(r.Log, r.Applied)
-	} else {
-		parents, joint, ok = donor.Parents.Continue(r.Shard, r.Log, r.Applied)
+// A joint is where a donor's entries go on from a keeper's.
+type joint struct {
+	index   uint64           // of the keeper's last entry that stays
+	parents ident.ParentLogs // that come before the donor's own log
+	bridge  ident.Bridge     // unless zero, the donor's entries begin only after it
+}
+
+func (r Replay) jointWith(donor Salvageable) (j joint, ok bool) {
+	if r.SplitOff != 0 {
+		j.parents, j.index, ok = donor.Parents.Continue(r.Shard, r.Log, r.Applied)
+	} else if j.index, ok = donor.Log.Continues(r.Log, r.Applied); !ok {
+		j.bridge, j.index, ok = donor.Bridges().Continue(r.Range, donor.Log, r.Log, r.Applied)
 	}
 	// After a split its log says nothing of the other half.
 	covers := donor.Range.Start <= r.Range.Start && r.Range.End <= donor.Range.End
-	return parents, joint, ok && covers && donor.Shard == cmp.Or(r.SplitOff, r.Shard) && donor.Epoch == r.Epoch
+	return j, ok && covers && donor.Shard == cmp.Or(r.SplitOff, r.Shard) && donor.Epoch == r.Epoch
 }
 
 // FindDonor picks and opens the store that is to answer a [Replay].
@@ -88,9 +96,12 @@ func (s *Store) SendLog(conn net.Conn, find FindDonor) error {
 	}
 	defer remains.Close()
 
-	parents, joint, _ := replay.jointWith(donor)
+	j, _ := replay.jointWith(donor)
 	piece, size := new(pb.LogPiece), 0
-	err = donor.logsAfter(remains.Rows(), parents, joint, func(e *pb.Entry, last bool) bool {
+	if j.bridge.Until != 0 {
+		piece.After = j.index
+	}
+	err = donor.logsAfter(remains.Rows(), j, func(e *pb.Entry, last bool) bool {
 		piece.Entries, piece.Last = append(piece.Entries, e), last
 		if size += e.SizeVT(); size < chunkBytes && !piece.Last {
 			return true
@@ -123,7 +134,14 @@ func (st *stream) keepWaiting() (_ context.Context, stop func()) {
 
 // logsAfter visits the rest of the first parent's log, the later ones, and then the replica's own, until
 // visit returns false. Each log after the first begins with an empty entry at [birthIndex].
-func (s Salvageable) logsAfter(from *disk.Store, parents ident.ParentLogs, index uint64, visit func(e *pb.Entry, last bool) bool) error {
+func (s Salvageable) logsAfter(from *disk.Store, j joint, visit func(e *pb.Entry, last bool) bool) error {
+	parents, index := j.parents, j.index
+	if j.bridge.Until != 0 {
+		e, err := s.resumption(from, j.bridge)
+		if index = j.bridge.Until; err != nil || !visit(e, index == s.LastIndex) {
+			return err
+		}
+	}
 	for i, p := range parents {
 		more, err := visitLog(from, p.Shard, index+1, p.Log.Last().Index, func(e *pb.Entry) bool { return visit(e, false) })
 		child := s.Log
@@ -252,7 +270,9 @@ func nextPiece(st *stream) (*pb.LogPiece, error) {
 // the donor's begin, and then those. It returns the last as the donor numbers it, and the term that it has here.
 func (s *Store) stageLog(shard ident.Shard, r ident.Range, own remnant, piece *pb.LogPiece, st *stream) (last ident.Entry, term uint64, err error) {
 	next := piece.Entries[0].Index
-	if next == birthIndex { // it has the split, and had not learnt that this was committed
+	if piece.After != 0 {
+		next = piece.After + 1
+	} else if next == birthIndex { // it has the split, and had not learnt that this was committed
 		next = own.splitOff(r.Start) + 1
 	}
 	if next <= own.Applied.Index || next > own.lastEntry().index+1 {
@@ -266,7 +286,11 @@ func (s *Store) stageLog(shard ident.Shard, r ident.Range, own remnant, piece *p
 		putEntry(b, shard, e)
 	}
 	last.Index, term = next-1, own.outline(nil).UpTo(next-1).Last().Term
-	for replaced := own.Unapplied[kept:]; ; {
+	replaced := own.Unapplied[kept:]
+	if piece.After != 0 {
+		last.Index, replaced = piece.Entries[0].Index-1, nil
+	}
+	for {
 		for _, e := range piece.Entries {
 			if e.Index == birthIndex {
 				replaced = nil // what is left of those is the lower half's
@@ -281,7 +305,7 @@ func (s *Store) stageLog(shard ident.Shard, r ident.Range, own remnant, piece *p
 				replaced = replaced[1:]
 			}
 			last, term = ident.Entry{Index: e.Index, Term: e.Term}, max(term, e.Term)
-			e.Index, e.Term = next, term // which changes only those after a split, where both begin again
+			e.Index, e.Term = next, term // which changes only those after a split or a bridge
 			putEntry(b, shard, e)
 			next++
 		}

@@ -16,6 +16,8 @@ import (
 const (
 	rowApplied    = 'a'
 	rowDescriptor = 'd'
+	rowFootprint  = 'f' // followed by an index; see [trail]
+	rowTrail      = 'g'
 	rowHardState  = 'h'
 	rowTruncated  = 't'
 	rowTombstone  = 'x' // outlives the others

@@ -49,6 +49,7 @@ type Salvageable struct {
 	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
 	// one slice, so leaving these out whole keeps every other actor as it was.
 	Unreadable []ident.Range
+	trail      savedTrail
 }
 
 // Survey reads all of a store that was set aside, and lists the replicas that it finds.
@@ -65,6 +66,9 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		var applied ident.Outline
 		if err == nil && !isRemnant {
 			applied, s.splits, err = appliedOutline(r, s.Shard, s.Applied)
+		}
+		if err == nil && !isRemnant {
+			s.trail, err = readTrail(r, s.Descriptor, s.Applied)
 		}
 		s.Log = remains.outline(applied)
 		found = append(found, s)

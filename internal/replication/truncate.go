@@ -81,6 +81,7 @@ func (g *group) truncate(maxBytes int) {
 			}
 		})
 		g.floor = floor
+		g.trail.allHave(floor)
 	}
 	g.entries.evict(min(g.applied.Index, g.commits[0], g.evictable(g.store.now())))
 

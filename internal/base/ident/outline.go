@@ -85,3 +85,28 @@ func (parents ParentLogs) Continue(shard Shard, behind Outline, committed uint64
 	}
 	return nil, 0, false
 }
+
+// A Bridge says that no entry after Since, up to and with Until, wrote a row of some slices. Both are committed.
+type Bridge struct {
+	Range Range
+	Since Entry
+	Until uint64
+}
+
+// Bridges are those of one replica.
+type Bridges []Bridge
+
+// Continue is [Outline.Continues] for a log that does not reach back to the one behind. For those slices, the
+// other's entries up to joint, and the log's after the bridge, do all that the whole log did.
+func (bridges Bridges) Continue(slices Range, log, behind Outline, committed uint64) (_ Bridge, joint uint64, ok bool) {
+	if len(log) == 0 || len(behind) == 0 {
+		return Bridge{}, 0, false
+	}
+	for _, b := range bridges {
+		hasSince := b.Since.Index <= committed || b.Since.Index <= behind.Last().Index && behind.termAt(b.Since.Index) == b.Since.Term
+		if b.Range.Start <= slices.Start && slices.End <= b.Range.End && hasSince && committed < log[0].Index && log[0].Index <= b.Until {
+			return b, max(committed, b.Since.Index), log.Later(behind)
+		}
+	}
+	return Bridge{}, 0, false
+}

@@ -127,15 +127,26 @@ func decodeReport(r *pb.Report) placement.Report {
 	}
 }
 
+func encodeRange(r ident.Range) *pb.Range {
+	return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)}
+}
+
+func decodeRange(r *pb.Range) ident.Range {
+	return ident.Range{Start: ident.Slice(r.GetStart()), End: ident.Slice(r.GetEnd())}
+}
+
 func encodeHolding(h placement.Holding) *pb.Holding {
 	return &pb.Holding{
 		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted,
 		Log: encodeOutline(h.Log),
+		Bridges: mapped(h.Bridges, func(b ident.Bridge) *pb.Bridge {
+			return &pb.Bridge{Range: encodeRange(b.Range), Since: &pb.Mark{Index: b.Since.Index, Term: b.Since.Term}, Until: b.Until}
+		}),
 		Parents: mapped(h.Parents, func(p ident.ParentLog) *pb.ParentLog {
 			return &pb.ParentLog{Shard: uint32(p.Shard), Log: encodeOutline(p.Log)}
 		}),
-		Unreadable: mapped(h.Unreadable, func(r ident.Range) *pb.Range { return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)} }),
+		Unreadable: mapped(h.Unreadable, encodeRange),
 	}
 }
 
@@ -144,12 +155,13 @@ func decodeHolding(h *pb.Holding) placement.Holding {
 		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted,
 		Log: decodeOutline(h.Log),
+		Bridges: mapped(h.Bridges, func(b *pb.Bridge) ident.Bridge {
+			return ident.Bridge{Range: decodeRange(b.Range), Since: ident.Entry{Index: b.Since.GetIndex(), Term: b.Since.GetTerm()}, Until: b.Until}
+		}),
 		Parents: mapped(h.Parents, func(p *pb.ParentLog) ident.ParentLog {
 			return ident.ParentLog{Shard: ident.Shard(p.Shard), Log: decodeOutline(p.Log)}
 		}),
-		Unreadable: mapped(h.Unreadable, func(r *pb.Range) ident.Range {
-			return ident.Range{Start: ident.Slice(r.Start), End: ident.Slice(r.End)}
-		}),
+		Unreadable: mapped(h.Unreadable, decodeRange),
 	}
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,8 +46,10 @@ func (marks) Spans(d replication.Descriptor) []replication.Span {
 
 func (marks) Apply(tx *replication.Tx, key []byte) (any, error) {
 	if tx.Descriptor.Range.Contains(ident.Slice(key[1])<<8 | ident.Slice(key[2])) {
-		tx.Write.Set(key, nil)
+		tx.Write.Set(key, tx.Meta)
 	}
+	commands, _ := binary.Uvarint(tx.Meta)
+	tx.Meta = binary.AppendUvarint(nil, commands+1)
 	return nil, nil
 }
 

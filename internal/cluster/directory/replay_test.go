@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -177,4 +178,52 @@ func TestReplayRefusesALogOfAnotherHistory(t *testing.T) {
 			t.Error("it has made one history of two")
 		}
 	})
+}
+
+// The damaged disk's log lacks the first entry that the keeper has missed, and has all those for the bad block.
+func TestLogBeyondAGapIsReplayed(t *testing.T) {
+	withMishap(t, nothing, func(m mishap) {
+		m.loseEntries(1)
+		m.salvage(m.keeper)
+		time.Sleep(time.Minute)
+		if gone := slices.DeleteFunc(m.missed, m.keeper.hasMark); len(gone) > 0 {
+			t.Errorf("the recovery has dropped writes that lie beyond a gap in the log, to slices %v", gone)
+		}
+	})
+}
+
+// loseEntries takes from the donor's log the first that the keeper has missed.
+func (m mishap) loseEntries(count uint64) {
+	inv, err := m.donor.inventory(m.Context())
+	m.must(err)
+	r := &inv.replicas[0]
+	r.Log = r.Log[len(r.Log)-2:]
+	r.Log[0].Index = m.keeper.store.Replicas()[1].LastIndex + count
+}
+
+func TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone(t *testing.T) {
+	for name, inBlock := range map[string]int{"other slices": 0, "one write in the block": 1} {
+		t.Run(name, func(t *testing.T) {
+			withMishap(t, nothing, func(m mishap) {
+				before := slices.Index(m.marked[m.early:], m.missed[0])
+				m.loseEntries(uint64(1 + before + inBlock)) // a leader's first entry is empty
+				part := partFor(m.salvage(m.keeper))
+				time.Sleep(time.Minute)
+				if inBlock > 0 {
+					if part.LogFrom != "" || part.Forgone == 0 || slices.ContainsFunc(m.missed, m.keeper.hasMark) {
+						t.Errorf("it has replayed across a lost write, or does not say what it forgoes: %+v", part)
+					}
+					return
+				}
+				for i, s := range m.missed {
+					value, closer, err := m.keeper.Disk.DB.Get(markKey(s))
+					m.must(err)
+					if got, _ := binary.Uvarint(value); int(got) != m.early+before+i || part.Forgone != 0 {
+						t.Errorf("slice %d was written after %d commands, want %d; the plan has %+v", s, got, m.early+before+i, part)
+					}
+					closer.Close()
+				}
+			})
+		})
+	}
 }

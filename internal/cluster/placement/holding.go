@@ -19,6 +19,8 @@ type Holding struct {
 	Log ident.Outline
 	// Parents are the logs that lead up to Log on a store that was set aside. They are nil unless every node can replay them.
 	Parents ident.ParentLogs
+	// Bridges lead up to Log too, each for some of the Unreadable slices.
+	Bridges ident.Bridges
 	// SplitTo, unless zero, is the upper half of a split that is in its log, and may yet be committed.
 	SplitTo ident.Shard
 	// Remnant says that it is only some slices of a replica, and takes part in no group.
@@ -91,19 +93,21 @@ type source struct {
 
 // donorFor finds the first holding that was set aside and whose log continues that of h. It is zero if there is none.
 // A log and rows of two histories would make a third, so neither may be doubted.
-func donorFor(h survivor, among []survivor) survivor {
+func donorFor(h survivor, part ident.Range, among []survivor) survivor {
 	for _, f := range among {
-		if f.continues(h.Holding) && f.SetAside && !f.Doubted && !h.Doubted && f.Epoch == h.Epoch {
+		if f.continues(h.Holding, part) && f.SetAside && !f.Doubted && !h.Doubted && f.Epoch == h.Epoch {
 			return f
 		}
 	}
 	return survivor{}
 }
 
-// continues reports whether h has all the entries that another lacks, which may have missed the split that made h's shard.
-func (h *Holding) continues(behind *Holding) (ok bool) {
+// continues reports whether h has all the entries that another lacks for those slices. That one may have missed the split that made h's shard.
+func (h *Holding) continues(behind *Holding, part ident.Range) (ok bool) {
 	if h.Shard == behind.Shard {
-		_, ok = h.Log.Continues(behind.Log, behind.Commit)
+		if _, ok = h.Log.Continues(behind.Log, behind.Commit); !ok {
+			_, _, ok = h.Bridges.Continue(part, h.Log, behind.Log, behind.Commit)
+		}
 	} else {
 		_, _, ok = h.Parents.Continue(behind.Shard, behind.Log, behind.Commit)
 	}
@@ -133,10 +137,11 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 	for i := range len(edges) - 1 {
 		part := ident.Range{Start: edges[i], End: edges[i+1]}
 		from := usable[max(0, slices.IndexFunc(usable, func(f survivor) bool { return f.Lost(part) == 0 }))]
-		if n := len(parts); n > 0 && parts[n-1].from == from {
+		donor := donorFor(from, part, usable)
+		if n := len(parts); n > 0 && parts[n-1].from == from && parts[n-1].donor == donor {
 			parts[n-1].slices.End = part.End
 		} else {
-			parts = append(parts, source{part, from, donorFor(from, usable)})
+			parts = append(parts, source{part, from, donor})
 		}
 	}
 	if 0 < len(parts) && len(parts) <= maxParts {
@@ -144,14 +149,14 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 	}
 	best := usable[0]
 	for _, f := range usable {
-		if f.Lost(whole) == 0 && donorFor(f, usable[:1]).Holding != nil {
+		if f.Lost(whole) == 0 && donorFor(f, whole, usable[:1]).Holding != nil {
 			return []source{{whole, f, usable[0]}} // which loses nothing
 		}
 		if f.Better(best.Holding, whole) {
 			best = f
 		}
 	}
-	return []source{{whole, best, donorFor(best, usable)}}
+	return []source{{whole, best, donorFor(best, whole, usable)}}
 }
 
 // rescue says what restarting from the source keeps, beside all the holdings of its slices.

@@ -49,7 +49,7 @@ func (s *Shard) awaitsWhatIsLost(usable []survivor) bool {
 	}
 	donors := slices.DeleteFunc(slices.Clone(usable), func(f survivor) bool { return f.node != s.LogFrom || !s.Promised.hasLog(f.Holding) })
 	willDo := func(f survivor) bool {
-		return f.SetAside == s.FromSetAside && s.MayRestartFrom(f.Holding) && (s.LogFrom == 0 || donorFor(f, donors).Holding != nil)
+		return f.SetAside == s.FromSetAside && s.MayRestartFrom(f.Holding) && (s.LogFrom == 0 || donorFor(f, s.Range, donors).Holding != nil)
 	}
 	return !slices.ContainsFunc(usable, func(f survivor) bool { return f.node == s.Replicas[0] && (f.Epoch >= s.Epoch || willDo(f)) })
 }

@@ -130,11 +130,15 @@ func (b *Batch) Len() int { return b.rows.Len() }
 // Empty reports whether the batch has no writes.
 func (b *Batch) Empty() bool { return b.rows.Empty() && len(b.entries) == 0 }
 
-// Keys yields the key of each write, and the start of each span.
-func (b *Batch) Keys() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+// Writes yields the key of each write and nil, or the start of a span and its end.
+func (b *Batch) Writes() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, end []byte) bool) {
 		for r := b.rows.Reader(); ; {
-			if _, key, _, ok, _ := r.Next(); !ok || !yield(key) {
+			kind, key, end, ok, _ := r.Next()
+			if kind != pebble.InternalKeyKindRangeDelete {
+				end = nil
+			}
+			if !ok || !yield(key, end) {
 				return
 			}
 		}
