@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -116,6 +117,9 @@ func (g *group) apply(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	if err := g.trail.note(&tx, g.applied, e.GetTerm()); err != nil {
+		return err
+	}
 	g.cache = tx.Cache
 	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta, Purge: g.applied.Purge}
 	if tx.purgesLog {
@@ -172,6 +176,8 @@ func (g *group) run(tx *Tx, e *raftpb.Entry) (eff effect, err error) {
 		eff.result, err = g.machine.Apply(tx, kind.Machine)
 	case *pb.Command_Split:
 		return g.applySplit(tx, kind.Split)
+	case *pb.Command_Resume:
+		tx.Meta = slices.Clone(kind.Resume.Meta)
 	case *pb.Command_Check:
 		g.startCheck(e.GetIndex(), kind.Check.From)
 	default:

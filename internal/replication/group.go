@@ -34,6 +34,7 @@ type group struct {
 	applyDone chan struct{}
 	dropCache atomic.Bool // asks the applier to empty cache
 	cache     any         // the machine's, and so the applier's
+	trail     trail
 
 	mu      sync.Mutex
 	stopped bool
@@ -445,6 +446,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	}
 	p.heard = now
 	g.floor = max(g.floor, w.Floor)
+	g.trail.allHave(g.floor)
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgHeartbeat:
 		// A leader names only entries that this replica has acknowledged.

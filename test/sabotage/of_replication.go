@@ -2,6 +2,12 @@ package main
 
 var _ = guard([]safeguard{
 	{
+		name: "a replay across a gap resumes from the donor's meta",
+		file: "internal/replication",
+		find: "tx.Meta = slices.Clone(kind.Resume.Meta)", put: "if !BROKEN {\ntx.Meta = slices.Clone(kind.Resume.Meta)\n}",
+		pkg: "internal/cluster/directory", test: "TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone",
+	},
+	{
 		name: "sync before the acknowledgement",
 		file: "internal/replication/writer.go",
 		find: "if mustSync {", put: "if mustSync && !BROKEN {",

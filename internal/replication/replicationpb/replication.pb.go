@@ -405,6 +405,136 @@ func (x *Mark) GetPurge() uint64 {
 	return 0
 }
 
+// Trail says which of a replica's applied entries have left their footprints.
+type Trail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Since         *Mark                  `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Whole         uint64                 `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"` // after this entry, a slice is listed only the first time that it is written
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trail) Reset() {
+	*x = Trail{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trail) ProtoMessage() {}
+
+func (x *Trail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trail.ProtoReflect.Descriptor instead.
+func (*Trail) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Trail) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Trail) GetSince() *Mark {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Trail) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Trail) GetWhole() uint64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+// Footprint lists the slices that an entry wrote.
+type Footprint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *Mark                  `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	Slices        []uint32               `protobuf:"varint,2,rep,packed,name=slices,proto3" json:"slices,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Footprint) Reset() {
+	*x = Footprint{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Footprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Footprint) ProtoMessage() {}
+
+func (x *Footprint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
+func (*Footprint) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Footprint) GetBefore() *Mark {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Footprint) GetSlices() []uint32 {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *Footprint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Tombstone names the last replica of a shard that this disk gave up.
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +546,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +558,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +571,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetEpoch() uint32 {
@@ -470,7 +600,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +612,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +625,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -538,7 +668,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +680,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +693,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Remnant) GetDesc() *Descriptor {
@@ -595,6 +725,7 @@ type Command struct {
 	//	*Command_Machine
 	//	*Command_Split
 	//	*Command_Check
+	//	*Command_Resume
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -602,7 +733,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +745,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +758,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -664,6 +795,15 @@ func (x *Command) GetCheck() *Check {
 	return nil
 }
 
+func (x *Command) GetResume() *Mark {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -680,11 +820,17 @@ type Command_Check struct {
 	Check *Check `protobuf:"bytes,3,opt,name=check,proto3,oneof"`
 }
 
+type Command_Resume struct {
+	Resume *Mark `protobuf:"bytes,140,opt,name=resume,proto3,oneof"` // its meta is what the entries that a replay leaves out have made of the machine's
+}
+
 func (*Command_Machine) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
 
 func (*Command_Check) isCommand_Kind() {}
+
+func (*Command_Resume) isCommand_Kind() {}
 
 type Split struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -699,7 +845,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +857,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +870,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -765,7 +911,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +923,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +936,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Check) GetFrom() []byte {
@@ -871,7 +1017,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1029,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1042,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Message) GetShard() uint32 {
@@ -1196,7 +1342,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1354,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1367,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Boot) GetReplica() uint64 {
@@ -1254,7 +1400,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1412,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1425,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recollection) GetDesc() *Descriptor {
@@ -1336,7 +1482,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1494,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1507,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decided) GetIndex() uint64 {
@@ -1395,7 +1541,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1553,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1566,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Withheld) GetBytes() uint32 {
@@ -1452,7 +1598,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1610,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1623,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetch) GetShard() uint32 {
@@ -1533,7 +1679,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1691,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1704,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -1586,7 +1732,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1744,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1757,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1646,7 +1792,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1804,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1817,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1708,7 +1854,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1866,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1879,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replay) GetDesc() *Descriptor {
@@ -1770,13 +1916,14 @@ type LogPiece struct {
 	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	After         uint64                 `protobuf:"varint,140,opt,name=after,proto3" json:"after,omitempty"` // unless zero, the first entry is a resumption, and follows this one of the asker's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogPiece) Reset() {
 	*x = LogPiece{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1935,7 @@ func (x *LogPiece) String() string {
 func (*LogPiece) ProtoMessage() {}
 
 func (x *LogPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1948,7 @@ func (x *LogPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPiece.ProtoReflect.Descriptor instead.
 func (*LogPiece) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogPiece) GetEntries() []*Entry {
@@ -1825,6 +1972,13 @@ func (x *LogPiece) GetRefusal() string {
 	return ""
 }
 
+func (x *LogPiece) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type Checksum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1837,7 +1991,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2003,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2016,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1931,7 +2085,16 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x14\n" +
-	"\x05purge\x18\x04 \x01(\x04R\x05purge\";\n" +
+	"\x05purge\x18\x04 \x01(\x04R\x05purge\"\x7f\n" +
+	"\x05Trail\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x120\n" +
+	"\x05since\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\x05since\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\x04R\x05whole\"k\n" +
+	"\tFootprint\x122\n" +
+	"\x06before\x18\x01 \x01(\v2\x1a.keelhaul.replication.MarkR\x06before\x12\x16\n" +
+	"\x06slices\x18\x02 \x03(\rR\x06slices\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\";\n" +
 	"\tTombstone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"Y\n" +
@@ -1943,11 +2106,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\aRemnant\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\x129\n" +
-	"\tunapplied\x18\x03 \x03(\v2\x1b.keelhaul.replication.EntryR\tunapplied\"\x97\x01\n" +
+	"\tunapplied\x18\x03 \x03(\v2\x1b.keelhaul.replication.EntryR\tunapplied\"\xce\x01\n" +
 	"\aCommand\x12\x1a\n" +
 	"\amachine\x18\x01 \x01(\fH\x00R\amachine\x123\n" +
 	"\x05split\x18\x02 \x01(\v2\x1b.keelhaul.replication.SplitH\x00R\x05split\x123\n" +
-	"\x05check\x18\x03 \x01(\v2\x1b.keelhaul.replication.CheckH\x00R\x05checkB\x06\n" +
+	"\x05check\x18\x03 \x01(\v2\x1b.keelhaul.replication.CheckH\x00R\x05check\x125\n" +
+	"\x06resume\x18\x8c\x01 \x01(\v2\x1a.keelhaul.replication.MarkH\x00R\x06resumeB\x06\n" +
 	"\x04kind\"l\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
@@ -2047,11 +2211,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12,\n" +
 	"\x03log\x18\x02 \x03(\v2\x1a.keelhaul.replication.MarkR\x03log\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x1b\n" +
-	"\tsplit_off\x18\x04 \x01(\rR\bsplitOff\"o\n" +
+	"\tsplit_off\x18\x04 \x01(\rR\bsplitOff\"\x86\x01\n" +
 	"\bLogPiece\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.keelhaul.replication.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"^\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x15\n" +
+	"\x05after\x18\x8c\x01 \x01(\x04R\x05after\"^\n" +
 	"\bChecksum\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -2070,56 +2235,61 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),   // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),      // 1: keelhaul.replication.Replica
 	(*HardState)(nil),    // 2: keelhaul.replication.HardState
 	(*Recalled)(nil),     // 3: keelhaul.replication.Recalled
 	(*Mark)(nil),         // 4: keelhaul.replication.Mark
-	(*Tombstone)(nil),    // 5: keelhaul.replication.Tombstone
-	(*Entry)(nil),        // 6: keelhaul.replication.Entry
-	(*Remnant)(nil),      // 7: keelhaul.replication.Remnant
-	(*Command)(nil),      // 8: keelhaul.replication.Command
-	(*Split)(nil),        // 9: keelhaul.replication.Split
-	(*Check)(nil),        // 10: keelhaul.replication.Check
-	(*Message)(nil),      // 11: keelhaul.replication.Message
-	(*Boot)(nil),         // 12: keelhaul.replication.Boot
-	(*Recollection)(nil), // 13: keelhaul.replication.Recollection
-	(*Decided)(nil),      // 14: keelhaul.replication.Decided
-	(*Withheld)(nil),     // 15: keelhaul.replication.Withheld
-	(*Fetch)(nil),        // 16: keelhaul.replication.Fetch
-	(*Offer)(nil),        // 17: keelhaul.replication.Offer
-	(*Verdict)(nil),      // 18: keelhaul.replication.Verdict
-	(*Chunk)(nil),        // 19: keelhaul.replication.Chunk
-	(*Replay)(nil),       // 20: keelhaul.replication.Replay
-	(*LogPiece)(nil),     // 21: keelhaul.replication.LogPiece
-	(*Checksum)(nil),     // 22: keelhaul.replication.Checksum
+	(*Trail)(nil),        // 5: keelhaul.replication.Trail
+	(*Footprint)(nil),    // 6: keelhaul.replication.Footprint
+	(*Tombstone)(nil),    // 7: keelhaul.replication.Tombstone
+	(*Entry)(nil),        // 8: keelhaul.replication.Entry
+	(*Remnant)(nil),      // 9: keelhaul.replication.Remnant
+	(*Command)(nil),      // 10: keelhaul.replication.Command
+	(*Split)(nil),        // 11: keelhaul.replication.Split
+	(*Check)(nil),        // 12: keelhaul.replication.Check
+	(*Message)(nil),      // 13: keelhaul.replication.Message
+	(*Boot)(nil),         // 14: keelhaul.replication.Boot
+	(*Recollection)(nil), // 15: keelhaul.replication.Recollection
+	(*Decided)(nil),      // 16: keelhaul.replication.Decided
+	(*Withheld)(nil),     // 17: keelhaul.replication.Withheld
+	(*Fetch)(nil),        // 18: keelhaul.replication.Fetch
+	(*Offer)(nil),        // 19: keelhaul.replication.Offer
+	(*Verdict)(nil),      // 20: keelhaul.replication.Verdict
+	(*Chunk)(nil),        // 21: keelhaul.replication.Chunk
+	(*Replay)(nil),       // 22: keelhaul.replication.Replay
+	(*LogPiece)(nil),     // 23: keelhaul.replication.LogPiece
+	(*Checksum)(nil),     // 24: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
 	3,  // 1: keelhaul.replication.HardState.recalled:type_name -> keelhaul.replication.Recalled
-	0,  // 2: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
-	4,  // 3: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
-	6,  // 4: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
-	9,  // 5: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
-	10, // 6: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
-	6,  // 7: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	15, // 8: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
-	14, // 9: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
-	13, // 10: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
-	12, // 11: keelhaul.replication.Message.boots:type_name -> keelhaul.replication.Boot
-	0,  // 12: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
-	0,  // 13: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	4,  // 14: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	0,  // 15: keelhaul.replication.Replay.desc:type_name -> keelhaul.replication.Descriptor
-	4,  // 16: keelhaul.replication.Replay.log:type_name -> keelhaul.replication.Mark
-	6,  // 17: keelhaul.replication.LogPiece.entries:type_name -> keelhaul.replication.Entry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 2: keelhaul.replication.Trail.since:type_name -> keelhaul.replication.Mark
+	4,  // 3: keelhaul.replication.Footprint.before:type_name -> keelhaul.replication.Mark
+	0,  // 4: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 5: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
+	8,  // 6: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
+	11, // 7: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
+	12, // 8: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
+	4,  // 9: keelhaul.replication.Command.resume:type_name -> keelhaul.replication.Mark
+	8,  // 10: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
+	17, // 11: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	16, // 12: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
+	15, // 13: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
+	14, // 14: keelhaul.replication.Message.boots:type_name -> keelhaul.replication.Boot
+	0,  // 15: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
+	0,  // 16: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 17: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	0,  // 18: keelhaul.replication.Replay.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 19: keelhaul.replication.Replay.log:type_name -> keelhaul.replication.Mark
+	8,  // 20: keelhaul.replication.LogPiece.entries:type_name -> keelhaul.replication.Entry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -2127,10 +2297,11 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 	if File_internal_replication_replicationpb_replication_proto != nil {
 		return
 	}
-	file_internal_replication_replicationpb_replication_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_replication_replicationpb_replication_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_Machine)(nil),
 		(*Command_Split)(nil),
 		(*Command_Check)(nil),
+		(*Command_Resume)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2138,7 +2309,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

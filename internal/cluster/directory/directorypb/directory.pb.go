@@ -2076,6 +2076,7 @@ type Holding struct {
 	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	Log           []*Mark                `protobuf:"bytes,11,rep,name=log,proto3" json:"log,omitempty"`         // its outline
 	Parents       []*ParentLog           `protobuf:"bytes,12,rep,name=parents,proto3" json:"parents,omitempty"` // heeded from cluster version 8 on
+	Bridges       []*Bridge              `protobuf:"bytes,140,rep,name=bridges,proto3" json:"bridges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,6 +2195,73 @@ func (x *Holding) GetParents() []*ParentLog {
 	return nil
 }
 
+func (x *Holding) GetBridges() []*Bridge {
+	if x != nil {
+		return x.Bridges
+	}
+	return nil
+}
+
+type Bridge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Since         *Mark                  `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until         uint64                 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bridge) Reset() {
+	*x = Bridge{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bridge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bridge) ProtoMessage() {}
+
+func (x *Bridge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bridge.ProtoReflect.Descriptor instead.
+func (*Bridge) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Bridge) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Bridge) GetSince() *Mark {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Bridge) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 type ParentLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2204,7 +2272,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2284,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2297,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2256,7 +2324,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2336,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2349,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2308,7 +2376,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2388,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2401,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2535,7 +2603,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xaf\x03\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xe6\x03\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2552,7 +2620,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\adoubted\x18\n" +
 	" \x01(\bR\adoubted\x12*\n" +
 	"\x03log\x18\v \x03(\v2\x18.keelhaul.directory.MarkR\x03log\x127\n" +
-	"\aparents\x18\f \x03(\v2\x1d.keelhaul.directory.ParentLogR\aparents\"M\n" +
+	"\aparents\x18\f \x03(\v2\x1d.keelhaul.directory.ParentLogR\aparents\x125\n" +
+	"\abridges\x18\x8c\x01 \x03(\v2\x1a.keelhaul.directory.BridgeR\abridges\"\x7f\n" +
+	"\x06Bridge\x12/\n" +
+	"\x05range\x18\x01 \x01(\v2\x19.keelhaul.directory.RangeR\x05range\x12.\n" +
+	"\x05since\x18\x02 \x01(\v2\x18.keelhaul.directory.MarkR\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"M\n" +
 	"\tParentLog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x03log\x18\x02 \x03(\v2\x18.keelhaul.directory.MarkR\x03log\"0\n" +
@@ -2575,7 +2648,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),        // 0: keelhaul.directory.Update
 	(*Settings)(nil),      // 1: keelhaul.directory.Settings
@@ -2599,9 +2672,10 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Sweep)(nil),         // 19: keelhaul.directory.Sweep
 	(*Tally)(nil),         // 20: keelhaul.directory.Tally
 	(*Holding)(nil),       // 21: keelhaul.directory.Holding
-	(*ParentLog)(nil),     // 22: keelhaul.directory.ParentLog
-	(*Mark)(nil),          // 23: keelhaul.directory.Mark
-	(*Range)(nil),         // 24: keelhaul.directory.Range
+	(*Bridge)(nil),        // 22: keelhaul.directory.Bridge
+	(*ParentLog)(nil),     // 23: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 24: keelhaul.directory.Mark
+	(*Range)(nil),         // 25: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -2631,15 +2705,18 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	20, // 24: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
 	19, // 25: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
 	6,  // 26: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	24, // 27: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	23, // 28: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	22, // 29: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	23, // 30: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 27: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	24, // 28: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	23, // 29: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	22, // 30: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
+	25, // 31: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
+	24, // 32: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
+	24, // 33: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2672,7 +2749,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
