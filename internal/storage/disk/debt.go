@@ -2,8 +2,10 @@ package disk
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -25,19 +27,28 @@ func flushesGathered(memory int64) int {
 	return int(min(max(memory/limits.Output, minGathered), maxGathered))
 }
 
+// debt knows how far compaction is behind.
+type debt struct {
+	failure   *failure
+	tolerated int           // flushes on top of each other
+	reshaped  chan struct{} // a flush or a compaction has ended
+	depth     atomic.Int32
+	flushes   flushSizes
+}
+
 // Debt is how far compaction has fallen behind the writes, in flushes.
 //
-// The store never slows a write for it, since that would stop Raft. But each flush that
+// The store never slows a write for it, since that woulstop Raft. But each flush that
 // waits makes reads dearer, and those take the processor from compaction, so a debt
 // that is left alone feeds on itself. Whoever lets work in must heed it.
-func (d *Disk) Debt() int { return int(d.debt.Load()) }
+func (d *debt) Debt() int { return int(d.depth.Load()) }
 
 // AwaitDebt holds back a write of that size while the debt, in rows like it, is more than so much
 // memory. Flushes of smaller rows count for less, or small writes could keep a large one waiting
 // for ever. It also returns once ctx has ended, or the disk has failed.
-func (d *Disk) AwaitDebt(ctx context.Context, size, memory int) {
+func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 	defer raise(&d.flushes.largest, uint64(size))
-	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.flushesTolerated()*size) && d.Err() == nil {
+	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.tolerated*size) && d.failure.Err() == nil {
 		wake.Up(d.reshaped) // tables can also go without a compaction
 		select {
 		case <-time.After(debtPoll):
@@ -47,21 +58,18 @@ func (d *Disk) AwaitDebt(ctx context.Context, size, memory int) {
 	}
 }
 
-func (d *Disk) flushesTolerated() int { return flushesGathered(d.cache.MaxSize()) + flushesMeanwhile }
-
-// watchDebt measures it after each flush and each compaction. Pebble tells of those
+// watch measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.
-func (d *Disk) watchDebt() {
-	tolerated := d.flushesTolerated()
+func (d *debt) watch(db *pebble.DB, stop <-chan struct{}) {
 	for {
 		select {
 		case <-d.reshaped:
-		case <-d.stop:
+		case <-stop:
 			return
 		}
-		if d.Err() == nil {
-			d.failStore(d.flushes.weigh(d.db, tolerated))
-			d.debt.Store(max(0, d.db.Metrics().Levels[0].Sublevels-int32(tolerated)))
+		if d.failure.Err() == nil {
+			d.failure.failStore(d.flushes.weigh(db, d.tolerated))
+			d.depth.Store(max(0, db.Metrics().Levels[0].Sublevels-int32(d.tolerated)))
 		}
 	}
 }

@@ -63,12 +63,15 @@ type Disk struct {
 	// write is durable: the store's own methods go on reporting success on a failed disk.
 	DB *Store
 
+	failure
+	space
+	debt
+
 	db      *pebble.DB
 	env     env.Env
 	folder  *folder
 	guard   *guard
 	cache   *pebble.Cache
-	buffer  uint64 // the size of a write buffer
 	tables  sstable.WriterOptions
 	scratch atomic.Uint64 // names scratch tables
 	metrics *metrics
@@ -76,11 +79,6 @@ type Disk struct {
 	checkpoints checkpointer
 	compactions *scheduler
 	growing     atomic.Bool // see [Disk.growBuffers]
-
-	alarmed     atomic.Pointer[time.Time] // see [Disk.alarmIf]
-	forLogs     atomic.Int64              // see [Disk.RoomForLogs]; zero until it is measured
-	nearReserve atomic.Bool
-	short       chan struct{} // wakes [Disk.reclaimLoop]
 
 	name    string
 	node    ident.Node
@@ -99,14 +97,7 @@ type Disk struct {
 	lineage  lineage
 	boots    boots
 
-	debt     atomic.Int32
-	flushes  flushSizes
-	reshaped chan struct{} // a flush or a compaction has ended
 	watching sync.WaitGroup
-
-	failOnce sync.Once
-	failed   chan struct{}
-	err      error // set before failed is closed
 	wedged   chan struct{}
 	wedge    func()
 
@@ -150,13 +141,12 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		order:  make(chan struct{}, 1),
 		marks:  newMarks(),
 		claims: newClaims(),
-		failed: make(chan struct{}),
 		wedged: make(chan struct{}),
 		stop:   make(chan struct{}),
-
-		reshaped: make(chan struct{}, 1),
-		short:    make(chan struct{}, 1),
 	}
+	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
+	d.space = space{env: e, dir: folder.dir, failure: &d.failure, flush: d.beginFlush, short: make(chan struct{}, 1)}
+	d.debt = debt{failure: &d.failure, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
 	files := &retainer{FS: e.FS}

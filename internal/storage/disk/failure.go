@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,44 +26,57 @@ var ErrGivenUp = fmt.Errorf("%w: it has entries that were given up when an opera
 // lost nothing, so it is kept. But its page is no proof at the next [Open], as after a reboot.
 var ErrReverted = errors.New("this machine has been reverted with its memory")
 
+// failure is the one way for a disk to go out of service.
+type failure struct {
+	folder   *folder
+	reverted func() // told of [ErrReverted]
+
+	once   sync.Once
+	failed chan struct{}
+	err    error // set before failed is closed
+}
+
 // Fail takes the disk out of service, unless err is nil. The first error counts.
-func (d *Disk) Fail(err error) {
+func (f *failure) Fail(err error) {
 	if err == nil {
 		return
 	}
 	if errors.Is(err, ErrReverted) {
-		d.lineage.disown()
+		f.reverted()
 	}
 	first := false
-	d.failOnce.Do(func() {
-		d.err, first = d.explain(err), true
-		close(d.failed)
+	f.once.Do(func() {
+		f.err, first = f.explain(err), true
+		close(f.failed)
 	})
-	if first && (errors.Is(d.err, ErrCorrupt) || errors.Is(d.err, ErrStale)) {
-		d.folder.condemn(d.err)
+	if first && (errors.Is(f.err, ErrCorrupt) || errors.Is(f.err, ErrStale)) {
+		f.folder.condemn(f.err)
 	}
 }
 
+// failStore fails the disk for an error that the store met by itself.
+func (f *failure) failStore(err error) { f.Fail(classify(err)) }
+
 // Failed is closed when the disk has failed.
-func (d *Disk) Failed() <-chan struct{} { return d.failed }
+func (f *failure) Failed() <-chan struct{} { return f.failed }
 
 // Err says why the disk failed and what to do about it. It is nil until then.
-func (d *Disk) Err() error {
+func (f *failure) Err() error {
 	select {
-	case <-d.failed:
-		return d.err
+	case <-f.failed:
+		return f.err
 	default:
 		return nil
 	}
 }
 
-func (d *Disk) explain(err error) error {
+func (f *failure) explain(err error) error {
 	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	var advice string
 	switch {
-	case errors.Is(err, ErrCorrupt) && d.folder.alone.Load():
+	case errors.Is(err, ErrCorrupt) && f.folder.alone.Load():
 		advice = "; " + restoreAdvice
 	case errors.Is(err, ErrCorrupt):
 		advice = "; start the node again, and it will set this data aside and be rebuilt from its peers; " +
@@ -74,7 +88,7 @@ func (d *Disk) explain(err error) error {
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
 		advice = "; check the device, and start the node again on this folder or on an empty one"
 	}
-	return fmt.Errorf("data folder %s: %w%s", d.folder.dir, err, advice)
+	return fmt.Errorf("data folder %s: %w%s", f.folder.dir, err, advice)
 }
 
 func outOfRoom(err error) bool {

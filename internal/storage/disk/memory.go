@@ -20,3 +20,8 @@ func (d *Disk) flush(db *pebble.DB) {
 	case <-d.failed:
 	}
 }
+
+func (d *Disk) beginFlush() {
+	_, err := d.db.AsyncFlush()
+	d.failStore(err)
+}

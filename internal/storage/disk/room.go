@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -29,6 +31,20 @@ const (
 	reclaimEvery = 5 * time.Second
 )
 
+// space measures how much room a disk has left.
+type space struct {
+	env     env.Env
+	dir     string
+	buffer  uint64
+	failure *failure
+	flush   func()        // begins one
+	short   chan struct{} // wakes [Disk.reclaimLoop]
+
+	alarmed     atomic.Pointer[time.Time] // see [space.alarmIf]
+	forLogs     atomic.Int64              // see [space.RoomForLogs]; zero until it is measured
+	nearReserve atomic.Bool
+}
+
 func reserveOf(usage vfs.DiskUsage, buffer uint64) uint64 {
 	return min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
 }
@@ -40,24 +56,24 @@ func ampleFrom(usage vfs.DiskUsage, buffer uint64) uint64 {
 }
 
 // AlmostFull measures the disk, and reports whether three quarters of its reserve are gone.
-func (d *Disk) AlmostFull() bool {
-	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
-	return d.alarmIf(err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone)
+func (s *space) AlmostFull() bool {
+	usage, err := s.env.FS.GetDiskUsage(s.dir)
+	return s.alarmIf(err == nil && roomOf(usage, s.buffer, ident.RoomAmple) == ident.RoomGone)
 }
 
 // Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
 // That is for the log and for a flush or two, without which the node stops.
-func (d *Disk) Brimming() bool {
-	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
-	return d.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8)
+func (s *space) Brimming() bool {
+	usage, err := s.env.FS.GetDiskUsage(s.dir)
+	return s.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, s.buffer)/8)
 }
 
 // RoomForLogs is how many bytes of Raft's logs may be kept for replicas that lag. Those logs only save
 // snapshots, so they must never be why turns are held back. There is no limit until [Disk.WatchRoom] has measured.
-func (d *Disk) RoomForLogs() int { return int(cmp.Or(d.forLogs.Load(), math.MaxInt)) }
+func (s *space) RoomForLogs() int { return int(cmp.Or(s.forLogs.Load(), math.MaxInt)) }
 
 // NearReserve reports whether less than a quarter of the reserve was free beyond it, when [Disk.WatchRoom] last measured.
-func (d *Disk) NearReserve() bool { return d.nearReserve.Load() }
+func (s *space) NearReserve() bool { return s.nearReserve.Load() }
 
 // roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
 // of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
@@ -68,9 +84,9 @@ func roomForLogs(usage vfs.DiskUsage, buffer uint64) int64 {
 }
 
 // alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
-func (d *Disk) alarmIf(short bool) bool {
+func (s *space) alarmIf(short bool) bool {
 	if short {
-		d.alarmed.Store(new(time.Now()))
+		s.alarmed.Store(new(time.Now()))
 	}
 	return short
 }
@@ -98,38 +114,37 @@ func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
 
 // WatchRoom tells how much room there is, again and again until ctx ends. It returns
 // at once if the file system cannot say.
-func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
+func (s *space) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
-	for d.Err() == nil {
-		usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	for s.failure.Err() == nil {
+		usage, err := s.env.FS.GetDiskUsage(s.dir)
 		if errors.Is(err, vfs.ErrUnsupported) {
 			return
 		} else if err == nil {
 			was := room
-			if room = roomOf(usage, d.buffer, was); room > was {
-				d.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room",
-					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, d.buffer)>>20)
+			if room = roomOf(usage, s.buffer, was); room > was {
+				s.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room",
+					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, s.buffer)>>20)
 			} else if room < was && room == ident.RoomAmple {
-				d.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
+				s.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
 			}
-			if at := d.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
+			if at := s.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
 				tell(max(room, ident.RoomSpent))
 			} else {
 				tell(room)
 			}
-			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(flushed) >= flushEvery {
+			if room != ident.RoomAmple && usage.AvailBytes > s.buffer && time.Since(flushed) >= flushEvery {
 				flushed = time.Now()
-				_, err := d.db.AsyncFlush()
-				d.failStore(err)
+				s.flush()
 			}
-			if usage.AvailBytes < 2*reserveOf(usage, d.buffer) && time.Since(reclaimed) >= reclaimEvery {
+			if usage.AvailBytes < 2*reserveOf(usage, s.buffer) && time.Since(reclaimed) >= reclaimEvery {
 				reclaimed = time.Now()
-				wake.Up(d.short)
+				wake.Up(s.short)
 			}
-			d.forLogs.Store(roomForLogs(usage, d.buffer))
-			d.nearReserve.Store(usage.AvailBytes < reserveOf(usage, d.buffer)/4*5)
+			s.forLogs.Store(roomForLogs(usage, s.buffer))
+			s.nearReserve.Store(usage.AvailBytes < reserveOf(usage, s.buffer)/4*5)
 		}
-		if !wake.After(ctx, d.env.Pulse.Until(measureEvery)) {
+		if !wake.After(ctx, s.env.Pulse.Until(measureEvery)) {
 			return
 		}
 	}

@@ -153,9 +153,6 @@ func (d *Disk) replayLog() (int, error) {
 	return r.bytes, checkIngested(s.db)
 }
 
-// failStore fails the disk for an error that the store met by itself.
-func (d *Disk) failStore(err error) { d.Fail(classify(err)) }
-
 // classify says which errors of the store mean corruption. Pebble labels only some
 // damage as such, so everything counts but the system's own errors, which say
 // nothing against the files unless one is missing.
