@@ -27,8 +27,8 @@ func TestBugBadLargeBlockTakesMinutes(t *testing.T) {
 
 		remains, err := openRemains(files, testStore)
 		must(t, err)
-		must(t, get(remains.rows.db, []byte("sound"), ignore))
-		for _, err := range []error{get(remains.rows.db, []byte("large"), ignore), remains.Verify()} {
+		must(t, get(remains.rows, []byte("sound"), ignore))
+		for _, err := range []error{get(remains.rows, []byte("large"), ignore), remains.Verify()} {
 			if wantError(t, err, "a large block fails its checksum"); !IsDamage(err) {
 				t.Errorf("%v is not taken for damage", err)
 			}

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -165,13 +164,13 @@ func (c *checkpointer) advance(to wal.Position, pace func()) error {
 		return err
 	}
 	c.start.from = to
-	return s.db.Set(replayKey, c.start.encode(), pebble.NoSync)
+	return s.tree.db.Set(replayKey, c.start.encode(), pebble.NoSync)
 }
 
 // release frees the segments that no start can need any more.
 func (c *checkpointer) release() error {
 	s := c.disk.DB
-	it, err := s.db.NewIter(&pebble.IterOptions{
+	it, err := s.tree.db.NewIter(&pebble.IterOptions{
 		LowerBound: replayKey, UpperBound: append(slices.Clone(replayKey), 0),
 		OnlyReadGuaranteedDurable: true,
 	})
@@ -188,33 +187,4 @@ func (c *checkpointer) release() error {
 	s.log.Release(flushed.from.Segment)
 	close(*c.released.Swap(new(make(chan struct{}))))
 	return nil
-}
-
-// Ingest adds tables from [Disk.NewTable] to the store, all or none, and durably. From the call
-// until its return nothing else may write in their spans, and calls must not overlap.
-//
-// The tables do not pass through the log. So a checkpoint comes first, or a start would replay
-// older writes on top of them.
-func (d *Disk) Ingest(paths []string) error {
-	at, err := d.checkpoints.checkpoint()
-	if err != nil {
-		return err
-	}
-	// Only Pebble's manifest records an ingestion, and Pebble takes damage to the end of that for
-	// a torn write. So the tables and the log each get a row that names it, and a start compares them.
-	name := encodePosition(at)
-	path, table, err := d.NewTable()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(table.Set(ingestedKey, name), table.Close()); err != nil {
-		return err
-	}
-	if err := d.db.Ingest(context.Background(), append(slices.Clone(paths), path)); err != nil {
-		return err
-	}
-	b := d.DB.NewBatch()
-	defer b.Close()
-	b.Set(ingestLoggedKey, name)
-	return errors.Join(b.Commit(), d.Err())
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -42,7 +40,7 @@ func newClaims() claims {
 	return claims{wake: make(chan struct{}, 1), latest: map[ident.Node]Claim{}, unsaved: map[ident.Node]func(){}}
 }
 
-func (cs *claims) load(db *pebble.DB) error {
+func (cs *claims) load(db Reader) error {
 	return eachPeer(db, claimPrefix, func(peer ident.Node, row []byte) error {
 		syncs, page, err := decodePair(row)
 		cs.latest[peer] = Claim{syncs, page}

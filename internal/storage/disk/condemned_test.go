@@ -170,7 +170,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			failed := 0
 			for i := range storedRows {
 				found := false
-				if err := get(remains.rows.db, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
+				if err := get(remains.rows, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
 					failed++
 				} else if synced := uint64(i+2) <= remains.Syncs; found != synced {
 					t.Errorf("%s: at sync %d, row %d is there: %v", what, remains.Syncs, i, found)

@@ -24,9 +24,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -72,8 +69,7 @@ type Disk struct {
 	folder  *folder
 	guard   *guard
 	cache   *pebble.Cache
-	tables  sstable.WriterOptions
-	scratch atomic.Uint64 // names scratch tables
+	scratch scratch
 	metrics *metrics
 
 	checkpoints checkpointer
@@ -195,7 +191,7 @@ type Identity struct {
 	Syncs   uint64
 }
 
-func loadIdentity(r pebble.Reader) (Identity, error) {
+func loadIdentity(r Reader) (Identity, error) {
 	var syncs uint64
 	if err := get(r, syncsKey, func(row []byte) error {
 		if len(row) != 8 {
@@ -215,7 +211,7 @@ var errNoIdentity = fmt.Errorf("%w: it held a cluster, and now has no identity",
 
 // checkName fails if the store is another node's.
 func (d *Disk) checkName() error {
-	id, err := loadIdentity(d.db)
+	id, err := loadIdentity(d.DB)
 	return cmp.Or(err, id.belongsTo(d.name))
 }
 
@@ -231,7 +227,7 @@ type refusal struct{ error }
 
 // load reads the disk's own rows.
 func (d *Disk) load() error {
-	id, err := loadIdentity(d.db)
+	id, err := loadIdentity(d.DB)
 	switch {
 	case err != nil:
 		return err
@@ -255,13 +251,13 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return errors.Join(d.marks.load(d.db), d.stamps.load(d.db), d.claims.load(d.db), d.boots.load(d))
+	return errors.Join(d.marks.load(d.DB), d.stamps.load(d.DB), d.claims.load(d.DB), d.boots.load(d))
 }
 
 // get decodes the row at key, if there is one.
-func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.db, key, decode) }
+func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.DB, key, decode) }
 
-func get(r pebble.Reader, key []byte, decode func([]byte) error) error {
+func get(r Reader, key []byte, decode func([]byte) error) error {
 	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -330,16 +326,6 @@ func (d *Disk) Stalled() bool {
 	return wake.Blocked(func() bool { return d.guard.stalledAt(now) || d.guard.reads.stalledAt(now) })
 }
 
-// NewTable starts a scratch table for [Disk.Ingest]. Open clears any that are left.
-func (d *Disk) NewTable() (path string, t *Table, err error) {
-	path = d.env.FS.PathJoin(d.folder.scratch, fmt.Sprintf("%06d.sst", d.scratch.Add(1)))
-	f, err := d.guard.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return "", nil, err
-	}
-	return path, &Table{sstable.NewWriter(objstorageprovider.NewFileWritable(f), d.tables)}, nil
-}
-
 // Close saves the marks and releases the folder. Everything else must have
 // stopped using the disk.
 func (d *Disk) Close() (err error) {
@@ -369,7 +355,7 @@ func (d *Disk) closeStore() error {
 	if !d.isWedged() { // or Pebble is parked, perhaps with its locks held
 		d.watching.Wait()
 		if d.db != nil {
-			err = d.db.Close()
+			err = d.DB.tree.Close()
 		}
 	}
 	d.guard.tableSyncs.await()

@@ -26,7 +26,7 @@ type homes struct {
 
 func (h *homes) load(d *Disk) error {
 	h.peers, h.unsaved = map[ident.Node]ident.Home{}, map[ident.Node]struct{}{}
-	return errors.Join(d.get(placesKey, h.decodePlaces), eachPeer(d.db, homePrefix, func(peer ident.Node, row []byte) error {
+	return errors.Join(d.get(placesKey, h.decodePlaces), eachPeer(d.DB, homePrefix, func(peer ident.Node, row []byte) error {
 		place, since, err := decodePair(row)
 		h.peers[peer] = ident.Home{Place: ident.Place(place), Since: since}
 		return err

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -190,7 +188,7 @@ func (m *marks) drain(b *Batch) {
 	clear(m.urgent)
 }
 
-func (m *marks) load(db *pebble.DB) error {
+func (m *marks) load(db Reader) error {
 	err := eachPeer(db, owedPrefix, func(peer ident.Node, row []byte) error {
 		if len(row)%8 != 0 {
 			return errors.New("it is no list of marks")
@@ -214,10 +212,10 @@ func (m *marks) load(db *pebble.DB) error {
 }
 
 // eachPeer decodes the rows whose keys are the prefix and a peer's identity.
-func eachPeer(db *pebble.DB, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
+func eachPeer(db Reader, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
 	end := slices.Clone(prefix)
 	end[len(end)-1]++
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
+	it, err := db.NewIter(Span{prefix, end})
 	if err != nil {
 		return err
 	}
@@ -227,7 +225,11 @@ func eachPeer(db *pebble.DB, prefix []byte, decode func(peer ident.Node, row []b
 		if len(peer) != 8 {
 			return fmt.Errorf("%w: row %q names no peer", ErrCorrupt, it.Key())
 		}
-		if err := decode(ident.Node(binary.BigEndian.Uint64(peer)), it.Value()); err != nil {
+		row, err := it.Value()
+		if err != nil {
+			return err
+		}
+		if err := decode(ident.Node(binary.BigEndian.Uint64(peer)), row); err != nil {
 			return fmt.Errorf("%w: row %q: %w", ErrCorrupt, it.Key(), err)
 		}
 	}

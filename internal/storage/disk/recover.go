@@ -21,7 +21,7 @@ type recovery struct {
 // newRecovery finds where replay begins, and gives the store its log's secret.
 func newRecovery(s *Store) (*recovery, error) {
 	r := &recovery{store: s}
-	err := get(s.db, replayKey, r.start.decode)
+	err := get(s, replayKey, r.start.decode)
 	s.segments.Secret = r.start.secret
 	return r, err
 }
@@ -45,7 +45,7 @@ func (r *recovery) run() error {
 // less would put old rows on top of some new ones and not others, and make a state that never was.
 func (r *recovery) checkReach() error {
 	var reach wal.Position
-	err := get(r.store.db, reachKey, func(row []byte) (err error) {
+	err := get(r.store, reachKey, func(row []byte) (err error) {
 		reach, err = decodePosition(row)
 		return err
 	})
@@ -64,7 +64,7 @@ func (r *recovery) checkReach() error {
 }
 
 // checkIngested fails if the log goes on from an ingestion that the tables lack. See [Disk.Ingest].
-func checkIngested(r pebble.Reader) error {
+func checkIngested(r Reader) error {
 	var ingested, logged []byte
 	err := errors.Join(
 		get(r, ingestedKey, func(row []byte) error { ingested = bytes.Clone(row); return nil }),

@@ -42,16 +42,19 @@ func openRemains(files vfs.FS, store string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{rows: newStore(db, wal.Folder{FS: files, Dir: store}), files: files, store: store}
+	t, err := openTree(db, view, store)
+	if err != nil {
+		return nil, err
+	}
+	r := &Remains{rows: newStore(t, wal.Folder{FS: files, Dir: store}), files: files, store: store}
 	if err := r.load(); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, t.Close())
 	}
 	return r, nil
 }
 
 func (r *Remains) load() error {
-	db := r.rows.db
-	levels, err := db.SSTables()
+	levels, err := r.rows.tree.db.SSTables()
 	if err != nil {
 		return err
 	}
@@ -67,10 +70,10 @@ func (r *Remains) load() error {
 	if r.Cut = recovery.run(); r.Cut != nil && !IsDamage(r.Cut) {
 		return r.Cut
 	}
-	if err := checkIngested(db); err != nil {
+	if err := checkIngested(r.rows); err != nil {
 		return err
 	}
-	r.Identity, err = loadIdentity(db)
+	r.Identity, err = loadIdentity(r.rows)
 	return err
 }
 
@@ -115,7 +118,7 @@ func (r *Remains) Rows() *Store { return r.rows }
 func (r *Remains) Tables() (map[string]uint64, error) { return r.tables, nil }
 
 // Close releases the store.
-func (r *Remains) Close() { _ = r.rows.db.Close() } // it has written only to memory
+func (r *Remains) Close() { _ = r.rows.tree.Close() } // it has written only to memory
 
 // IsDamage reports whether an error from [Remains] says that something is lost, rather
 // than that the system cannot read just now, as for want of file descriptors.

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -36,21 +35,19 @@ type Reader interface {
 	NewIter(Span) (*Iterator, error)
 }
 
-// reader is a [Reader] of a store or of a snapshot.
-type reader struct{ rows pebble.Reader }
+// Get implements [Reader].
+func (s *Store) Get(key []byte) ([]byte, io.Closer, error) { return s.tree.Get(key) }
 
-func (r reader) Get(key []byte) ([]byte, io.Closer, error) { return r.rows.Get(key) }
-
-func (r reader) NewIter(s Span) (*Iterator, error) {
-	it, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
+// NewIter implements [Reader].
+func (s *Store) NewIter(span Span) (*Iterator, error) {
+	it, err := s.tree.NewIter(span)
 	return (*Iterator)(it), err
 }
 
 // Store is a [Reader] of the latest rows, and the way to write them. It also holds the
 // entries of Raft's logs, which are no rows: see entries.go.
 type Store struct {
-	reader
-	db       *pebble.DB
+	tree     *tree
 	segments wal.Folder
 	log      *wal.Log // nil if writes need not last
 	entries  *entryIndex
@@ -58,24 +55,29 @@ type Store struct {
 	brake    func() // if set, new entries wait for it
 }
 
-func newStore(db *pebble.DB, segments wal.Folder) *Store {
+func newStore(t *tree, segments wal.Folder) *Store {
 	return &Store{
-		reader: reader{db}, db: db, segments: segments,
+		tree: t, segments: segments,
 		entries: newEntryIndex(), commits: underWay{current: new(sync.WaitGroup)},
 	}
 }
 
 // NewMemoryStore makes a store that belongs to no disk, for a test of rows alone. The caller closes it.
 func NewMemoryStore() (*Store, io.Closer, error) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{}})
-	return newStore(db, wal.Folder{}), db, err
+	files := vfs.NewMem()
+	db, err := pebble.Open("", &pebble.Options{FS: files, Logger: quietLogger{}})
+	if err != nil {
+		return nil, nil, err
+	}
+	t, err := openTree(db, files, "")
+	return newStore(t, wal.Folder{}), t, err
 }
 
 // NewBatch returns an empty batch, which the caller closes.
-func (s *Store) NewBatch() *Batch { return &Batch{store: s, rows: s.db.NewBatch()} }
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, rows: s.tree.db.NewBatch()} }
 
 // NewSnapshot returns the rows as they are now. The store keeps them all until it is closed.
-func (s *Store) NewSnapshot() *Snapshot { return &Snapshot{reader{s.db.NewSnapshot()}} }
+func (s *Store) NewSnapshot() *Snapshot { return &Snapshot{s.tree.snapshot()} }
 
 // Stats is what a store has cost since it was opened.
 type Stats struct {
@@ -87,7 +89,7 @@ type Stats struct {
 
 // Stats is too slow for a hot path.
 func (s *Store) Stats() Stats {
-	m := s.db.Metrics()
+	m := s.tree.db.Metrics()
 	var st Stats
 	for _, level := range m.Levels {
 		st.Flushed += level.TableBytesFlushed
@@ -101,10 +103,19 @@ func (s *Store) Stats() Stats {
 }
 
 // Snapshot is a [Reader] of the rows as they were at one moment.
-type Snapshot struct{ reader }
+type Snapshot struct{ tree treeReader }
+
+// Get implements [Reader].
+func (s *Snapshot) Get(key []byte) ([]byte, io.Closer, error) { return s.tree.Get(key) }
+
+// NewIter implements [Reader].
+func (s *Snapshot) NewIter(span Span) (*Iterator, error) {
+	it, err := s.tree.NewIter(span)
+	return (*Iterator)(it), err
+}
 
 // Close lets the store drop the rows that have been replaced since.
-func (s *Snapshot) Close() { _ = s.rows.Close() } // always nil
+func (s *Snapshot) Close() { _ = s.tree.Close() } // always nil
 
 // Batch is writes that land together or not at all, in their order. It copies what it is given.
 type Batch struct {
@@ -204,15 +215,3 @@ func (it *Iterator) Error() error { return it.raw().Error() }
 
 // Close releases the iterator, and returns [Iterator.Error].
 func (it *Iterator) Close() error { return it.raw().Close() }
-
-// Table is a file of rows that is being written, for [Disk.Ingest].
-type Table struct{ w *sstable.Writer }
-
-// Set adds a row. Keys must rise.
-func (t *Table) Set(key, value []byte) error { return t.w.Set(key, value) }
-
-// DeleteSpan has the table remove what the store holds in a span. It spares the table's own rows.
-func (t *Table) DeleteSpan(s Span) error { return t.w.DeleteRange(s.Start, s.End) }
-
-// Close finishes the file. It is on the disk by the time that [Disk.Ingest] makes it part of the store.
-func (t *Table) Close() error { return t.w.Close() }

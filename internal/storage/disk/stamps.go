@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -110,7 +108,7 @@ func numberedKey(prefix []byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(prefix), n)
 }
 
-func (s *stamps) load(db *pebble.DB) error {
+func (s *stamps) load(db Reader) error {
 	s.heard = map[ident.Node]Stamp{}
 	each := func(prefix []byte, keep func(ident.Node, Stamp)) error {
 		return eachPeer(db, prefix, func(key ident.Node, row []byte) error {

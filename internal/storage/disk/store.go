@@ -43,7 +43,7 @@ func (d *Disk) openStore(s settings) {
 	defer d.cache.Unref() // an open store holds it too
 	options := d.storeOptions(s.memory)
 	d.buffer = options.MemTableSize
-	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
+	d.scratch = scratch{files: d.guard, dir: d.folder.scratch, options: options.MakeWriterOptions(0, storeFormat.MaxTableFormat())}
 
 	segment := cmp.Or(s.segment, int64(options.MemTableSize)/segmentsPerBuffer)
 
@@ -72,7 +72,11 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	if err != nil {
 		return err
 	}
-	d.db, d.DB = db, newStore(db, wal.Folder{FS: d.guard, Dir: d.folder.store})
+	t, err := openTree(db, d.guard, d.folder.store)
+	if err != nil {
+		return err
+	}
+	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store})
 	if levels, err := db.SSTables(); err != nil {
 		return err
 	} else if len(levels[0]) >= stallDepth/2 {
@@ -108,7 +112,7 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 		if db, compactions, err = openPebble(d.folder.store, options); err != nil {
 			return err
 		}
-		d.db, d.DB.db, d.DB.reader = db, db, reader{db}
+		d.db, t.db, t.rows = db, db, db
 	}
 	d.compactions = compactions
 	compactions.start()
@@ -150,7 +154,7 @@ func (d *Disk) replayLog() (int, error) {
 	if err := r.run(); err != nil {
 		return 0, err
 	}
-	return r.bytes, checkIngested(s.db)
+	return r.bytes, checkIngested(s)
 }
 
 // classify says which errors of the store mean corruption. Pebble labels only some
