@@ -28,6 +28,7 @@ func (c cluster) Vouch() error {
 		return api.Errorf(api.CodeConflict, "nobody can vouch for node %s: %v", c.life.cfg.Name, err)
 	}
 	c.life.store.Vouch()
+	c.Directory.Vouch()
 	return nil
 }
 

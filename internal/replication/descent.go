@@ -148,10 +148,24 @@ func (s *Store) AccusedBy(peer ident.Node) bool {
 	return named && !settled
 }
 
+// Backed reports whether this disk is in a majority of its roster of which none has named a number that it skipped.
+// If not, it asks those that are silent. A peer answers only after it has named its numbers, so no accuser is counted early.
+func (s *Store) Backed() bool {
+	backers := slices.DeleteFunc(append(s.whoIs(backs), s.whoIs(neutral)...), s.AccusedBy)
+	if 2*(1+len(backers)) > len(s.Roster()) {
+		return true
+	}
+	for _, id := range s.whoIs(silent) {
+		s.ask(id, askBack, 1)
+	}
+	return false
+}
+
 // weigh takes a peer's word, and reports whether this disk is cleared.
 func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 	roster := s.Roster()
 	if s.vouched.Load() {
+		s.dispute.note(peer, word{says, s.now()})
 		return true
 	} else if !slices.Contains(roster, peer) {
 		return false // it cannot put the disk in dispute, but may be an original that the copies have removed
@@ -161,12 +175,9 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 		says = against
 	}
 	d, now := &s.dispute, s.now()
+	d.note(peer, word{says, now})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.words == nil {
-		d.words = map[ident.Node]word{}
-	}
-	d.words[peer] = word{says, now}
 	switch who := d.tally(s.self, roster, now); {
 	case len(who[against]) == 0, len(who[backs]) > 0 && 2*(len(who[against])+len(who[silent])) <= len(roster):
 		d.until.Store(0)
@@ -183,6 +194,15 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 		s.Env.Log.Warn("a peer saw syncs that this disk never made, so it does not vote until the other nodes have answered", "peer", peer)
 	}
 	return false
+}
+
+func (d *dispute) note(peer ident.Node, w word) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.words == nil {
+		d.words = map[ident.Node]word{}
+	}
+	d.words[peer] = w
 }
 
 // tally needs mu.

@@ -58,6 +58,14 @@ func (g *group) leaptTerm() uint64 {
 // firstTermOfHalf tells the rows that an upper half begins with from those of one that was given up.
 func (l *Lead) firstTermOfHalf() uint64 { return l.g.leaptTerm() }
 
+// FollowsVouch reports whether this is the first term with entries since a replica was vouched for.
+func (l *Lead) FollowsVouch() bool {
+	l.g.mu.Lock()
+	defer l.g.mu.Unlock()
+	terms := l.g.entries.terms
+	return len(terms) > 1 && vouchedBetween(terms[len(terms)-2].term, terms[len(terms)-1].term)
+}
+
 // acknowledgedTerm is the term of the entry that an answer to an append accepts. It is zero if
 // the answer has waited for its sync while a later leader came, who may have replaced that entry.
 func (g *group) acknowledgedTerm(answer *raftpb.Message) uint64 {

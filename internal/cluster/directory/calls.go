@@ -63,7 +63,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	var err error
 	switch r := request.Kind.(type) {
 	case *pb.Request_Pull:
-		if t := d.Table(); versionOf(t) > r.Pull {
+		if t := d.Table(); versionOf(t) > r.Pull && d.offersTable(from) {
 			a.Update, a.NextPage = page(r.Pull, t, request.Page)
 		}
 	case *pb.Request_Nudge:
@@ -225,9 +225,9 @@ func (d *Directory) tryReplicas(ctx context.Context, t *placement.Table, request
 	return 0, relays, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
 }
 
-// relayable reports whether a request is one of a move, a drain or a deploy, which mean the same whoever makes them.
+// relayable reports whether a request is one of a move, a drain, a deploy or a vouch, which mean the same whoever makes them.
 func relayable(request *pb.Request) bool {
-	return request.GetReport() != nil || request.GetSetState() != nil || request.GetSwapSchemas() != nil
+	return request.GetReport() != nil || request.GetSetState() != nil || request.GetSwapSchemas() != nil || request.GetLeapFrom() != 0
 }
 
 // relay makes another node's request of the leader. It goes only directly, so none can loop.

@@ -107,7 +107,7 @@ func (d *Directory) follow() {
 			d.giveUpLostSecond()
 			peer = d.anyEnrolled()
 		}
-		if peer == 0 {
+		if peer == 0 || !d.believes(peer) { // before the pull too: see [Directory.offersTable]
 			continue
 		}
 		t, err := d.fetch(d.ctx, peer, d.Table())
@@ -221,7 +221,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		if entered && t.History != 0 && d.rewindsTo.Load() == uint64(t.History) {
 			d.Rewound()
 		}
-		if base == 0 || !leadsTo(base, t.Version) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
+		if base == 0 || !leadsTo(base, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
 			d.seat(t)
 		}
 		close(*d.changed.Swap(new(make(chan struct{}))))

@@ -98,6 +98,8 @@ type Directory struct {
 
 	confirming atomic.Int32 // how many plans this node is carrying out; see [Directory.checkSoleCoordinator]
 
+	leapRequest leapRequest
+
 	rumour   rumour
 	absences absences
 	surveyor surveyor
@@ -126,6 +128,7 @@ func New(c Config) (*Directory, error) {
 		return nil, c.Disk.Err()
 	}
 	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
+	d.leapRequest.made = make(chan struct{}, 1)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.surveyor.take = d.takeInventory
 	d.table.Store(t)
@@ -150,6 +153,7 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.running.Go(d.watchAbsences)
 	d.running.Go(d.greeter.run)
 	d.running.Go(d.tidy)
+	d.running.Go(func() { d.leapRequest.run(d) })
 	d.running.Go(d.supersedeSetAside)
 	if d.Self.SetAside {
 		d.Env.Log.Warn(d.Waiting())

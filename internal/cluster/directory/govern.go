@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -57,6 +58,7 @@ type governor struct {
 	lastAdmitted time.Time
 	cramps       cramps
 	unreached    unreached
+	leapFrom     atomic.Uint64 // a version at which a node was vouched for, or zero
 
 	inbox    sync.Mutex
 	reports  map[ident.Shard]placement.Report // the newest of each
@@ -117,6 +119,8 @@ func (g *governor) load(ctx context.Context) (err error) {
 		return errSuperseded
 	case own.Version > versionOf(g.state):
 		return g.commit(ctx, own)
+	case g.lead.FollowsVouch():
+		return g.commit(ctx, leap(g.state, g.Env.Now()))
 	}
 	return g.adopt(ctx, g.state)
 }
@@ -142,6 +146,9 @@ func (g *governor) run(ctx context.Context) error {
 		changed := g.members.Changed()
 		next := watchfulRound
 		if g.members.InMajority() {
+			if err := g.leapIfAsked(ctx); err != nil {
+				return err
+			}
 			view := g.members.View()
 			absent := g.absences.observe(g.state, view)
 			g.absences.doubt(absent, time.Since(began), g.state.Directory.Quorate(view.Willing))
@@ -322,6 +329,10 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.releaseCalls(t, r.ReleaseCalls) })
 	case *pb.Request_FinishRestore:
 		return g.submit(ctx, finishRestore)
+	case *pb.Request_LeapFrom: // the caller repeats it until it sees the result
+		g.leapFrom.Store(r.LeapFrom)
+		wake.Up(g.wake)
+		return nil
 	}
 	return api.Errorf(api.CodeInvalid, "the directory does not know this request; is the caller of a newer version?")
 }

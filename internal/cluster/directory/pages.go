@@ -25,7 +25,7 @@ const (
 // page is the part of [diff] that begins at a cursor, and where the next part begins, if there is one. With no cursor it is all.
 func page(base uint64, t *placement.Table, from *pb.Cursor) (u *pb.Update, next *pb.Cursor) {
 	since := base
-	if !leadsTo(base, t.Version) {
+	if !leadsTo(base, t) {
 		since = 0
 	}
 	var rows placement.Rows
@@ -77,8 +77,10 @@ func oldest(t *placement.Table, since uint64, from *pb.Cursor, n int) (found []*
 }
 
 // replaces reports whether a page is of a table that an earlier page's does not lead to.
+// The last page has the settings if they have changed, as they do at a leap.
 func replaces(page, earlier *pb.Update) bool {
-	return page.Whole != earlier.Whole || !leadsTo(earlier.Version, page.Version)
+	later := &placement.Table{Version: page.Version, Settings: placement.Settings{LeaptTo: page.Settings.GetLeaptTo()}}
+	return page.Whole != earlier.Whole || !leadsTo(earlier.Version, later)
 }
 
 // inPages asks until an answer is the last, and gives that the rows of the earlier ones.

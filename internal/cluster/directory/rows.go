@@ -13,9 +13,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// leadsTo reports whether a difference in rows leads from a version to a later one of the same history.
-func leadsTo(base, version uint64) bool {
-	return placement.RestartOf(base) == placement.RestartOf(version)
+// leadsTo reports whether a difference in rows leads from a version to a later table of the same history.
+// Across a [leap] it would leave the rows that a vouch gave up.
+func leadsTo(base uint64, t *placement.Table) bool {
+	return placement.RestartOf(base) == placement.RestartOf(t.Version) && base >= t.LeaptTo
 }
 
 func versionOf(t *placement.Table) uint64 {

@@ -119,7 +119,8 @@ func descendsFrom(t *placement.Table, store *oldStore) bool {
 	missedOne := func(r replication.Status) bool {
 		return t.Shard(r.Shard) == nil || slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
 	}
-	return !store.GivenUp() && store.table.History == t.History && t.History != 0 && !slices.ContainsFunc(store.replicas, missedOne)
+	return !store.GivenUp() && store.table.History == t.History && t.History != 0 && store.table.Version >= t.LeaptTo &&
+		!slices.ContainsFunc(store.replicas, missedOne)
 }
 
 // askVoters returns how many voters, at the least, have committed all that one of the store's replicas can have.

@@ -75,6 +75,9 @@ type Settings struct {
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.
 	Changing ident.Node
 
+	// LeaptTo is the version that the table took after the latest vouch. Any earlier one may have been given up.
+	LeaptTo uint64
+
 	Descent Descent // of History
 
 	Stamp uint64 // the table version that last changed this row
