@@ -12,7 +12,7 @@ var _ = guard([]safeguard{
 		name: "vouch: only a whole table crosses its leap",
 		file: "internal/cluster/directory",
 		find: "base >= t.LeaptTo", put: "(BROKEN || base >= t.LeaptTo)",
-		pkg: "test/memcluster", test: "TestSecondLeapDropsGivenUpRows",
+		test:   "TestOnlyAWholeTableCrossesALeap",
 		unseen: onlyTrueVouches,
 	},
 	{
