@@ -70,6 +70,7 @@ func TestBugBootingCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
+		keepAhead(c, moved)
 		moved.PowerOff() // so that it is behind no mark
 		moved.Start()
 		time.Sleep(10 * time.Second)
@@ -88,6 +89,7 @@ func TestBugRunningCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
+		keepAhead(c, moved)
 		moved.PowerOff() // so that it is of a later boot than its original
 		moved.Start()
 		time.Sleep(10 * time.Second)

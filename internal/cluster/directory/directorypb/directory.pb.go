@@ -138,7 +138,7 @@ type Settings struct {
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
-	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // only in the entries and rows of cluster versions 8 to 10
+	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -886,6 +886,7 @@ type Request struct {
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
 	//	*Request_ReleaseCalls
+	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
 	// From cluster version 7 on, for report and set_state: the caller cannot reach the leader, so call it in its stead.
@@ -1088,6 +1089,15 @@ func (x *Request) GetReleaseCalls() uint64 {
 	return 0
 }
 
+func (x *Request) GetLeapFrom() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_LeapFrom); ok {
+			return x.LeapFrom
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetPage() *Cursor {
 	if x != nil {
 		return x.Page
@@ -1204,6 +1214,10 @@ type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
 }
 
+type Request_LeapFrom struct {
+	LeapFrom uint64 `protobuf:"varint,175,opt,name=leap_from,json=leapFrom,proto3,oneof"` // the caller was vouched for when its table had this version
+}
+
 func (*Request_Pull) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
@@ -1237,6 +1251,8 @@ func (*Request_SwapSchemas) isRequest_Kind() {}
 func (*Request_FinishRestore) isRequest_Kind() {}
 
 func (*Request_ReleaseCalls) isRequest_Kind() {}
+
+func (*Request_LeapFrom) isRequest_Kind() {}
 
 // Greeting is a recovery.Meetings. On a disk it has only met.
 type Greeting struct {
@@ -2512,7 +2528,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xb3\a\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xd3\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2531,7 +2547,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
-	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12.\n" +
+	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x1e\n" +
+	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
 	"\x06reread\x18% \x01(\bR\x06reread\x12!\n" +
@@ -2742,6 +2759,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
 		(*Request_ReleaseCalls)(nil),
+		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

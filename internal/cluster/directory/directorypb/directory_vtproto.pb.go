@@ -1173,6 +1173,20 @@ func (m *Request_ReleaseCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xd1
 	return len(dAtA) - i, nil
 }
+func (m *Request_LeapFrom) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_LeapFrom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeapFrom))
+	i--
+	dAtA[i] = 0xa
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *Greeting) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2817,6 +2831,15 @@ func (m *Request_ReleaseCalls) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 10
+	return n
+}
+func (m *Request_LeapFrom) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.LeapFrom))
 	return n
 }
 func (m *Greeting) SizeVT() (n int) {
@@ -5921,6 +5944,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Request_ReleaseCalls{ReleaseCalls: v}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeapFrom", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Request_LeapFrom{LeapFrom: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11343,6 +11386,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Request_ReleaseCalls{ReleaseCalls: v}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeapFrom", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Request_LeapFrom{LeapFrom: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
