@@ -28,6 +28,13 @@ func ByMethods[T any](form string, earlier ...string) {
 	values.ByMethods(reflect.TypeFor[T](), form, earlier...)
 }
 
+// ReadsOldValues declares that T rightly reads its values from before cluster version 11, although a type with marshalers, which is T or lies within it,
+// has had other Go fields. Without this, or a [Migrate] or [Convert] from the type as it was, those values wait, and their error names T.
+//
+// Declare it only if the marshalers still give each stored part its old meaning, as when a field has been added under a new JSON name.
+// The runtime cannot check that. Call it from an init function, with the type of the whole state, message or item.
+func ReadsOldValues[T any]() { values.DeclareReadsOld(reflect.TypeFor[T]()) }
+
 // Kinds lists what the interface I may hold, by the names under which that is stored. Call it from an init function:
 //
 //	actor.Kinds(map[string]Event{"scan": Scan{}, "hold": &Hold{}})

@@ -140,10 +140,13 @@ func (p *place) decode(data []byte, into any) error {
 // read also reports whether some form has read the value, so that an error is a conversion's.
 func (p *place) read(data []byte, into any) (fits bool, err error) {
 	if app.IsOld(data) {
-		if fits, err = p.old().Read(data, into); err == nil {
-			p.codec.Loaded(into)
+		if fits, err = p.old().Read(data, into); err != nil {
+			return fits, err
+		} else if err := p.old().Check(data, into); err != nil {
+			return false, err
 		}
-		return fits, err
+		p.codec.Loaded(into)
+		return fits, nil
 	}
 	forms, err := p.codec.Forms(data)
 	if err != nil {
@@ -183,7 +186,9 @@ func (p *place) readAs(form int, data []byte, into any) (fits bool, err error) {
 func (p *place) judge(data []byte) (err error) {
 	var forms []int
 	if app.IsOld(data) {
-		err = p.old().Judge(data)
+		if err = p.old().Judge(data); err == nil {
+			err = p.old().Check(data, nil)
+		}
 	} else if p.codec.ReadsAll(app.SchemaOf(data)) {
 		return nil
 	} else {
@@ -210,6 +215,9 @@ func (p *place) rewrite(data []byte, keepJSON bool) ([]byte, error) {
 		return data, nil
 	}
 	form, value, err := p.old().AsWritten(data)
+	if err == nil {
+		err = p.old().Check(data, value)
+	}
 	if err != nil {
 		return nil, p.errMisfit(err)
 	}
@@ -241,6 +249,8 @@ func perhapsNewer(err error) error {
 		return fmt.Errorf("%v; if a later release wrote it, %w", misfit, app.ErrNewer)
 	} else if unknown, ok := errors.AsType[*frozen.UnknownField](err); ok {
 		return fmt.Errorf("%v; if a later release added it, %w, or to roll back declare it here too", unknown, app.ErrNewer)
+	} else if changed, ok := errors.AsType[*frozen.Changed](err); ok {
+		return fmt.Errorf("%v, and %w", changed, app.ErrNewer)
 	}
 	return err
 }

@@ -60,6 +60,8 @@ func (v version[S]) decode(data []byte, into any) error {
 		return v.codec.Decode(data, 0, into)
 	} else if err := frozen.DecodeState(data, into); err != nil {
 		return err
+	} else if err := frozen.CheckState(data, into); err != nil {
+		return err
 	}
 	v.codec.Loaded(into)
 	return nil
@@ -115,7 +117,7 @@ func (c *stateCodec[S]) read(stored app.State, state *S) (uint32, any, error) {
 	misfit := v.decode(stored.Data, old)
 	if misfit == nil {
 		return stored.Version, old, nil
-	} else if app.IsOld(stored.Data) {
+	} else if _, changed := misfit.(*frozen.Changed); app.IsOld(stored.Data) && !changed { // such a state may still be owed its Migrate
 		var types []reflect.Type
 		for n := stored.Version; n <= c.version(); n++ {
 			types = append(types, c.at(n).typ)

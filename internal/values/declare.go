@@ -59,6 +59,14 @@ func Kinds(union reflect.Type, kinds map[string]reflect.Type) {
 	declare(union, d)
 }
 
+var readersOfOld sync.Map // by reflect.Type
+
+// DeclareReadsOld takes the program's word that a type reads the values from before cluster version 11 which other Go fields have written.
+func DeclareReadsOld(t reflect.Type) { readersOfOld.Store(t, true) }
+
+// ReadsOld reports whether that has been declared.
+func ReadsOld(t reflect.Type) bool { _, ok := readersOfOld.Load(t); return ok }
+
 func declare(t reflect.Type, d declaration) {
 	declared.Lock()
 	defer declared.Unlock()

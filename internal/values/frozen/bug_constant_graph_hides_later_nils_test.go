@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import (
@@ -59,7 +57,7 @@ func voyageTo(port string, limit *int) voyageWith[lineWithOptionalLimit] {
 }
 
 func TestBugConstantGraphHidesLaterNils(t *testing.T) {
-	if got, _ := fate(t, voyageTo("mesh", nil), new(voyageWith[lineWithPlainLimit])); got == fits {
+	if got, _ := checkedFate(t, voyageTo("mesh", nil), new(voyageWith[lineWithPlainLimit])); got == fits {
 		t.Error("after a graph, an omitted nil is read as zero")
 	}
 }

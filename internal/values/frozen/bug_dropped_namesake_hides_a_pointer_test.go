@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -21,7 +19,7 @@ func TestBugDroppedNamesakeHidesAPointerToZero(t *testing.T) {
 		}
 	)
 	stored := later{Hidden: ownedBy[int, *of[int]]{900, &of[int]{}}}
-	if got, _ := fateOf(savedAt10(t, gobbed[later]{stored}), new(gobbed[earlier])); got == fits {
+	if got, _ := checkedFateOf(savedAt10(t, gobbed[later]{stored}), new(gobbed[earlier])); got == fits {
 		t.Error("an old host drops the field of a struct, which pointed to zero")
 	}
 }

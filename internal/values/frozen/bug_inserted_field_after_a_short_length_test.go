@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -18,7 +16,7 @@ func (l *shortLengthFirst[V]) UnmarshalBinary(form []byte) error {
 
 func TestBugInsertedFieldAfterAShortLength(t *testing.T) {
 	var read shortLengthFirst[feeInTheMiddle]
-	if got, _ := fate(t, shortLengthFirst[toll]{toll{Owed: 9}}, &read); got == fits {
+	if got, _ := checkedFate(t, shortLengthFirst[toll]{toll{Owed: 9}}, &read); got == fits {
 		t.Errorf("a fee is made up: %+v", read.V)
 	}
 }

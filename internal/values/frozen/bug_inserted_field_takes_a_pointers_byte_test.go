@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -22,7 +20,7 @@ func (t *feeForAFlag) form() []byte      { return []byte{t.Fee, t.Owed} }
 func (t *feeForAFlag) read(form []byte)  { t.Fee, t.Owed = form[0], form[1] }
 
 func TestBugInsertedFieldTakesAPointersByte(t *testing.T) {
-	if got, _ := fate(t, handwritten[optionalToll]{optionalToll{Owed: new(byte(9))}}, new(handwritten[feeForAFlag])); got == fits {
+	if got, _ := checkedFate(t, handwritten[optionalToll]{optionalToll{Owed: new(byte(9))}}, new(handwritten[feeForAFlag])); got == fits {
 		t.Error("a fee is made up from the flag of a pointer")
 	}
 }

@@ -31,6 +31,13 @@ func readsEventsAs[K any]() {
 // fateOfKind saves a list of one kind at cluster version 10, and reads it as another.
 func fateOfKind[R, W any](t *testing.T, kinds ...W) int {
 	t.Helper()
+	got, _ := fateOf(savedToBeReadAs[R](t, kinds...), new(of[[]ledgerEntry]))
+	return got
+}
+
+// savedToBeReadAs returns that list, and has the entries read as the other kind from then on.
+func savedToBeReadAs[R, W any](t *testing.T, kinds ...W) []byte {
+	t.Helper()
 	var entries of[[]ledgerEntry]
 	for _, kind := range kinds {
 		entries.V = append(entries.V, ledgerEntry{kind})
@@ -41,8 +48,7 @@ func fateOfKind[R, W any](t *testing.T, kinds ...W) int {
 	data = WithKinds(data, entries)
 	wantError(t, "its writer", Decode(data, new(of[[]ledgerEntry])), "")
 	readsEventsAs[R]()
-	got, _ := fateOf(data, new(of[[]ledgerEntry]))
-	return got
+	return data
 }
 
 // A carriage is by sea if it is 0, and a laterCarriage by air.

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import (
@@ -19,7 +17,7 @@ func (c *tolledTuple) UnmarshalJSON(data []byte) error  { return readList(data, 
 
 func TestBugListInsertedInATuple(t *testing.T) {
 	var read tolledTuple
-	if got, _ := fate(t, chargesTuple{[]int{900}, []int{180}}, &read); got == fits {
+	if got, _ := checkedFate(t, chargesTuple{[]int{900}, []int{180}}, &read); got == fits {
 		t.Errorf("the taxes are read as tolls: %+v", read)
 	}
 }

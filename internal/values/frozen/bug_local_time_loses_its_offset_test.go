@@ -12,7 +12,7 @@ func TestBugLocalTimeLosesItsOffset(t *testing.T) {
 	defer func(was *time.Location) { time.Local = was }(time.Local)
 	time.Local, readZone = time.FixedZone("JST", 9*3600), time.UTC
 	var read rezoned
-	if got, _ := fateOf(savedAt10(t, gobbed[deadline]{deadline{dueInTokyo}}), &read); got == fits {
+	if got, _ := checkedFateOf(savedAt10(t, gobbed[deadline]{deadline{dueInTokyo}}), &read); got == fits {
 		t.Errorf("an old host replaces an offset: %v becomes %v", dueInTokyo, read.V.Due)
 	}
 }

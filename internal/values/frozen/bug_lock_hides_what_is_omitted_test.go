@@ -9,15 +9,15 @@ func TestBugLockHidesWhatIsOmitted(t *testing.T) {
 		Limit int `json:",omitempty"`
 	}
 	optional := of[*lockedList[lineWithOptionalLimit]]{lockedListOf(lineWithOptionalLimit{})}
-	if got, _ := fate(t, optional, new(of[*lockedList[lineWithLimit]])); got == fits {
+	if got, _ := checkedFate(t, optional, new(of[*lockedList[lineWithLimit]])); got == fits {
 		t.Error("behind a lock, an omitted nil is read as zero")
 	}
-	if got, _ := fate(t, of[*lockedList[[]byte]]{lockedListOf([]byte("label"))}, new(of[*lockedList[string]])); got == fits {
+	if got, _ := checkedFate(t, of[*lockedList[[]byte]]{lockedListOf([]byte("label"))}, new(of[*lockedList[string]])); got == fits {
 		t.Error("behind a lock, bytes are read as text")
 	}
 	enum := of[*lockedList[omitting[carriage]]]{lockedListOf(omitting[carriage]{})}
 	_, _, data := saved(t, enum)
-	if got, _ := fateOf(WithZeroNames(data, enum), new(of[*lockedList[omitting[laterCarriage]]])); got == fits {
+	if got, _ := checkedFateOf(WithZeroNames(data, enum), new(of[*lockedList[omitting[laterCarriage]]])); got == fits {
 		t.Error("behind a lock, an omitted enum is read as another")
 	}
 }

@@ -68,7 +68,7 @@ func TestBugMarshalerChangesAMeaningUnseen(t *testing.T) {
 		"no limit, which becomes a limit of 0":     {firstCaps{}, new(tradedCaps)},
 		"an amount that becomes the tax":           {gobbed[of[money.Gross]]{of[money.Gross]{money.NewGross(900, 180)}}, new(gobbed[of[money.Swapped]])},
 	} {
-		if got, _ := fate(t, c[0], c[1]); got == fits {
+		if got, _ := checkedFate(t, c[0], c[1]); got == fits {
 			t.Errorf("%s is read with another meaning", what)
 		}
 	}

@@ -24,13 +24,13 @@ func (e *entriesOf[E]) UnmarshalBinary(form []byte) error {
 func TestBugNamesakeInAnotherEntryHidesALostField(t *testing.T) {
 	type untaxed struct{ Fee laneFee }
 	entry := taxedEntry{laneFee{900, 1}, laneFee{189, 1}}
-	if got, _ := fate(t, entriesOf[taxedEntry]{[2]any{entry, entry}}, new(entriesOf[untaxed])); got == fits {
+	if got, _ := checkedFate(t, entriesOf[taxedEntry]{[2]any{entry, entry}}, new(entriesOf[untaxed])); got == fits {
 		t.Error("an old host drops the field of an entry")
 	}
 }
 
 func TestBugNamesakeInAnElementHidesALostField(t *testing.T) {
-	if got, _ := fate(t, zipped[map[foreignLane]laneFee]{map[foreignLane]laneFee{{1, 1}: {900, 1}}}, new(zipped[map[portLane]laneFee])); got == fits {
+	if got, _ := checkedFate(t, zipped[map[foreignLane]laneFee]{map[foreignLane]laneFee{{1, 1}: {900, 1}}}, new(zipped[map[portLane]laneFee])); got == fits {
 		t.Error("an old host drops the field of a key")
 	}
 }

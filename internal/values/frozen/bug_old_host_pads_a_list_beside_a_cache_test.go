@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import (
@@ -18,7 +16,7 @@ func (l *indexedList[T]) UnmarshalJSON(data []byte) error { return json.Unmarsha
 
 func TestBugOldHostPadsAListBesideACache(t *testing.T) {
 	stored := indexedList[of[[]int]]{elements: []of[[]int]{{[]int{7}}}, index: map[string]int{}}
-	if got, _ := fate(t, of[indexedList[of[[]int]]]{stored}, new(of[indexedList[of[[3]int]]])); got == fits {
+	if got, _ := checkedFate(t, of[indexedList[of[[]int]]]{stored}, new(of[indexedList[of[[3]int]]])); got == fits {
 		t.Error("an old host pads a list")
 	}
 }

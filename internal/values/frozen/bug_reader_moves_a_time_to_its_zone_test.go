@@ -11,7 +11,7 @@ import (
 func TestBugReaderMovesATimeToItsZone(t *testing.T) {
 	readZone = time.FixedZone("", 3600)
 	var read rezoned
-	if got, _ := fateOf(savedAt10(t, gobbed[deadline]{deadline{dueInTokyo}}), &read); got == fits {
+	if got, _ := checkedFateOf(savedAt10(t, gobbed[deadline]{deadline{dueInTokyo}}), &read); got == fits {
 		t.Errorf("an old host replaces an offset: %v becomes %v", dueInTokyo, read.V.Due)
 	}
 }

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import (
@@ -37,10 +35,10 @@ func TestBugRenameInACompressedGobLosesAnAmount(t *testing.T) {
 	)
 	for cents := 9; cents < 1e18; cents *= 10 {
 		stored := first{1, laneFee{Cents: cents}}
-		if got, _ := fateOf(savedAt10(t, deflated[first]{stored}), new(deflated[later])); got == fits {
+		if got, _ := checkedFateOf(savedAt10(t, deflated[first]{stored}), new(deflated[later])); got == fits {
 			t.Errorf("in a compressed gob, a fee of %d is read as 0", cents)
 		}
-		if got, _ := fateOf(savedAt10(t, enciphered[gobbed[first]]{gobbed[first]{stored}}), new(enciphered[gobbed[later]])); got == fits {
+		if got, _ := checkedFateOf(savedAt10(t, enciphered[gobbed[first]]{gobbed[first]{stored}}), new(enciphered[gobbed[later]])); got == fits {
 			t.Errorf("in an encrypted gob, a fee of %d is read as 0", cents)
 		}
 	}

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -10,7 +8,7 @@ func TestBugSetReordersAList(t *testing.T) {
 	for stop := 'z'; stop >= 'a'; stop-- {
 		route = append(route, string(stop))
 	}
-	if got, _ := fate(t, of[[]string]{route}, new(of[set])); got == fits {
+	if got, _ := checkedFate(t, of[[]string]{route}, new(of[set])); got == fits {
 		t.Error("an old host reorders a list")
 	}
 }

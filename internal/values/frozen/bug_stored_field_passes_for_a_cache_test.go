@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -29,7 +27,7 @@ func TestBugStoredFieldPassesForACache(t *testing.T) {
 		"a spare bit within a cipher": {enciphered[insuredStatus]{insuredStatus{true, 2}}, new(enciphered[paidStatus])},
 		"the order of a form":         {handwritten[crossing]{crossing{ports{1, 2}, true}}, new(handwritten[ports])},
 	} {
-		if got, _ := fate(t, c[0], c[1]); got == fits {
+		if got, _ := checkedFate(t, c[0], c[1]); got == fits {
 			t.Errorf("an old host drops %s", what)
 		}
 	}

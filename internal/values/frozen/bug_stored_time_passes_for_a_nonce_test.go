@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -19,7 +17,7 @@ func (a *tickingAccount) UnmarshalBinary(form []byte) error {
 }
 
 func TestBugStoredTimePassesForANonce(t *testing.T) {
-	if got, _ := fate(t, paidAccount{900, 915_000_000}, new(tickingAccount)); got == fits {
+	if got, _ := checkedFate(t, paidAccount{900, 915_000_000}, new(tickingAccount)); got == fits {
 		t.Error("an old host replaces a stored time")
 	}
 }

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package frozen
 
 import "testing"
@@ -13,7 +11,7 @@ func TestBugUnionIsOnlyPartlyStamped(t *testing.T) {
 			Rate int `json:",omitempty"`
 		}
 	)
-	if fateOfKind[plainRate](t, optionalRate{}) == fits {
+	if got, _ := checkedFateOf(savedToBeReadAs[plainRate](t, optionalRate{}), new(of[[]ledgerEntry])); got == fits {
 		t.Error("within a union, a kind that is renamed reads an omitted nil as zero")
 	}
 }

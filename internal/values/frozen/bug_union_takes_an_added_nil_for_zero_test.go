@@ -33,7 +33,7 @@ func TestBugUnionTakesAnAddedNilForZero(t *testing.T) {
 		}
 		readsEventsAs[charge]()
 	}
-	if got, _ := fateOf(data, new(of[[]ledgerEntry])); got == fits {
+	if got, _ := checkedFateOf(data, new(of[[]ledgerEntry])); got == fits {
 		t.Error("within a union, the nil of an added field is read as zero")
 	}
 }

@@ -18,6 +18,8 @@ func init() {
 	actor.ByFields[handedOn[int]]()
 	actor.ByFields[capped[int]]()
 	actor.ByFields[checkedFee]()
+	actor.ReadsOldValues[checkedFee]()
+	actor.ReadsOldValues[frozenFee]()
 	actor.ByFields[inGob[int]]()
 }
 
@@ -76,6 +78,7 @@ func put[V any](d *depot, value V, earlier ...actor.Conversion) {
 // get reads the item, and holds that the sweep would leave it just as readable.
 func get[V any](d *depot, earlier ...actor.Conversion) (V, error) {
 	d.t.Helper()
+	actor.ReadsOldValues[V]() // so that the verdict is the reader's
 	c := actor.Collection[vault, string, V]("things")
 	typ := compile(d.t, actor.Define("gauge", actor.Holds(c, earlier...), actor.On[errand]("errand")))
 	read := func(item []byte) (value V, err error) {

@@ -13,6 +13,7 @@
 // The names of the files give the parts:
 //
 //	forms            the choice among a type and those that it is converted from
+//	changed          which readings may be used: none across a change to a type with marshalers, unless the program says so
 //	decode           what the JSON shows by itself, for every value
 //	stamp_*          what the writer has recorded, and the rules. Only for stamped values.
 //	unstamped        the guess that takes their place for the others

@@ -57,7 +57,7 @@ func saved(t *testing.T, value any) (from8, from9, from10 []byte) {
 	from9 = WithHiddenFields(data, pointer.Interface(), 9, func() {})
 	booksDays++
 	for _, data := range [][]byte{from8, from9, from10} {
-		if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
+		if _, err := checkedFateOf(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
 			t.Errorf("%T cannot read what it has saved: %v", value, err)
 		}
 	}

@@ -37,6 +37,8 @@ const (
 	Refused      = "refused" // rightly, or with no promise to the contrary
 	SilentLoss   = "silent loss"
 	FalseRefusal = "false refusal"
+	// LossOnItsWord is a silent loss in a type that is declared actor.ReadsOldValues.
+	LossOnItsWord = "loss on the program's word"
 	// Swept counts the values that were also written at version 10, rewritten by their own release, and then fared as if they had been new.
 	Swept = "swept"
 	// DeployRefused counts pairs. They are played all the same, as when an old host meets a new value.
@@ -50,6 +52,8 @@ type Report struct {
 	Faults   map[string]string // the shortest example of a silent loss, and of a false refusal
 
 	admitted bool // with no warning, so only a word may fail to be read
+	// Values from before cluster version 11 are played twice: before the types are declared actor.ReadsOldValues, and after.
+	undeclared, declared bool
 }
 
 // valuesEach is how many values each release of a pair writes.
@@ -114,25 +118,36 @@ func (p Pair) play() *Report {
 	}
 	if version > lastOldVersion {
 		report.deploy(p)
+	} else {
+		report.undeclared = true
+		report.exchange(sides)
+		report.undeclared, report.declared = false, true
+		values.DeclareReadsOld(p.Old.typ)
+		values.DeclareReadsOld(p.New.typ)
 	}
-	r := rand.New(rand.NewPCG(p.Seed, 1))
+	report.exchange(sides)
+	return report
+}
+
+// exchange passes values from each side to itself, to the other, and back.
+func (r *Report) exchange(sides [2]side) {
+	random := rand.New(rand.NewPCG(r.Seed, 1))
 	for i := range 2 * valuesEach {
 		first, second := sides[i%2], sides[1-i%2]
 		value := reflect.New(first.typ).Elem()
-		fill(value, r, []float64{1, 0, 0.3, 0.6, 0.3}[i/2%5])
-		if _, ok := report.pass(value, first, first); !ok {
+		fill(value, random, []float64{1, 0, 0.3, 0.6, 0.3}[i/2%5])
+		if _, ok := r.pass(value, first, first); !ok {
 			continue
 		}
-		if there, ok := report.pass(value, first, second); ok {
+		if there, ok := r.pass(value, first, second); ok {
 			// Two passages can each look sound and still lose something between them, as when a zero is omitted.
-			if back, ok := report.pass(there, second, first); ok && !first.converts && !second.converts {
+			if back, ok := r.pass(there, second, first); ok && !first.converts && !second.converts {
 				if loss := lostOnTheWay(value, back, second.typ); loss != "" {
-					report.note(SilentLoss, "%s, %s, %s: %s", first.name, second.name, first.name, loss)
+					r.note(SilentLoss, "%s, %s, %s: %s", first.name, second.name, first.name, loss)
 				}
 			}
 		}
 	}
-	return report
 }
 
 // deploy judges the table's verdict on the new release.
@@ -206,7 +221,8 @@ func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, o
 	}
 	if err != nil {
 		due = due || r.admitted && from.name == "old" && !strings.Contains(err.Error(), "holds a value that its")
-		return read, r.refuse(due, "%s: %v", what, err)
+		asked := r.undeclared && from.typ != to.typ && !to.converts && strings.Contains(err.Error(), "actor.ReadsOldValues")
+		return read, r.refuse(due && !asked, "%s: %v", what, err)
 	} else if loss := lost("", want, read); loss != "" {
 		r.note(SilentLoss, "%s: %s", what, loss)
 		return read, false
@@ -272,6 +288,9 @@ func (r *Report) refuse(due bool, format string, args ...any) (ok bool) {
 }
 
 func (r *Report) note(fault, format string, args ...any) {
+	if fault == SilentLoss && r.declared {
+		fault = LossOnItsWord
+	}
 	r.Verdicts[fault]++
 	if example := fmt.Sprintf(format, args...); r.Faults[fault] == "" || len(example) < len(r.Faults[fault]) {
 		r.Faults[fault] = example

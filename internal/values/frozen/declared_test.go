@@ -1,0 +1,59 @@
+package frozen_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/frozen"
+)
+
+// marshaled has methods that write its one field.
+type marshaled[T any] struct{ V T }
+
+func (m marshaled[T]) MarshalJSON() ([]byte, error)     { return json.Marshal(m.V) }
+func (m *marshaled[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &m.V) }
+
+type (
+	firstBill    = marshaled[struct{ Fee int }]
+	grownBill    = marshaled[struct{ Fee, Tax int }]
+	declaredBill = marshaled[struct{ Fee, Toll int }]
+)
+
+func init() {
+	actor.ByFields[firstBill]()
+	actor.ReadsOldValues[declaredBill]()
+}
+
+// usesOfAnOldBill returns the error of each way in which a program can come to a firstBill.
+func usesOfAnOldBill[S any](t *testing.T, migration []actor.Part[S], earlier ...actor.Conversion) map[string]error {
+	data, err := frozen.EncodeAsVersion(10, &firstBill{struct{ Fee int }{900}}, true, nil)
+	wantNoError(t, "saving", err)
+	typ := compile(t, actor.Define("gauge", append(migration, actor.Holds(actor.Collection[S, string, S]("bills"), earlier...))...))
+	errs := map[string]error{"replacing an item": typ.Places[len(typ.Places)-1].Judge(data)}
+	_, errs["reading a state"] = typ.View(app.State{Version: 1, Data: data})
+	_, errs["sweeping a state"] = typ.RewriteState(app.State{Version: 1, Data: data})
+	_, errs["reading an item"] = typ.ViewItem("bills", data)
+	_, errs["sweeping an item"] = typ.RewriteItem("bills", data)
+	return errs
+}
+
+func TestOldValueOfChangedMarshalersWaitsForTheProgramsWord(t *testing.T) {
+	for use, err := range usesOfAnOldBill[grownBill](t, nil) {
+		if wantNewer(t, use, err); err != nil && !strings.Contains(err.Error(), "actor.ReadsOldValues") {
+			t.Errorf("%s does not name the remedy: %v", use, err)
+		}
+	}
+	grow := func(firstBill) (grownBill, error) { return grownBill{}, nil }
+	for program, errs := range map[string]map[string]error{
+		"unchanged": usesOfAnOldBill[firstBill](t, nil),
+		"declared":  usesOfAnOldBill[declaredBill](t, nil),
+		"converted": usesOfAnOldBill(t, []actor.Part[grownBill]{actor.Migrate(1, grow)}, actor.Convert(grow)),
+	} {
+		for use, err := range errs {
+			wantNoError(t, program+", "+use, err)
+		}
+	}
+}
