@@ -1,6 +1,6 @@
 # A forced recovery still prefers a copy that is not known for one
 
-The three rows below are fixed, and so are [some of their kin](#the-third-row-and-a-copys-table). [Two cases are open](#what-is-left). It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
+The three rows below are fixed, and so are [some of their kin](#the-third-row-and-a-copys-table). [One case is open](#what-is-left). It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
 
 **How it showed.** On whole nodes in memory, with two, three and five nodes. All disks are copied, and the copies run elsewhere, take 10 cents for another shipment, and hold more elections.
 One original survives, with 11 acknowledged cents. A copy of another node joins it, the rest are lost, and the operator runs `recover`.
@@ -67,7 +67,7 @@ Let two of three machines hang, and the third be restored from a snapshot, vouch
 They are a majority of their own roster, so they must stop, or two clusters would serve for ever. Without the recovery, a vouch is likewise the only thing that lets a restored disk go on, and nothing says on which network it was given.
 What can be had is that they delete nothing, and [can be recovered](../docs/cluster.md#if-a-copy-has-removed-the-originals).
 
-**`recover` still prefers a running copy of which neither a mark nor its log tells** (`make bugs BUGS=recovery_prefers_a_copy`). In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again.
+**`recover` preferred a running copy of which neither a mark nor its log tells.** In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again. [It now refuses](#logs-that-do-not-overlap).
 A copy that [outran its original](bug-running-copy-diverges.md#what-is-left) is never accused at all. And where all disks were set aside as out of date, they are still ranked by their terms.
 
 **The logs are compared, as far as they reach.** From cluster version 6 the coordinator asks each replica that would be overwritten, and the keeper, for hashes of the last 16 entries that the former has committed.
@@ -85,6 +85,16 @@ Such a copy has a later term and a log that begins after the original's ends, ju
 and the operator's word that ends that refusal is the one that the open test has already given.
 
 **The way out.** Before `recover`, stop every node whose disk may be a copy. With the copy of the first row stopped, all 11 cents were kept, 9 times of 9.
+
+## Logs that do not overlap
+
+The comparison passed whenever it had nothing to compare, which was a guess that the keeper is sound. It now refuses, and names both nodes. The operator stops the keeper, or passes `--overwrite` with the other's name.
+We had thought that a vouch was that word already. It is not: it is given for another reason, before anybody has been told that a replica with committed turns would be dropped.
+
+The rows would tell without asking, since a sound keeper has every turn of the other. We did not compare them: histories expire, and are erased and swept, so each of those would need its own exception, in a new check for a fault that is outside the model.
+
+**Cost.** A sound recovery needs the flag if a running replica is beyond the keeper's log, or has missed a split. One of the drawn stories does. `--old-folders` needs none, since it already gives up whatever differs. With a wrong `--overwrite` the turns are lost, as it says.
+`TestRecoveryDoesNotPreferAnUnknownCopy` and `TestRecoveryOverwritesAReplicaBeyondTheLogOnlyIfTold` take the two ways out.
 
 ## Attacked: the recovery of removed nodes
 

@@ -42,6 +42,11 @@ It still counted: a member was vouched for, given up by a recovery, told so, and
 The cost is a second vouch for an original that a copy has removed, which the refusal and the documents ask for. `TestBugRecoveredCopyRemovesAnOriginal` demanded that the first be enough.
 But that node has seen what one sees that is vouched for behind a cut and given up by its real cluster, so no rule lets the one through and stops the other. The test now vouches again if it is refused, and also reads all 11 cents back.
 
+## The refusal was lost, and is back as a flag
+
+When `vouch` was reduced to one meaning, the vouch that a removed node needed went with it, and such a node offered a plan like any survivor (`removed_node_plans_a_recovery`). It now refuses without `recover --members-gone`.
+The statement is part of the request, so it cannot be older than the removal, and no node has to remember or forget it. The two tests above pass unchanged.
+
 ## A node that pulled the table without a pause
 
 The first node of that story asks a peer for the changes since its own version. They are of another history, and do not fit: two members would have one seat. But every answer also counts as news of a newer table,

@@ -59,6 +59,8 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 	}
 	cmd.Flags().StringVar(&request.Confirm, "confirm", "", "carry out the plan that an earlier run gave this code")
 	cmd.Flags().BoolVar(&request.OldFolders, "old-folders", false, "the running nodes' folders were put back from copies on purpose; give up what was written since")
+	cmd.Flags().BoolVar(&request.MembersGone, "members-gone", false, "the node was removed, and the members that removed it are gone for good, or were copies")
+	cmd.Flags().StringArrayVar(&request.Overwrite, "overwrite", nil, "a `node` whose replicas have only fallen behind, too far for their logs to show it; may be repeated")
 	cmd.Flags().Uint64Var((*uint64)(&request.TokensAbove), "tokens-above", 0, "a `token` for the new ones to exceed, if a clock may be wrong")
 	return cmd
 }

@@ -51,7 +51,7 @@ func (g *Gateway) changeNode(x *exchange) error {
 // recoverShards serves POST /v1/cluster/recover.
 func (g *Gateway) recoverShards(x *exchange) error {
 	var request api.Recover
-	if err := x.readOrder(&request, `{} to see the plan, or {"confirm": ...} to carry it out, and perhaps "old_folders" and "tokens_above"`); err != nil {
+	if err := x.readOrder(&request, `{} to see the plan, or {"confirm": ...} to carry it out, and perhaps "old_folders", "members_gone", "overwrite" and "tokens_above"`); err != nil {
 		return err
 	}
 	ctx, cancel := x.workContext()

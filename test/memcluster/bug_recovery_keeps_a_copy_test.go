@@ -58,6 +58,11 @@ func recoversTo(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, first, 
 	t.Helper()
 	_, err := staleSurvivorRecover(c, n)
 	c.Must(err)
+	hasCents(t, c, n, first, second)
+}
+
+func hasCents(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, first, second int64) {
+	t.Helper()
 	time.Sleep(time.Minute)
 	for i, want := range []int64{first, second} {
 		if paid, ok := twinsPaid(c, n, i+1); !ok || paid != want {

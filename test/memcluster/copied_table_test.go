@@ -259,7 +259,7 @@ func TestBugRecoveryPrefersAVouchedCopy(t *testing.T) {
 				}
 				oldDisksCall(c, moved, "/v1/cluster/vouch", "{}")
 				oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
-				plan, err := staleSurvivorRecover(c, original)
+				plan, err := recoverSound(c, original)
 				if err != nil || len(plan.Shards) != 1 || plan.Shards[0].Keeper != "n5" || len(plan.Shards[0].Overwrites) != 1 || plan.Shards[0].Overwrites[0] != "n1" {
 					t.Errorf("the plan must say that n5 overwrites n1, and is %+v: %v", plan, err)
 				}

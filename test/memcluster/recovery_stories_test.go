@@ -227,7 +227,7 @@ func (s *recoveryStory) recover(survivors []*memcluster.Node) {
 	var err error
 	for range 12 {
 		var plan api.Recovery
-		plan, err = lastCopyRecover(s.Cluster, survivors[0])
+		plan, err = recoverSound(s.Cluster, survivors[0])
 		s.t.Logf("plan: %+v %v", plan, err)
 		if err == nil && plan.Confirm == "" {
 			s.vouchForWaiting(survivors)

@@ -61,6 +61,10 @@ func (s *simulation) recoverOn(m *machine, request api.Recover) (plan api.Recove
 	if err := s.vouchAll(m); err != nil {
 		return plan, err
 	}
+	request.MembersGone = true
+	for _, other := range s.machines {
+		request.Overwrite = append(request.Overwrite, other.name)
+	}
 	if err := s.request(http.MethodPost, m.url()+"/v1/cluster/recover", 10*time.Second, request, &plan); err != nil || plan.Confirm == "" {
 		return plan, err
 	}

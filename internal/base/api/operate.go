@@ -22,6 +22,10 @@ type NodeChange struct {
 type Recover struct {
 	// OldFolders says that the running nodes' folders were put back from copies on purpose, to give up what was written since.
 	OldFolders bool `json:"old_folders,omitempty"`
+	// MembersGone lets a removed node plan. It says that the members which removed it are gone for good, or were copies.
+	MembersGone bool `json:"members_gone,omitempty"`
+	// Overwrite names the nodes whose replicas may be replaced although nothing shows that the keeper has their committed turns.
+	Overwrite []string `json:"overwrite,omitempty"`
 	// TokensAbove is the highest token known from elsewhere, such as a recovery of which no survivor knows.
 	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 	Confirm     string      `json:"confirm,omitempty"`

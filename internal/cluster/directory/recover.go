@@ -42,10 +42,14 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	if err != nil {
 		return api.Recovery{}, err
 	}
+	if own := d.Table(); own != nil && !own.Seated(d.Self.ID) && !request.MembersGone {
+		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s was removed from the cluster, and cannot tell whether that works on elsewhere; "+
+			"if all its members are gone for good, or were copies, pass --members-gone", d.Self.Name)
+	}
 	t := found.Table
 	plan, err := found.Plan(request, d.Env.Now())
 	if err == nil {
-		err = d.compareLogs(ctx, plan.Next, plan.Salvage, found.Survivors)
+		err = d.compareLogs(ctx, plan.Next, plan.Salvage, found.Survivors, request)
 	}
 	if err != nil {
 		return api.Recovery{}, err
