@@ -34,8 +34,7 @@ func TestBugRecoveredCopyRemovesAnOriginal(t *testing.T) {
 		moved.Kill()
 		time.Sleep(30 * time.Second)
 		if _, err := staleSurvivorRecover(c, original); err != nil {
-			oldDisksCall(c, original, "/v1/cluster/vouch", "{}") // as the refusal asks
-			if _, err := staleSurvivorRecover(c, original); err != nil {
+			if _, err := recoverSound(c, original); err != nil { // as the refusal asks
 				t.Fatalf("the original cannot be recovered, although the copy is stopped: %v", err)
 			}
 		}

@@ -38,9 +38,7 @@ func TestBugRemovedNodeRecoversASecondCluster(t *testing.T) {
 				rest, removed := c.Nodes[:2], c.Nodes[2]
 				cutOffAndRemove(t, c, knows)
 				oldDisksCall(c, removed, "/v1/cluster/vouch", "{}")
-				_, err := recoverSound(c, removed)
-				c.Must(err)
-				hasCents(t, c, removed, 1, 0)
+				removedRecoversTo(t, c, removed, 1, 0)
 				c.Net.Heal()
 				time.Sleep(2 * time.Minute)
 				for _, n := range rest {
@@ -51,7 +49,7 @@ func TestBugRemovedNodeRecoversASecondCluster(t *testing.T) {
 				removed.Kill()
 				time.Sleep(30 * time.Second)
 				oldDisksCall(c, rest[0], "/v1/cluster/vouch", "{}")
-				recoversTo(t, c, rest[0], 2, 0)
+				removedRecoversTo(t, c, rest[0], 2, 0)
 				removed.Start()
 				time.Sleep(2 * time.Minute)
 				oldDisksSays(t, removed, "was removed")

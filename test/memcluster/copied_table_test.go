@@ -169,7 +169,7 @@ func TestOriginalsThatACopyRemovedAreRecovered(t *testing.T) {
 					rest[0].Start()
 				}
 				time.Sleep(30 * time.Second)
-				recoversTo(t, c, rest[0], 11, 0)
+				removedRecoversTo(t, c, rest[0], 11, 0)
 				twinsPay(t, c, rest[0], 1, "after")
 
 				moved.Start()
@@ -207,7 +207,7 @@ func TestRecoveredCopyConvictsNoOriginal(t *testing.T) {
 		moved.Kill()
 		oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
 		time.Sleep(30 * time.Second)
-		recoversTo(t, c, original, 11, 0)
+		removedRecoversTo(t, c, original, 11, 0)
 	})
 }
 

@@ -38,8 +38,13 @@ func recoverSide(t *testing.T, c *memcluster.Cluster, n *memcluster.Node) {
 // chooseSide is for a node that has stopped since it met another history.
 func chooseSide(t *testing.T, c *memcluster.Cluster, n *memcluster.Node) api.Recovery {
 	t.Helper()
+	return chooseSideWith(t, c, n, api.Recover{})
+}
+
+func chooseSideWith(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, request api.Recover) api.Recovery {
+	t.Helper()
 	oldDisksSays(t, n, "keelhaul recover")
-	plan := recoverWith(t, c, n, api.Recover{})
+	plan := recoverWith(t, c, n, request)
 	if len(plan.GivesUp) == 0 || !plan.Done {
 		t.Fatalf("the plan is %+v", plan)
 	}
@@ -163,7 +168,7 @@ func TestAbandonedRecoveryIsUndoneByAnother(t *testing.T) {
 				for _, n := range cluster {
 					wantGivenUp(t, c, n)
 				}
-				if plan := chooseSide(t, c, cluster[0]); len(plan.Shards) > 0 {
+				if plan := chooseSideWith(t, c, cluster[0], api.Recover{MembersGone: !story.stays}); len(plan.Shards) > 0 {
 					t.Errorf("a shard that has all its replicas is restarted: %+v", plan.Shards)
 				}
 				if !story.stays {

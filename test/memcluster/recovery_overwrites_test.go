@@ -53,3 +53,10 @@ func recoverSound(c *memcluster.Cluster, n *memcluster.Node) (plan api.Recovery,
 	}
 	return plan, nil
 }
+
+// removedRecoversTo is [recoversTo] for a node that may know of its removal.
+func removedRecoversTo(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, first, second int64) {
+	t.Helper()
+	recoverWith(t, c, n, api.Recover{MembersGone: true})
+	hasCents(t, c, n, first, second)
+}

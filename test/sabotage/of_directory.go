@@ -74,8 +74,15 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: no recovery overwrites committed entries with others",
 		file: "internal/cluster/directory/compare.go",
-		find: "&& a != b {", put: "&& a != b && !BROKEN {",
+		find: "; a != b {", put: "; a != b && !BROKEN {",
 		pkg: "test/memcluster", test: "TestBugRecoveryPrefersACopyWithOtherEntries",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: no recovery overwrites entries that it could not compare, unless told to",
+		file: "internal/cluster/directory/compare.go",
+		find: "if !compared &&", put: "if !BROKEN && !compared &&",
+		pkg: "test/memcluster", test: "TestRecoveryDoesNotPreferAnUnknownCopy",
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{

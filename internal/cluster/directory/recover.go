@@ -42,7 +42,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	if err != nil {
 		return api.Recovery{}, err
 	}
-	if own := d.Table(); own != nil && !own.Seated(d.Self.ID) && !request.MembersGone {
+	if d.removedByTheAbsent() && !request.MembersGone {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s was removed from the cluster, and cannot tell whether that works on elsewhere; "+
 			"if all its members are gone for good, or were copies, pass --members-gone", d.Self.Name)
 	}

@@ -154,6 +154,15 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 	return api.Errorf(api.CodeConflict, "%s has no data to recover from; ask %s, at %s", d.Self.Name, better.Name, better.URL)
 }
 
+// removedByTheAbsent reports whether this node knows of its removal by nodes that a recovery here would not stop, since they are out of reach.
+// It is for after [Directory.mayCoordinate], which refuses a node without a seat if any member is in reach.
+func (d *Directory) removedByTheAbsent() bool {
+	t, m := d.Table(), d.greeter.meetings()
+	return t != nil && !t.Seated(d.Self.ID) || slices.ContainsFunc(m.Met, func(h recovery.History) bool {
+		return h.Knows(m.Own.ID) && !slices.ContainsFunc(d.members.View().Members(), func(peer membership.Member) bool { return peer.History == h.ID })
+	})
+}
+
 // checkSoleCoordinator refuses another node's survey while this one carries out a plan. Two at once would found two
 // histories, which would stop each other. Each says that it has begun before it surveys the other, and goes on
 // saying so until it has its new table. So one of the two is refused, or sees that table, which its plan does not fit.
