@@ -18,8 +18,8 @@ func Feed[S any]() Part[S] {
 // WithFeed returns the definition with a [Feed], for a program that decides that as it starts.
 func (d Definition) WithFeed() Definition {
 	if compile := d.compile; compile != nil {
-		d.compile = func(whole *program) (*app.Type, error) {
-			t, err := compile(whole)
+		d.compile = func(whole *program, parts any) (*app.Type, error) {
+			t, err := compile(whole, parts)
 			t.Feed = true
 			return t, err
 		}

@@ -194,6 +194,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	}
 	renewFor(in.State.Data, in)
 
+	indexed := k.indexes.before(in.State, &t.State)
 	reply, err := handler(m, t)
 	switch {
 	case t.misled != nil:
@@ -217,6 +218,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if err != nil {
 		return app.Output{}, err
 	}
+	out.Index = k.indexes.after(indexed, t)
 	if reply != nil {
 		if in.Stored { // an actor asked, whose sequel will read the reply back
 			out.Reply, err = k.program.replies[app.TypeOf(reply)].encodeMessage(reply)

@@ -22,6 +22,7 @@ func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`, which settle posts charges to")
 	feed := flags.Bool("feed", false, "give shipments, accounts and bookings a feed, which other programs can follow")
+	index := flags.Bool("index", false, "give shipments the index status, which finds them by their last carrier's code")
 	keelhaul.App{
 		Types: []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings},
 		Flags: flags,
@@ -32,6 +33,9 @@ func main() {
 			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
 			if *feed {
 				n.Types = []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings.WithFeed()}
+			}
+			if *index {
+				n.Types[0] = actor.With(n.Types[0], freight.ByStatus)
 			}
 			return nil
 		},

@@ -63,6 +63,7 @@ type Config struct {
 	Disks    Disks
 	Parking  Parking
 	Feeds    feed.Shards
+	Indexes  Indexes
 	Stored   Stored
 	Calls    Calls
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.

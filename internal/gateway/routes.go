@@ -28,6 +28,7 @@ type routes struct {
 	fixed                            map[string]*route
 	views                            map[string]*route // of an actor, by the segment after its key
 	list, send, read, items, unknown *route
+	indexes                          *indexRoutes
 }
 
 func (g *Gateway) newRoutes() routes {
@@ -43,6 +44,7 @@ func (g *Gateway) newRoutes() routes {
 		list:    get("list", g.listActors).to(typeReaders),
 		unknown: get("unknown", noSuchRoute).to(anyToken),
 		items:   get("items", g.items).to(typeReaders),
+		indexes: newIndexRoutes(g, get),
 		views: map[string]*route{
 			"history":   get("history", g.history).to(typeReaders),
 			"watch":     get("watch", g.watch).to(typeReaders),
@@ -105,6 +107,9 @@ func (rs *routes) find(x *exchange) *route {
 	found := rs.findActor(x, method)
 	if found == nil {
 		found = rs.fixed[x.r.URL.Path]
+	}
+	if found == nil {
+		found = rs.indexes.find(x)
 	}
 	if found == nil {
 		return rs.unknown

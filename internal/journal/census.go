@@ -113,8 +113,8 @@ func (c *census) slice(slice ident.Slice) error {
 }
 
 func (c *census) row(key, value []byte) (err error) {
-	address, r, _ := cutRow(key, value)
-	actor, ok := ident.ParseActor(string(address))
+	r, _ := cutRow(key, value)
+	actor, ok := ident.ParseActor(r.address)
 	if !ok {
 		return malformed(key)
 	}

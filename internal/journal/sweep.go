@@ -21,11 +21,13 @@ import (
 // How far a job has come is a row in each slice, written after the visits that it counts. It goes wherever
 // the slice's rows go, and goes back when they do. A job must do no harm if it comes to a row twice.
 
-// SweepJob is one piece of work for the sweep. Each so far mends what an earlier release
-// has stored, so a shard that began empty has none of it to do.
+// SweepJob is one piece of work for the sweep.
 type SweepJob struct {
 	id    sweepID
 	kinds []kind // in ascending order
+	// onDemand says that it has work only in the slices that are opened to it. Any other job mends what
+	// an earlier release has stored, and so has work in every slice, unless the shard began empty.
+	onDemand bool
 	// picks says whether a row needs the job. It may not keep the row's bytes.
 	picks func(sweptRow) bool
 	// revise is given some rows of one actor and kind, which picks has just chosen, and which are as
@@ -40,28 +42,30 @@ type sweepID byte
 const (
 	sweepOldValues sweepID = iota + 1
 	sweepMailRows
+	sweepIndexes
 )
 
 // sweptRow is one of an actor's rows.
 type sweptRow struct {
 	kind        kind
+	address     string
 	order, name []byte
 	value       []byte
 }
 
 // cutRow takes a key apart. The sweep knows no kind with another order than these.
-func cutRow(key, value []byte) (address []byte, r sweptRow, ok bool) {
+func cutRow(key, value []byte) (r sweptRow, ok bool) {
 	r.kind, r.value = kind(key[0]), value
 	at := sliceKeyLen
 	if r.kind == kindOutbox || r.kind == kindRefused {
 		at += topicLen
 	}
 	if len(key) < at {
-		return nil, r, false
+		return r, false
 	}
-	text, name, ok := cutText(key[at:])
-	r.order, r.name = key[sliceKeyLen:at], name
-	return key[len(key)-len(name)-len(text) : len(key)-len(name)], r, ok
+	r.order = key[sliceKeyLen:at]
+	r.address, r.name, ok = cutText(key[at:])
+	return r, ok
 }
 
 // One step of a sweep ends once it has looked at so many rows or bytes, or has picked so many rows.
@@ -91,7 +95,7 @@ func (v *Visit) Plan(a *Actor) (Aside, error) {
 		if err := a.s.checked(err); err != nil {
 			return nil, err
 		}
-		if _, r, _ := cutRow(key, value); value != nil && v.job.picks(r) {
+		if r, _ := cutRow(key, value); value != nil && v.job.picks(r) {
 			rows = append(rows, r)
 		}
 	}
@@ -132,7 +136,7 @@ const (
 
 // Run sweeps until the session ends.
 func (w *Sweep) Run() {
-	if w.progress.load() != nil {
+	if w.progress.load(w.job.onDemand) != nil {
 		return
 	}
 	for wait := firstResweep; ; wait = min(2*wait, lastResweep) {
@@ -213,7 +217,8 @@ func (w *sweepWalker) step() (*sweepStep, error) {
 	for len(w.todo) > 0 && !st.full() {
 		slice := w.todo[0]
 		if slice >= w.emptyUpTo {
-			if err := w.findActors(slice); err != nil {
+			var err error
+			if w.emptyUpTo, err = w.s.firstOccupied(slice); err != nil {
 				return nil, err
 			}
 		}
@@ -229,15 +234,16 @@ func (w *sweepWalker) step() (*sweepStep, error) {
 	return st, nil
 }
 
-// findActors finds the first slice, from one on, that has a head. An actor with any row has one, for good.
-func (w *sweepWalker) findActors(from ident.Slice) error {
-	w.emptyUpTo = w.s.desc.Range.End
-	return w.s.walk(span(kindHead, ident.Range{Start: from, End: w.s.desc.Range.End}), func(it *disk.Iterator) error {
+// firstOccupied finds the first slice, from one on, that has a head. An actor with any row has one, for good.
+func (s *Session) firstOccupied(from ident.Slice) (ident.Slice, error) {
+	first := s.desc.Range.End
+	err := s.walk(span(kindHead, ident.Range{Start: from, End: first}), func(it *disk.Iterator) error {
 		if it.First() {
-			w.emptyUpTo = sliceOf(it.Key())
+			first = sliceOf(it.Key())
 		}
 		return nil
 	})
+	return first, err
 }
 
 // walkSlice goes on in a slice until that or the step ends.
@@ -285,14 +291,14 @@ func (w *sweepWalker) pick(st *sweepStep, it *disk.Iterator) (next []byte, err e
 			return nil, err
 		}
 		st.rows, st.bytes = st.rows+1, st.bytes+len(value)
-		address, row, whole := cutRow(it.Key(), value)
+		row, whole := cutRow(it.Key(), value)
 		if !whole {
 			return nil, malformed(it.Key())
 		} else if !w.job.picks(row) {
 			continue
 		}
-		if visit == nil || visited != string(address) {
-			visited = string(address)
+		if visit == nil || visited != row.address {
+			visited = row.address
 			actor, ok := ident.ParseActor(visited)
 			if !ok || actor.Slice() != w.at.slice {
 				return nil, malformed(it.Key())

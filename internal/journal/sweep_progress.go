@@ -115,9 +115,9 @@ func (p *sweepProgress) each(r ident.Range, visit func(ident.Slice, *pb.Swept) b
 	})
 }
 
-func (p *sweepProgress) load() error {
+func (p *sweepProgress) load(onDemand bool) error {
 	open, all := map[ident.Slice]openSlice{}, p.s.desc.Range
-	if !p.s.meta.Load().BornSwept {
+	if !onDemand && !p.s.meta.Load().BornSwept {
 		for slice := all.Start; slice < all.End; slice++ {
 			open[slice] = openSlice{}
 		}
@@ -239,8 +239,9 @@ func (p *sweepProgress) flush() error {
 }
 
 // Status may be asked for at any time.
-func (w *Sweep) Status() (st SweepStatus) {
-	p := w.progress
+func (w *Sweep) Status() SweepStatus { return w.progress.status() }
+
+func (p *sweepProgress) status() (st SweepStatus) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.loaded {

@@ -167,7 +167,7 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
-		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
+		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
 		TokenFloor: l.directory.TokenFloor,
 		Schemas:    schemas{l},

@@ -26,6 +26,9 @@ const (
 	Body = 1 * mib
 	Item = 64 * kib // a value in a collection
 
+	// IndexText is how much of a text an index sorts by, and so the longest bound of a range.
+	IndexText = 256
+
 	// Output is all that a handler may have one turn write: state, reply, mail,
 	// timers and items, each with its names.
 	Output = 8 * mib
@@ -82,6 +85,7 @@ const (
 const (
 	BatchSends = 1000
 	PageItems  = 1000 // turns, items or messages in one page
+	Indexes    = 16   // of one type
 	RunOfMail  = 128  // pieces in a delivery
 )
 
@@ -101,9 +105,9 @@ const (
 // The chain. Each line is "room - contents", and does not compile if that is negative.
 const (
 	// Beside its output, a turn writes the message and a sequel's result to the history,
-	// and may owe an answer or a timer's repeat. One that ends its actor deletes up to 256 items.
+	// and may owe an answer or a timer's repeat. One that ends its actor deletes up to 256 items. Each index adds three rows at most.
 	_ uint = Stored - (2*Output + 4*Message)
-	_ uint = Change - (Stored + 2*Reason + 256*envelope)
+	_ uint = Change - (Stored + 2*Reason + (256+3*Indexes)*envelope)
 	// An aside may park a message, with its result, and write its timer again.
 	_ uint = Change - (4*Message + Reason + Crash + 4*envelope)
 

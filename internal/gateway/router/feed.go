@@ -19,10 +19,8 @@ func (f Feeds) Layout() (history ident.History, shards []ident.Range, _ error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	for _, s := range f.Router.Table().Shards {
-		shards = append(shards, s.Range)
-	}
-	return history, shards, nil
+	shards, err = f.Router.shardRanges()
+	return history, shards, err
 }
 
 // History returns the id of the cluster's history.

@@ -32,6 +32,7 @@ const (
 	ViewItems                 // shows a page of a collection
 	Provider                  // makes an attempt at a service's call
 	Rewriter                  // gives an old value, in State, the present form; the Part is its place
+	Indexer                   // gives a state's entries in its type's indexes
 )
 
 // Code names a piece of an application.
@@ -47,6 +48,8 @@ func (c Code) String() string {
 		return fmt.Sprintf("the handler of %s's %q", c.Name, c.Part)
 	case View:
 		return "the reading of " + c.Name + "'s state"
+	case Indexer:
+		return "the indexing of " + c.Name + "'s state"
 	case Rewriter:
 		return fmt.Sprintf("the rewriting of %s's %s", c.Name, c.Part)
 	case ViewItems:
@@ -90,7 +93,7 @@ func (p Program) has(c Code) bool {
 	switch typ := p.Types[c.Name]; c.Role {
 	case Handler:
 		return typ != nil && typ.Handlers[c.Part] != nil
-	case View, ViewItems:
+	case View, ViewItems, Indexer:
 		return typ != nil
 	case Provider:
 		return false // its request would reach the service
@@ -117,6 +120,8 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 		}
 	case View:
 		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
+	case Indexer:
+		r.Output.Index.Entries, err = p.Types[c.Name].IndexState(c.Input.State)
 	case Rewriter:
 		r.Output.State, err = p.rewriter(c.Code)(c.Input.State)
 	case ViewItems:

@@ -1,0 +1,75 @@
+package app
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+)
+
+// IndexRange is the values from From up to, but not including, To. A nil To is no limit.
+type IndexRange struct{ From, To IndexValue }
+
+// Contains reports whether a value is in the range.
+func (r IndexRange) Contains(v IndexValue) bool {
+	return bytes.Compare(r.From, v) <= 0 && (r.To == nil || bytes.Compare(v, r.To) < 0)
+}
+
+// IsOne reports whether the range has just one value.
+func (r IndexRange) IsOne() bool { return bytes.Equal(r.To, append(slices.Clip(r.From), 0)) }
+
+func (r *IndexRange) narrow(from, to IndexValue) {
+	if bytes.Compare(from, r.From) > 0 {
+		r.From = from
+	}
+	if to != nil && (r.To == nil || bytes.Compare(to, r.To) < 0) {
+		r.To = to
+	}
+}
+
+// Range returns the values that meet all of a query's conditions, which are eq, gt, gte, lt, lte and prefix.
+func (x Index) Range(conditions url.Values) (r IndexRange, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(conditions)) {
+		from, to, err := x.condition(name, conditions[name])
+		if err != nil {
+			return r, fmt.Errorf("%.40q, for the index %s: %w", name, x, err)
+		}
+		r.narrow(from, to)
+	}
+	return r, nil
+}
+
+func (x Index) condition(name string, texts []string) (from, to IndexValue, _ error) {
+	switch {
+	case !slices.Contains([]string{"eq", "gt", "gte", "lt", "lte", "prefix"}, name):
+		return nil, nil, errors.New("a condition is eq, gt, gte, lt, lte or prefix")
+	case len(texts) != 1:
+		return nil, nil, errors.New("it must be given once")
+	case name == "prefix" && x.Kind != IndexText:
+		return nil, nil, errors.New("only a text has a prefix")
+	case name != "eq" && len(texts[0]) > limits.IndexText:
+		return nil, nil, fmt.Errorf("a bound may have %d bytes at most", limits.IndexText)
+	}
+	v, err := x.Kind.Parse(texts[0])
+	if err != nil {
+		return nil, nil, fmt.Errorf("it must be %w, and is %.40q", err, texts[0])
+	}
+	next := append(slices.Clip(v), 0)
+	switch name {
+	case "eq":
+		return v, next, nil
+	case "gt":
+		return next, nil, nil
+	case "gte":
+		return v, nil, nil
+	case "lt":
+		return nil, v, nil
+	case "lte":
+		return nil, next, nil
+	}
+	return v, append(slices.Clip(v), bytes.Repeat([]byte{0xff}, longestValue+1-len(v))...), nil
+}
