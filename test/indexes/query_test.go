@@ -74,20 +74,18 @@ func TestBadQueriesAreRefused(t *testing.T) {
 func TestCursorHoldsThroughASplitAndAFailover(t *testing.T) {
 	inYard(t, build{byPort, byKilos}, func(y *yard) {
 		y.fill(300, 0)
-		shards := 4
-		split := func() {
-			shards *= 2
-			response, err := y.HTTP.Post(y.Nodes[0].URL+"/v1/cluster/settings", "application/json", strings.NewReader(fmt.Sprintf(`{"shards": %d}`, shards)))
-			y.Must(err)
-			response.Body.Close()
-			for get[api.Cluster](y, "/v1/cluster").Shards.Total < shards {
-				y.want("port?eq=DEHAM", at("DEHAM"))
-				time.Sleep(200 * time.Millisecond)
+		disturb := func() {
+			for range 3 {
+				y.Add().Start()
 			}
+			for began := time.Now(); get[api.Cluster](y, "/v1/cluster").Shards.Total < 8; time.Sleep(time.Second) {
+				if y.want("port?eq=DEHAM", at("DEHAM")); time.Since(began) > 3*time.Minute {
+					y.t.Fatal("the shards have not split")
+				}
+			}
+			y.Nodes[1].Kill()
 		}
-		kill, start := y.Nodes[1].Kill, y.Nodes[1].Start
-		y.want("port?eq=NLRTM", at("NLRTM"), split, kill, start)
-		y.want("kilos?", anyBox, split, kill, start)
+		y.want("port?eq=NLRTM", at("NLRTM"), func() { y.want("kilos?", anyBox, disturb) })
 	})
 }
 
