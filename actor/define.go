@@ -15,7 +15,8 @@ import (
 
 // Definition is an actor type, as [Define] describes it.
 type Definition struct {
-	compile func(*program) (*app.Type, error)
+	parts   any // a []Part[S]
+	compile func(whole *program, parts any) (*app.Type, error)
 }
 
 // program is what a turn must know of all the actor types. It is complete before any turn runs.
@@ -44,6 +45,7 @@ type kind[S any] struct {
 	places      []app.Place
 	program     *program
 	feed        bool
+	indexes     indexes[S]
 }
 
 // Define describes an actor type. Its name, and those of its messages, appear in
@@ -53,10 +55,10 @@ type kind[S any] struct {
 //
 // Mistakes in a definition are reported, all together, when the program starts.
 func Define[S any](name string, parts ...Part[S]) Definition {
-	return Definition{func(whole *program) (*app.Type, error) {
+	return Definition{parts, func(whole *program, parts any) (*app.Type, error) {
 		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*place{}, program: whole}
 		errs := []error{checkName(name)}
-		for _, p := range parts {
+		for _, p := range parts.([]Part[S]) {
 			errs = append(errs, p.add(k))
 		}
 		var err error
@@ -71,6 +73,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 			Name: name, Feed: k.feed, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
 		}
+		k.describeIndexes(t)
 		for name, c := range k.collections {
 			t.Collections[name] = c.typ
 		}
@@ -227,7 +230,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 			errs = append(errs, errors.New("empty actor.Definition: make it with actor.Define"))
 			continue
 		}
-		t, err := d.compile(whole)
+		t, err := d.compile(whole, d.parts)
 		errs = append(errs, err)
 		if registry[t.Name] != nil {
 			errs = append(errs, fmt.Errorf("actor type %q is given twice: drop or rename one", t.Name))

@@ -85,7 +85,7 @@ func (d *Draft) erase() (done bool, err error) {
 	}
 	d.turn.KeepsState, d.state = false, app.State{}
 	d.put(kindErasure, "", &pb.Erasure{Position: uint64(a.position)})
-	return true, d.changeItems(&app.Output{Ends: true})
+	return true, errors.Join(d.changeItems(&app.Output{Ends: true}), d.setIndexed(nil))
 }
 
 // listedRows finds some of the actor's timers and refusals, which no span of its own holds all of.
@@ -263,7 +263,7 @@ func (a *appender) redaction(r *pb.Redaction) error {
 		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindSent, kindTimer, kindParked, kindItem}) {
 			a.Purge(o.all(k))
 		}
-		a.Purge(sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice)) // these are not in the order of actors
+		a.Purge(sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice), sliceSpan(kindIndex, o.slice)) // these are not in the order of actors
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ const (
 	kindSchema                                   // of no actor; name: a [SchemaRef] → the schema
 	kindForgotten                                // of no actor; see [forgottenKey]
 	kindSweep                                    // of no actor; name: a job's id → Swept
+	kindIndex                                    // see index.go
 	kindPlainEnd
 
 	// Each of these is the first of a [ring].

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -46,6 +47,8 @@ type Config struct {
 	FilterBudget func() int64
 	// Feeds are the types whose turns the shard is to feed from now on, beside those that it has recorded.
 	Feeds []string
+	// Indexes are all that the host's turns keep up. The fence voids any other.
+	Indexes []app.Index
 	// FeedBudget is the bytes that the [feedTail] may take just now; none if nil.
 	FeedBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
@@ -81,6 +84,7 @@ type Session struct {
 	ids         *idFilter
 	schemas     schemas
 	sweeps      sync.Map // of *sweepProgress, by sweepID
+	indexWork   indexWork
 	tail        feedTail
 
 	mu          sync.Mutex
@@ -124,6 +128,9 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 	s.ctx, s.end = context.WithCancelCause(c.Log.Context())
 	if s.inherited, err = s.inheritedKinds(); err != nil {
 		return nil, s.checked(err)
+	}
+	if err := s.declareIndexes(ctx); err != nil {
+		return nil, err
 	}
 	return s, nil
 }

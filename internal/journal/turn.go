@@ -59,7 +59,7 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}}
 	d.setState(t.Output.State)
 	t.Output.State = d.state
-	err := errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t))
+	err := errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t), d.index(&t.Output))
 	d.turn.Record = forHistory(t.Record) // to which consume adds
 	return d.finish(err)
 }

@@ -22,6 +22,9 @@ type Type struct {
 	Handlers map[string]*Handler // by message name
 	// Feed says that the program declares a feed of its turns.
 	Feed bool
+	// Indexes are those that it declares, and IndexState gives a stored state's entries in them.
+	Indexes    []Index
+	IndexState func(State) ([]IndexEntry, error)
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
 	// ViewItem is View for a value of one of the Collections.
@@ -104,6 +107,7 @@ type Output struct {
 	Sends    []Send
 	Timers   []Timer // at most one for each name
 	Rows     []*Row  // likewise
+	Index    IndexChange
 	// Ends deletes the actor's collections, and all its timers except those that hold
 	// sequels. State is then zero.
 	Ends bool

@@ -35,7 +35,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 		return nil, err
 	}
 	if request.Slice != nil {
-		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil && request.GetIndex() == nil {
 			return nil, errors.New("bad slice")
 		}
 	} else if !ident.ValidKey(request.Key) {
@@ -156,6 +156,8 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		r.serveActors(request, deadline, done)
 	case *pb.Request_Feed:
 		r.serveFeed(request, deadline, done)
+	case *pb.Request_Index:
+		r.serveIndex(request, deadline, done)
 	case *pb.Request_Pending:
 		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
 	case *pb.Request_Values:

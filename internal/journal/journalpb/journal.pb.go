@@ -176,6 +176,55 @@ func (Doubt) EnumDescriptor() ([]byte, []int) {
 	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
 }
 
+type Catalog_Stage int32
+
+const (
+	Catalog_VOID     Catalog_Stage = 0
+	Catalog_BUILDING Catalog_Stage = 1
+	Catalog_BUILT    Catalog_Stage = 2
+)
+
+// Enum value maps for Catalog_Stage.
+var (
+	Catalog_Stage_name = map[int32]string{
+		0: "VOID",
+		1: "BUILDING",
+		2: "BUILT",
+	}
+	Catalog_Stage_value = map[string]int32{
+		"VOID":     0,
+		"BUILDING": 1,
+		"BUILT":    2,
+	}
+)
+
+func (x Catalog_Stage) Enum() *Catalog_Stage {
+	p := new(Catalog_Stage)
+	*p = x
+	return p
+}
+
+func (x Catalog_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Catalog_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[3].Descriptor()
+}
+
+func (Catalog_Stage) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[3]
+}
+
+func (x Catalog_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Catalog_Stage.Descriptor instead.
+func (Catalog_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type Scan_Stage int32
 
 const (
@@ -212,11 +261,11 @@ func (x Scan_Stage) String() string {
 }
 
 func (Scan_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_journal_journalpb_journal_proto_enumTypes[3].Descriptor()
+	return file_internal_journal_journalpb_journal_proto_enumTypes[4].Descriptor()
 }
 
 func (Scan_Stage) Type() protoreflect.EnumType {
-	return &file_internal_journal_journalpb_journal_proto_enumTypes[3]
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[4]
 }
 
 func (x Scan_Stage) Number() protoreflect.EnumNumber {
@@ -225,7 +274,7 @@ func (x Scan_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Stage.Descriptor instead.
 func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Forgotten_Kind int32
@@ -261,11 +310,11 @@ func (x Forgotten_Kind) String() string {
 }
 
 func (Forgotten_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_journal_journalpb_journal_proto_enumTypes[4].Descriptor()
+	return file_internal_journal_journalpb_journal_proto_enumTypes[5].Descriptor()
 }
 
 func (Forgotten_Kind) Type() protoreflect.EnumType {
-	return &file_internal_journal_journalpb_journal_proto_enumTypes[4]
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[5]
 }
 
 func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
@@ -274,7 +323,7 @@ func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Forgotten_Kind.Descriptor instead.
 func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ScanQuestion_For int32
@@ -328,11 +377,11 @@ func (x ScanQuestion_For) String() string {
 }
 
 func (ScanQuestion_For) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_journal_journalpb_journal_proto_enumTypes[5].Descriptor()
+	return file_internal_journal_journalpb_journal_proto_enumTypes[6].Descriptor()
 }
 
 func (ScanQuestion_For) Type() protoreflect.EnumType {
-	return &file_internal_journal_journalpb_journal_proto_enumTypes[5]
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[6]
 }
 
 func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
@@ -341,7 +390,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -1532,6 +1581,96 @@ func (x *Swept) GetLeftovers() []*Leftover {
 	return nil
 }
 
+// Catalog lists the indexes that have rows in a slice, as the last fence that changed it left them. See index_build.go.
+type Catalog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Indexes       []*Catalog_Index       `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Catalog) Reset() {
+	*x = Catalog{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catalog) ProtoMessage() {}
+
+func (x *Catalog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
+func (*Catalog) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Catalog) GetIndexes() []*Catalog_Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// Indexed is an actor's entries in all indexes.
+type Indexed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Indexed_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Indexed) Reset() {
+	*x = Indexed{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Indexed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Indexed) ProtoMessage() {}
+
+func (x *Indexed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Indexed.ProtoReflect.Descriptor instead.
+func (*Indexed) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Indexed) GetEntries() []*Indexed_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type Leftover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -1544,7 +1683,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1695,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1708,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Leftover) GetActor() string {
@@ -1610,7 +1749,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1761,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1774,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Erasure) GetPosition() uint64 {
@@ -1676,7 +1815,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1827,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1840,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -1855,7 +1994,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2006,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2019,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -1916,7 +2055,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2067,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2080,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -2039,7 +2178,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2190,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2203,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -2186,7 +2325,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2337,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2350,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -2314,7 +2453,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2465,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2478,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Scope) GetId() []byte {
@@ -2397,7 +2536,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2548,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2561,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -2471,7 +2610,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2622,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2635,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -2536,7 +2675,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2687,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2700,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetGap() uint64 {
@@ -2640,7 +2779,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2791,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2804,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -2812,7 +2951,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2963,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2976,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Call) GetName() string {
@@ -2951,7 +3090,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3102,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3115,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -3066,7 +3205,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3217,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3230,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scan) GetEpoch() uint32 {
@@ -3162,7 +3301,7 @@ type ScanStep struct {
 
 func (x *ScanStep) Reset() {
 	*x = ScanStep{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3313,7 @@ func (x *ScanStep) String() string {
 func (*ScanStep) ProtoMessage() {}
 
 func (x *ScanStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3326,7 @@ func (x *ScanStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
 func (*ScanStep) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanStep) GetRows() []*Row {
@@ -3221,7 +3360,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3372,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3385,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3281,7 +3420,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3432,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3445,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Forgotten) GetFrom() string {
@@ -3381,7 +3520,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3532,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3545,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pair) GetFrom() string {
@@ -3476,7 +3615,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3627,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3640,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -3565,7 +3704,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3716,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3729,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -3617,6 +3756,118 @@ func (x *ScanAnswer) GetForgotten() []*Forgotten {
 func (x *ScanAnswer) GetRoots() [][]byte {
 	if x != nil {
 		return x.Roots
+	}
+	return nil
+}
+
+type Catalog_Index struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Stage         Catalog_Stage          `protobuf:"varint,3,opt,name=stage,proto3,enum=keelhaul.journal.Catalog_Stage" json:"stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Catalog_Index) Reset() {
+	*x = Catalog_Index{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catalog_Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catalog_Index) ProtoMessage() {}
+
+func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catalog_Index.ProtoReflect.Descriptor instead.
+func (*Catalog_Index) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Catalog_Index) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Catalog_Index) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Catalog_Index) GetStage() Catalog_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Catalog_VOID
+}
+
+type Indexed_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"fixed64,1,opt,name=index,proto3" json:"index,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // an app.IndexValue
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Indexed_Entry) Reset() {
+	*x = Indexed_Entry{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Indexed_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Indexed_Entry) ProtoMessage() {}
+
+func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Indexed_Entry.ProtoReflect.Descriptor instead.
+func (*Indexed_Entry) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *Indexed_Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Indexed_Entry) GetValue() []byte {
+	if x != nil {
+		return x.Value
 	}
 	return nil
 }
@@ -3744,7 +3995,22 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x01(\x04R\n" +
 	"unreadable\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\x04R\awaiting\x128\n" +
-	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"`\n" +
+	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"\xd4\x01\n" +
+	"\aCatalog\x129\n" +
+	"\aindexes\x18\x01 \x03(\v2\x1f.keelhaul.journal.Catalog.IndexR\aindexes\x1ab\n" +
+	"\x05Index\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x125\n" +
+	"\x05stage\x18\x03 \x01(\x0e2\x1f.keelhaul.journal.Catalog.StageR\x05stage\"*\n" +
+	"\x05Stage\x12\b\n" +
+	"\x04VOID\x10\x00\x12\f\n" +
+	"\bBUILDING\x10\x01\x12\t\n" +
+	"\x05BUILT\x10\x02\"y\n" +
+	"\aIndexed\x129\n" +
+	"\aentries\x18\x01 \x03(\v2\x1f.keelhaul.journal.Indexed.EntryR\aentries\x1a3\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"`\n" +
 	"\bLeftover\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x14\n" +
@@ -3996,94 +4262,102 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 	return file_internal_journal_journalpb_journal_proto_rawDescData
 }
 
-var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
 	(Doubt)(0),            // 2: keelhaul.journal.Doubt
-	(Scan_Stage)(0),       // 3: keelhaul.journal.Scan.Stage
-	(Forgotten_Kind)(0),   // 4: keelhaul.journal.Forgotten.Kind
-	(ScanQuestion_For)(0), // 5: keelhaul.journal.ScanQuestion.For
-	(*Entry)(nil),         // 6: keelhaul.journal.Entry
-	(*Load)(nil),          // 7: keelhaul.journal.Load
-	(*SliceRow)(nil),      // 8: keelhaul.journal.SliceRow
-	(*Redaction)(nil),     // 9: keelhaul.journal.Redaction
-	(*Fence)(nil),         // 10: keelhaul.journal.Fence
-	(*Turn)(nil),          // 11: keelhaul.journal.Turn
-	(*Write)(nil),         // 12: keelhaul.journal.Write
-	(*Trim)(nil),          // 13: keelhaul.journal.Trim
-	(*Meta)(nil),          // 14: keelhaul.journal.Meta
-	(*FeedEra)(nil),       // 15: keelhaul.journal.FeedEra
-	(*Restored)(nil),      // 16: keelhaul.journal.Restored
-	(*Head)(nil),          // 17: keelhaul.journal.Head
-	(*Swept)(nil),         // 18: keelhaul.journal.Swept
-	(*Leftover)(nil),      // 19: keelhaul.journal.Leftover
-	(*Erasure)(nil),       // 20: keelhaul.journal.Erasure
-	(*Record)(nil),        // 21: keelhaul.journal.Record
-	(*Result)(nil),        // 22: keelhaul.journal.Result
-	(*Receipt)(nil),       // 23: keelhaul.journal.Receipt
-	(*Count)(nil),         // 24: keelhaul.journal.Count
-	(*Mail)(nil),          // 25: keelhaul.journal.Mail
-	(*Scope)(nil),         // 26: keelhaul.journal.Scope
-	(*Hop)(nil),           // 27: keelhaul.journal.Hop
-	(*HopsSeen)(nil),      // 28: keelhaul.journal.HopsSeen
-	(*Tally)(nil),         // 29: keelhaul.journal.Tally
-	(*Timer)(nil),         // 30: keelhaul.journal.Timer
-	(*Call)(nil),          // 31: keelhaul.journal.Call
-	(*Stuck)(nil),         // 32: keelhaul.journal.Stuck
-	(*Scan)(nil),          // 33: keelhaul.journal.Scan
-	(*ScanStep)(nil),      // 34: keelhaul.journal.ScanStep
-	(*Row)(nil),           // 35: keelhaul.journal.Row
-	(*Forgotten)(nil),     // 36: keelhaul.journal.Forgotten
-	(*Pair)(nil),          // 37: keelhaul.journal.Pair
-	(*ScanQuestion)(nil),  // 38: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 39: keelhaul.journal.ScanAnswer
+	(Catalog_Stage)(0),    // 3: keelhaul.journal.Catalog.Stage
+	(Scan_Stage)(0),       // 4: keelhaul.journal.Scan.Stage
+	(Forgotten_Kind)(0),   // 5: keelhaul.journal.Forgotten.Kind
+	(ScanQuestion_For)(0), // 6: keelhaul.journal.ScanQuestion.For
+	(*Entry)(nil),         // 7: keelhaul.journal.Entry
+	(*Load)(nil),          // 8: keelhaul.journal.Load
+	(*SliceRow)(nil),      // 9: keelhaul.journal.SliceRow
+	(*Redaction)(nil),     // 10: keelhaul.journal.Redaction
+	(*Fence)(nil),         // 11: keelhaul.journal.Fence
+	(*Turn)(nil),          // 12: keelhaul.journal.Turn
+	(*Write)(nil),         // 13: keelhaul.journal.Write
+	(*Trim)(nil),          // 14: keelhaul.journal.Trim
+	(*Meta)(nil),          // 15: keelhaul.journal.Meta
+	(*FeedEra)(nil),       // 16: keelhaul.journal.FeedEra
+	(*Restored)(nil),      // 17: keelhaul.journal.Restored
+	(*Head)(nil),          // 18: keelhaul.journal.Head
+	(*Swept)(nil),         // 19: keelhaul.journal.Swept
+	(*Catalog)(nil),       // 20: keelhaul.journal.Catalog
+	(*Indexed)(nil),       // 21: keelhaul.journal.Indexed
+	(*Leftover)(nil),      // 22: keelhaul.journal.Leftover
+	(*Erasure)(nil),       // 23: keelhaul.journal.Erasure
+	(*Record)(nil),        // 24: keelhaul.journal.Record
+	(*Result)(nil),        // 25: keelhaul.journal.Result
+	(*Receipt)(nil),       // 26: keelhaul.journal.Receipt
+	(*Count)(nil),         // 27: keelhaul.journal.Count
+	(*Mail)(nil),          // 28: keelhaul.journal.Mail
+	(*Scope)(nil),         // 29: keelhaul.journal.Scope
+	(*Hop)(nil),           // 30: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 31: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 32: keelhaul.journal.Tally
+	(*Timer)(nil),         // 33: keelhaul.journal.Timer
+	(*Call)(nil),          // 34: keelhaul.journal.Call
+	(*Stuck)(nil),         // 35: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 36: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 37: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 38: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 39: keelhaul.journal.Forgotten
+	(*Pair)(nil),          // 40: keelhaul.journal.Pair
+	(*ScanQuestion)(nil),  // 41: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 42: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 43: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 44: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	10, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	11, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	13, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	34, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
-	9,  // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
-	8,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
+	11, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	12, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	14, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	37, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	10, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	9,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
 	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
-	7,  // 7: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	33, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
-	12, // 9: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	15, // 10: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	8,  // 7: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	36, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	13, // 9: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	16, // 10: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
 	0,  // 11: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	33, // 12: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
-	16, // 13: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	19, // 14: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	1,  // 15: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	22, // 16: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	2,  // 17: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	26, // 18: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 19: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	27, // 20: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	28, // 21: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	26, // 22: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	22, // 23: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	31, // 24: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	22, // 25: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	21, // 26: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 27: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	26, // 28: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	3,  // 29: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	35, // 30: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	33, // 31: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	4,  // 32: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	36, // 33: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	5,  // 34: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	37, // 35: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	37, // 36: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	36, // 37: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	36, // 12: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	17, // 13: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	22, // 14: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	43, // 15: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	44, // 16: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	1,  // 17: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	25, // 18: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	2,  // 19: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	29, // 20: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 21: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	30, // 22: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	31, // 23: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	29, // 24: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	25, // 25: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	34, // 26: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	25, // 27: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	24, // 28: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 29: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	29, // 30: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 31: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	38, // 32: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	36, // 33: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 34: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	39, // 35: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	6,  // 36: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	40, // 37: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	40, // 38: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	39, // 39: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 40: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4092,14 +4366,14 @@ func file_internal_journal_journalpb_journal_proto_init() {
 		return
 	}
 	file_internal_journal_journalpb_journal_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_journal_journalpb_journal_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   34,
+			NumEnums:      7,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

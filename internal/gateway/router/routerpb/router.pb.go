@@ -146,6 +146,7 @@ type Request struct {
 	//	*Request_Pending
 	//	*Request_Items
 	//	*Request_Feed
+	//	*Request_Index
 	//	*Request_Values
 	//	*Request_FirstAnswer
 	Work  isRequest_Work `protobuf_oneof:"work"`
@@ -350,6 +351,15 @@ func (x *Request) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Request) GetIndex() *IndexRead {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Index); ok {
+			return x.Index
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetValues() *Values {
 	if x != nil {
 		if x, ok := x.Work.(*Request_Values); ok {
@@ -453,6 +463,10 @@ type Request_Feed struct {
 	Feed *Feed `protobuf:"bytes,115,opt,name=feed,proto3,oneof"`
 }
 
+type Request_Index struct {
+	Index *IndexRead `protobuf:"bytes,165,opt,name=index,proto3,oneof"`
+}
+
 type Request_Values struct {
 	Values *Values `protobuf:"bytes,65,opt,name=values,proto3,oneof"`
 }
@@ -490,6 +504,8 @@ func (*Request_Pending) isRequest_Work() {}
 func (*Request_Items) isRequest_Work() {}
 
 func (*Request_Feed) isRequest_Work() {}
+
+func (*Request_Index) isRequest_Work() {}
 
 func (*Request_Values) isRequest_Work() {}
 
@@ -1701,6 +1717,185 @@ func (x *FeedPage) GetNext() uint64 {
 	return 0
 }
 
+// IndexRead asks about an index of the request's type, from the request's slice on.
+type IndexRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	End   uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"` // the slice before which it stops, if the shard has not
+	// An app.IndexRange.
+	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	To   []byte `protobuf:"bytes,5,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	// It asks for one of three things.
+	Count         bool     `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	Limit         uint32   `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`  // of the first places
+	After         []byte   `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`   // a journal.IndexPlace that those follow
+	Places        [][]byte `protobuf:"bytes,9,rep,name=places,proto3" json:"places,omitempty"` // whose actors' positions are wanted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRead) Reset() {
+	*x = IndexRead{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRead) ProtoMessage() {}
+
+func (x *IndexRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRead.ProtoReflect.Descriptor instead.
+func (*IndexRead) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *IndexRead) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexRead) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IndexRead) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *IndexRead) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *IndexRead) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *IndexRead) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *IndexRead) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *IndexRead) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *IndexRead) GetPlaces() [][]byte {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+type IndexAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"` // of the slices that it covers
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Places        [][]byte               `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
+	Positions     []uint64               `protobuf:"varint,4,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexAnswer) Reset() {
+	*x = IndexAnswer{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexAnswer) ProtoMessage() {}
+
+func (x *IndexAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexAnswer.ProtoReflect.Descriptor instead.
+func (*IndexAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *IndexAnswer) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *IndexAnswer) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *IndexAnswer) GetPlaces() [][]byte {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *IndexAnswer) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Detour asks a node to pass a request on to one that the sender cannot reach.
 type Detour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1713,7 +1908,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1920,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1933,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1778,6 +1973,7 @@ type Answer struct {
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
 	FeedPage      *FeedPage              `protobuf:"bytes,115,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
+	Index         *IndexAnswer           `protobuf:"bytes,165,opt,name=index,proto3" json:"index,omitempty"`
 	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`        // the name of the node that answered, which the node that asked fills in
 	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"` // see api.Error
 	Scan          *journalpb.ScanAnswer  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -1790,7 +1986,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1998,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2011,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1916,6 +2112,13 @@ func (x *Answer) GetFeedPage() *FeedPage {
 	return nil
 }
 
+func (x *Answer) GetIndex() *IndexAnswer {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
 func (x *Answer) GetHost() string {
 	if x != nil {
 		return x.Host
@@ -1962,7 +2165,7 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xae\b\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xe3\b\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1985,7 +2188,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"listActors\x124\n" +
 	"\apending\x18  \x01(\v2\x18.keelhaul.router.PendingH\x00R\apending\x12.\n" +
 	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12+\n" +
-	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x121\n" +
+	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x123\n" +
+	"\x05index\x18\xa5\x01 \x01(\v2\x1a.keelhaul.router.IndexReadH\x00R\x05index\x121\n" +
 	"\x06values\x18A \x01(\v2\x17.keelhaul.router.ValuesH\x00R\x06values\x12:\n" +
 	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12\x19\n" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
@@ -2090,12 +2294,28 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\bFeedPage\x123\n" +
 	"\x06bounds\x18\x01 \x01(\v2\x1b.keelhaul.router.FeedBoundsR\x06bounds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\"Q\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\xcb\x01\n" +
+	"\tIndexRead\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x13\n" +
+	"\x02to\x18\x05 \x01(\fH\x00R\x02to\x88\x01\x01\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\bR\x05count\x12\x14\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12\x14\n" +
+	"\x05after\x18\b \x01(\fR\x05after\x12\x16\n" +
+	"\x06places\x18\t \x03(\fR\x06placesB\x05\n" +
+	"\x03_to\"k\n" +
+	"\vIndexAnswer\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\rR\x03end\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x16\n" +
+	"\x06places\x18\x03 \x03(\fR\x06places\x12\x1c\n" +
+	"\tpositions\x18\x04 \x03(\x04R\tpositions\"Q\n" +
 	"\x06Detour\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x89\x05\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xbe\x05\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2111,7 +2331,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x126\n" +
-	"\tfeed_page\x18s \x01(\v2\x19.keelhaul.router.FeedPageR\bfeedPage\x12\x12\n" +
+	"\tfeed_page\x18s \x01(\v2\x19.keelhaul.router.FeedPageR\bfeedPage\x123\n" +
+	"\x05index\x18\xa5\x01 \x01(\v2\x1c.keelhaul.router.IndexAnswerR\x05index\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x120\n" +
 	"\x04scan\x18i \x01(\v2\x1c.keelhaul.journal.ScanAnswerR\x04scan\x12\x12\n" +
@@ -2139,7 +2360,7 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),             // 1: keelhaul.router.Parked.Action
@@ -2163,16 +2384,18 @@ var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(*Feed)(nil),                   // 19: keelhaul.router.Feed
 	(*FeedBounds)(nil),             // 20: keelhaul.router.FeedBounds
 	(*FeedPage)(nil),               // 21: keelhaul.router.FeedPage
-	(*Detour)(nil),                 // 22: keelhaul.router.Detour
-	(*Answer)(nil),                 // 23: keelhaul.router.Answer
-	(*journalpb.ScanQuestion)(nil), // 24: keelhaul.journal.ScanQuestion
-	(*journalpb.Mail)(nil),         // 25: keelhaul.journal.Mail
-	(*journalpb.ScanAnswer)(nil),   // 26: keelhaul.journal.ScanAnswer
+	(*IndexRead)(nil),              // 22: keelhaul.router.IndexRead
+	(*IndexAnswer)(nil),            // 23: keelhaul.router.IndexAnswer
+	(*Detour)(nil),                 // 24: keelhaul.router.Detour
+	(*Answer)(nil),                 // 25: keelhaul.router.Answer
+	(*journalpb.ScanQuestion)(nil), // 26: keelhaul.journal.ScanQuestion
+	(*journalpb.Mail)(nil),         // 27: keelhaul.journal.Mail
+	(*journalpb.ScanAnswer)(nil),   // 28: keelhaul.journal.ScanAnswer
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
 	4,  // 1: keelhaul.router.Request.delivery:type_name -> keelhaul.router.Delivery
-	24, // 2: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
+	26, // 2: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
 	6,  // 3: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
 	7,  // 4: keelhaul.router.Request.history:type_name -> keelhaul.router.History
 	8,  // 5: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
@@ -2185,22 +2408,24 @@ var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	17, // 12: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
 	18, // 13: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
 	19, // 14: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	16, // 15: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
-	3,  // 16: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	25, // 17: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 18: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 19: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	20, // 20: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	20, // 21: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 22: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 23: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	21, // 24: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	26, // 25: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 15: keelhaul.router.Request.index:type_name -> keelhaul.router.IndexRead
+	16, // 16: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	3,  // 17: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	27, // 18: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 19: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 20: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	20, // 21: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	20, // 22: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 23: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 24: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	21, // 25: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	23, // 26: keelhaul.router.Answer.index:type_name -> keelhaul.router.IndexAnswer
+	28, // 27: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -2224,17 +2449,19 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Pending)(nil),
 		(*Request_Items)(nil),
 		(*Request_Feed)(nil),
+		(*Request_Index)(nil),
 		(*Request_Values)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
