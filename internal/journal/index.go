@@ -38,9 +38,9 @@ func appendValue(key, value []byte) []byte {
 
 var valueEnd = []byte{0, 0}
 
-// index writes what a turn has changed in its type's indexes.
+// index writes what a turn has changed in its type's indexes. One that ends its actor leaves no entry, even in a void index.
 func (d *Draft) index(out *app.Output) error {
-	if !out.Index.Changed {
+	if !out.Index.Changed && !out.Ends {
 		return nil
 	}
 	return d.setIndexed(out.Index.Entries)
