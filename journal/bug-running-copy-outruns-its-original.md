@@ -1,6 +1,6 @@
 # A copy that had outrun its original went on among the originals
 
-`running_copy_outruns_its_original`. Its first case is fixed as of cluster version 6. The rest is **open**. It is what was left of [`running_copy_diverges`](bug-running-copy-diverges.md).
+`running_copy_outruns_its_original`. Its first case is fixed as of cluster version 6. Logs that overlap are [compared by their sums](#the-logs-sums) as of version 11. What is **open** is a copy whose log no longer overlaps the original's. It is what was left of [`running_copy_diverges`](bug-running-copy-diverges.md).
 
 ## How it showed
 
@@ -52,7 +52,34 @@ A node syncs only what it writes, and the log that it replays. So a folder that 
 - No further syncs. Up to 65,536 rows on each disk: 1.9 MB before compression, 1 MiB of memory, and 10 to 13 ms at a start.
 - A copy that too few members can tell from its original stays up, and refused by those that can, until an operator stops it. Only the log says why.
 
+## The logs' sums
+
+Stamps left three cases, listed [below](#what-stamps-left), in which two running replicas had committed different entries at the same places and went on together. The evidence lay on their two disks.
+
+**The periodic comparison of rows cannot close them.** It comes after the two have committed together, so after wrong answers, and covers 4 MB at a time. Stamps cannot either, as shown below.
+
+So Raft's own check of an append is made exact (`internal/replication/logsum.go`). A log has a *sum* at each entry: a hash of that entry and the sum before. An append names it beside the index and the term, and so does the acknowledgement.
+A follower takes no append, and a leader counts no acknowledgement, with another sum. A forked pair can thus not commit even a new leader's first entry, and nobody hosts. What follows is the old rule for forked logs:
+a leader that has committed in its term has a majority, and overrules the other, whose disk is set aside. One against one, both keep their disks. A replica does not follow or elect such a peer for 10 s, or a copy that leads would keep out two originals.
+
+The [earlier chained hash](bug-running-copy-diverges.md) was dropped for three reasons, and each is met:
+
+| Then | Now |
+| --- | --- |
+| It kept 64 values. | One for each entry of the log, 8 bytes in memory, worked out as the log is opened. Only the applied and the truncated mark save one. |
+| It compared after applying, so an original took the copy's rows first. | It compares before appending. |
+| A release that did not hash had sound disks set aside. | Version 11 is reached by a stop of all nodes. The sum is zero until the first command that the new release proposed, which all replicas see. |
+
+The three tests pass unchanged, and `TestForkedLogsWaitForAMajority` has logs that end alike, or differ by 100 entries either way. It costs one xxhash of each entry on each replica, 3 bytes an entry and 13 an append.
+
 ## What is left
+
+- **The copy has truncated its log beyond the original's last entry** (`TestBugRunningCopySendsASnapshot`), and no stamp tells them apart. The original then looks like a replica that needs a snapshot, and takes the copy's.
+  To compare, the copy would need its sum at the original's last index, which may be any: 8 bytes for every entry ever written, 0.7 GB a day at 1,000 entries a second. Sparse sums miss a fork after the last of them.
+  It is no limit of the fault model, since the original's rows may have ids that the snapshot lacks. But ids expire and are erased, so a sound snapshot lacks some too, and replication knows nothing of ids.
+- The only original in reach has been away since before the snapshots. No fix is possible.
+
+## What stamps left
 
 - No stamp from after the snapshots is in reach. The cluster has not reached version 6, or neither side made one in the 30 s that follow, or both have made 65,536 since, which takes three weeks at least.
   `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, was [tried, and not kept](#tried-a-stamp-on-every-sync-kept-for-ever).
@@ -62,7 +89,7 @@ A node syncs only what it writes, and the log that it replays. So a folder that 
 - By reading: an original that was vouched for since it started refuses nobody, and gossip is not checked.
 - A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
 
-Each of the four open tests failed 40 times of 40.
+Before the sums, each of the four tests failed 40 times of 40.
 
 ## Tried: a stamp on every sync, kept for ever
 
@@ -110,7 +137,7 @@ What differs is that b has a stamp of a, and c has one of a's copy, say with a h
 There b and c hold the very same stamps, and must elect a leader, since they are a sound majority. So a rule either lets the copy in, or stops that failover, as *Doubt* does.
 
 Only a's whole history tells the two apart. The fourth story shows that it is not enough for a leader to give it: every node would have to, to all its peers, at up to 1 MiB a peer on each disk. That is a new protocol and format, and was not built.
-It would still leave the first two cases of [what is left](#what-is-left).
+It would still leave the first two cases of [what stamps left](#what-stamps-left).
 
 *Greet* and *Relay* would help where all the originals ran on after the snapshots. But the first adds traffic between all followers, and the second a field to every heartbeat and a new kind of row.
 Every cluster would bear that, and the advice would stay the same: never move a running copy among the originals.

@@ -122,6 +122,9 @@ func (g *group) apply(e *raftpb.Entry) error {
 	}
 	g.cache = tx.Cache
 	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta, Purge: g.applied.Purge}
+	g.mu.Lock()
+	mark.Sum = uint64(g.entries.sum(mark.Index))
+	g.mu.Unlock()
 	if tx.purgesLog {
 		mark.Purge = mark.Index
 	}

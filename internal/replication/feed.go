@@ -148,6 +148,7 @@ func (g *group) appendAfter(index, to uint64, entries []*raftpb.Entry) *pb.Messa
 	w := &pb.Message{
 		Shard: uint32(g.shard), Epoch: g.epoch, Floor: g.floor, Type: int32(raftpb.MsgApp),
 		From: g.id, To: to, Term: g.hard.term, Index: index, LogTerm: term, Commit: g.hard.commit,
+		LogSum: uint64(g.entries.sum(index)), Overrules: g.overrules(),
 	}
 	for _, e := range entries {
 		w.Entries = append(w.Entries, wireEntry(e))

@@ -93,6 +93,7 @@ type peer struct {
 	stutter  stutter  // while it leads
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 
+	shunnedUntil tick   // see [shunFor]
 	failedTrials uint32 // of this replica, its leader, as it last said; see reach.go
 }
 
@@ -393,12 +394,12 @@ func (g *group) send(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
 		if w.Window = uint32(g.window()); !w.Reject {
-			w.LogTerm = g.acknowledgedTerm(m)
+			w.LogTerm, w.LogSum = g.acknowledgedTerm(m), uint64(g.entries.sum(m.GetIndex()))
 		}
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
 		w.Starved, w.FailedTrials = g.store.starved.Load(), g.mostFailedTrials()
-		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
+		w.FarBehind, w.Unhurried, w.Overrules = g.farBehind(m, p), g.unhurried(m, p), g.overrules()
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
@@ -437,7 +438,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	case w.Balloting:
 		g.deferToBallot(g.store.now())
 		return
-	case g.comesTooLate(w, g.store.now()), !g.heeds(w):
+	case g.comesTooLate(w, g.store.now()), !g.heeds(w), g.refusesFork(p, w, g.store.now()):
 		return
 	}
 	now := g.store.now()

@@ -68,11 +68,11 @@ func (g *group) mayApplyLater(entries []*raftpb.Entry) bool {
 		g.shard != ident.Directory && !slices.ContainsFunc(entries, concernsGroup)
 }
 
-// machineField is the number of Command.machine, in replication.proto.
-const machineField = 1
+// The numbers of Command.machine and Command.summed, in replication.proto. A command for the machine begins with one.
+const machineField, summedField = 1, 130
 
 // concernsGroup reports whether an entry may be anything but a command for the [Machine].
 func concernsGroup(e *raftpb.Entry) bool {
 	field, _, _ := protowire.ConsumeTag(e.Data)
-	return e.GetType() != raftpb.EntryNormal || field != machineField
+	return e.GetType() != raftpb.EntryNormal || field != machineField && field != summedField
 }

@@ -120,7 +120,7 @@ func (l *Lead) do(f func()) (ran bool) {
 // done gets the machine's result; otherwise it gets [ErrLeadOver] or [ErrTooLarge].
 // It is called on another goroutine, and must not block.
 func (l *Lead) Propose(command []byte, done func(result any, err error)) {
-	l.propose(&pb.Command{Kind: &pb.Command_Machine{Machine: command}}, done)
+	l.propose(&pb.Command{Kind: &pb.Command_Machine{Machine: command}, Summed: true}, done)
 }
 
 func (l *Lead) propose(c *pb.Command, done func(any, error)) {
@@ -153,7 +153,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 
 // Commit proposes a command and waits for its result.
 func (l *Lead) Commit(ctx context.Context, command []byte) (any, error) {
-	return l.commit(ctx, &pb.Command{Kind: &pb.Command_Machine{Machine: command}})
+	return l.commit(ctx, &pb.Command{Kind: &pb.Command_Machine{Machine: command}, Summed: true})
 }
 
 func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {

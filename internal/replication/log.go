@@ -42,6 +42,7 @@ type raftLog struct {
 	// terms holds the first entry of each term. terms[0] is the last entry
 	// truncated away.
 	terms   []entryID
+	sums    []logSum // up to each entry, from the last truncated on
 	changes []uint64 // the entries that change the membership
 	splits  []loggedSplit
 	large   []sized // the entries that are over pieceBytes
@@ -56,6 +57,7 @@ type raftLog struct {
 
 func openLog(db *disk.Store, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
 	l := &raftLog{db: db, shard: shard, tails: tails, terms: []entryID{{truncated.Index, truncated.Term}}, last: truncated.Index}
+	l.sums = []logSum{logSum(truncated.Sum)}
 	err := l.read(l.last+1, func(e *raftpb.Entry) bool {
 		l.note(e)
 		return true
@@ -135,6 +137,8 @@ func (l *raftLog) lacks(index uint64) error {
 
 func (l *raftLog) note(e *raftpb.Entry) {
 	l.last = e.GetIndex()
+	before := l.sums[:l.last-l.truncated()]
+	l.sums = append(before, before[len(before)-1].then(e))
 	l.bytes += entrySize(e)
 	if entrySize(e) > pieceBytes {
 		l.large = append(l.large, sized{l.last, entrySize(e)})
@@ -248,6 +252,7 @@ func (l *raftLog) truncate(index uint64) entryID {
 	l.changes = slices.DeleteFunc(l.changes, func(change uint64) bool { return change <= index })
 	l.large = slices.DeleteFunc(l.large, func(e sized) bool { return e.index <= index })
 	l.splits = slices.DeleteFunc(l.splits, func(s loggedSplit) bool { return s.index <= index })
+	l.sums = l.sums[index-l.truncated():]
 	l.terms = l.terms[l.run(index):]
 	l.terms[0].index = index
 	return l.terms[0]

@@ -36,6 +36,7 @@ func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 	put(tx.Write, rowKey(g.shard, rowDescriptor), left.proto())
 	tx.purgesLog = true // of the right half's entries, which its own purges will not reach
 	rows := newborn(right, max(split.FirstTerm, 1), tx.Meta)
+	rows.applied.Sum, rows.truncated.Sum = g.applied.Sum, g.applied.Sum
 	rows.hard.Term = max(rows.hard.Term, g.leaptTerm()) // the split may be from before the vouch
 	rows.hard.Recalled = g.recalledAtSplit()
 	err := rows.put(tx.Write)

@@ -33,6 +33,13 @@ var _ = guard([]safeguard{
 		unseen: "without it answers are late, and only if most disks are slow",
 	},
 	{
+		name: "comparison of the logs' sums",
+		file: "internal/replication",
+		find: "return term == id.term && own != 0", put: "return !BROKEN && term == id.term && own != 0",
+		test:   "TestForkedLogsWaitForAMajority",
+		unseen: "it takes a copy that has run elsewhere",
+	},
+	{
 		name: "sync before a vote is sent",
 		file: "internal/replication",
 		find: "if g.writing++; g.proposing {", put: "if BROKEN && voted {\ng.release(w.then...)\nw.then = nil\n}\nif g.writing++; g.proposing {",
