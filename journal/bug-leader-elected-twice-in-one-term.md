@@ -56,4 +56,4 @@ With the fix, seeds 4,000,001 to 4,005,000 keep every invariant: the first 750 j
 ## What is left
 
 A node has the bug until it is upgraded, and a fork from before then stays until the replicas' rows are compared. [The runbook](../docs/runbook.md#when-replicas-have-diverged) says how soon that is, and what to do.
-`TestLogThatHasForkedIsSetAside` shows it.
+`TestAuditFindsALogThatHasForked` shows it.

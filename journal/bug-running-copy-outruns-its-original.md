@@ -71,6 +71,7 @@ The [earlier chained hash](bug-running-copy-diverges.md) was dropped for three r
 | A release that did not hash had sound disks set aside. | Version 11 is reached by a stop of all nodes. The sum is zero until the first command that the new release proposed, which all replicas see. |
 
 The three tests pass unchanged, and `TestForkedLogsWaitForAMajority` has logs that end alike, or differ by 100 entries either way. It costs one xxhash of each entry on each replica, 3 bytes an entry and 13 an append.
+We had meant to add no more checks for copied machines. This one is worth the exception: it guesses nothing, and neither of the others can close these cases.
 
 ## What is left
 

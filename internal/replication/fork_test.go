@@ -15,8 +15,8 @@ import (
 )
 
 // An earlier version could elect a leader twice in one term, and so leave a replica with
-// another entry under the same term and index. Raft cannot see that. The logs' sums must.
-func TestLogThatHasForkedIsSetAside(t *testing.T) {
+// another entry under the same term and index. Raft cannot see that. The audit must.
+func TestAuditFindsALogThatHasForked(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			inWorld(t, rig.Config{Nodes: replicas, Replicas: replicas}, func(t *testing.T, w *world) {
@@ -34,7 +34,7 @@ func TestLogThatHasForkedIsSetAside(t *testing.T) {
 
 				time.Sleep(13 * time.Second) // one check, for a node that leads one small shard
 				for _, n := range w.Nodes {
-					if err := n.Disk.Err(); errors.Is(err, disk.ErrGivenUp) != (n == forked) {
+					if err := n.Disk.Err(); errors.Is(err, disk.ErrCorrupt) != (n == forked) {
 						t.Errorf("%s says of its disk: %v", n.IP, err)
 					}
 				}
