@@ -186,14 +186,14 @@ var _ = guard([]safeguard{
 	{
 		name: "forks: no acknowledgement counts for an entry that the leader has not",
 		file: "internal/replication",
-		find: "|| term == w.LogTerm {", put: "|| term == w.LogTerm || BROKEN && !vouchedBetween(w.LogTerm, w.Term) {",
+		find: "|| term == w.LogTerm && !forked {", put: "|| term == w.LogTerm && !forked || BROKEN {",
 		test:   "TestForkedLogCommitsNothing",
 		unseen: onlyTrueVouches,
 	},
 	{
 		name: "forks: a majority overrules a log that has forked",
 		file: "internal/replication",
-		find: "own.Overrules = committed", put: "own.Overrules = !BROKEN && committed",
+		find: "return committed == g.hard.term", put: "return !BROKEN && committed == g.hard.term",
 		test:   "TestBugForkedLogIsAcknowledged",
 		unseen: onlyTrueVouches,
 	},
