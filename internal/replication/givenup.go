@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,7 +26,8 @@ import (
 //
 // Logs can also fork with no leap between them: by two vouches within seconds, or beside a copy that was vouched for elsewhere.
 // Nobody has then said which is to go on. The leader counts no such acknowledgement either, and once it has committed
-// an entry without that follower, a majority has its log and it overrules the follower.
+// an entry without that follower, a majority has its log and it overrules the follower. Where even the terms
+// are the same, the logs' sums show it: see logsum.go.
 //
 // If the vouch was true nothing is contradicted, and it has cost an election.
 
@@ -81,13 +81,12 @@ func (g *group) acknowledgesGivenUp(p *peer, w *pb.Message) bool {
 	if g.role != raft.StateLeader || w.Term != g.hard.term || w.Reject || w.LogTerm == 0 {
 		return false
 	}
-	if term, err := g.entries.Term(w.Index); errors.Is(err, raft.ErrCompacted) || term == w.LogTerm {
+	forked := g.entries.contradicts(entryID{w.Index, w.LogTerm}, logSum(w.LogSum))
+	if term, err := g.entries.Term(w.Index); errors.Is(err, raft.ErrCompacted) || term == w.LogTerm && !forked {
 		return false
 	}
-	committed, _ := g.entries.Term(g.hard.commit) // it is in the log
 	own := g.appendAfter(min(w.Index, g.entries.last), w.From, nil)
-	own.Overrules = committed == g.hard.term
-	if own.Overrules || vouchedBetween(w.LogTerm, w.Term) {
+	if forked || own.Overrules || vouchedBetween(w.LogTerm, w.Term) {
 		g.store.post(p.node, own)
 	}
 	return true
@@ -110,5 +109,5 @@ func (g *group) checkNotGivenUp(w *pb.Message) error {
 	case vouchedBetween(committed, w.Term):
 		return disk.ErrGivenUp
 	}
-	return fmt.Errorf("%w, or its log has forked from a majority's in some other way", disk.ErrGivenUp)
+	return errForkedLog
 }

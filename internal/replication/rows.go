@@ -77,7 +77,7 @@ func at(d Descriptor, applied *pb.Mark) saved {
 		desc:      d,
 		hard:      &pb.HardState{Term: applied.Term, Commit: applied.Index},
 		applied:   applied,
-		truncated: &pb.Mark{Index: applied.Index, Term: applied.Term},
+		truncated: &pb.Mark{Index: applied.Index, Term: applied.Term, Sum: applied.Sum},
 	}
 }
 

@@ -103,7 +103,7 @@ func (g *group) truncate(maxBytes int) {
 	// the truncation and lose them.
 	last := g.entries.truncate(index)
 	g.writing++
-	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}, purge: purge})
+	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term, Sum: uint64(g.entries.sum(index))}, purge: purge})
 }
 
 func (g *group) giveUpCopies() {

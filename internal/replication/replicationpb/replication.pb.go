@@ -343,6 +343,7 @@ type Mark struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Meta          []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`    // the machine's value as of an applied mark
 	Purge         uint64                 `protobuf:"varint,4,opt,name=purge,proto3" json:"purge,omitempty"` // likewise: the last entry up to which the log is to be purged
+	Sum           uint64                 `protobuf:"fixed64,130,opt,name=sum,proto3" json:"sum,omitempty"`  // of the log up to here. See logsum.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *Mark) GetMeta() []byte {
 func (x *Mark) GetPurge() uint64 {
 	if x != nil {
 		return x.Purge
+	}
+	return 0
+}
+
+func (x *Mark) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
 	}
 	return 0
 }
@@ -726,7 +734,9 @@ type Command struct {
 	//	*Command_Split
 	//	*Command_Check
 	//	*Command_Resume
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// From cluster version 11 on, beside machine: the log has a sum from this entry on, if not before.
+	Summed        bool `protobuf:"varint,130,opt,name=summed,proto3" json:"summed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +812,13 @@ func (x *Command) GetResume() *Mark {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetSummed() bool {
+	if x != nil {
+		return x.Summed
+	}
+	return false
 }
 
 type isCommand_Kind interface {
@@ -960,6 +977,7 @@ type Message struct {
 	To         uint64                 `protobuf:"varint,9,opt,name=to,proto3" json:"to,omitempty"`
 	Term       uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm    uint64                 `protobuf:"varint,11,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogSum     uint64                 `protobuf:"fixed64,130,opt,name=log_sum,json=logSum,proto3" json:"log_sum,omitempty"` // on an append or its acknowledgement: of the log up to index. See logsum.go
 	Index      uint64                 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
 	Commit     uint64                 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
 	Reject     bool                   `protobuf:"varint,14,opt,name=reject,proto3" json:"reject,omitempty"`
@@ -1009,7 +1027,7 @@ type Message struct {
 	Disowns bool `protobuf:"varint,51,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	// From cluster version 8 on, instead of a message of Raft: an election waits for the sender's disk. See ballot.go.
 	Balloting bool `protobuf:"varint,33,opt,name=balloting,proto3" json:"balloting,omitempty"`
-	// From cluster version 8 on, on an append: a majority has the sender's log, with which the receiver's has forked. See givenup.go.
+	// From a leader: a majority has its log, so a receiver whose own has forked from that gives way. See logsum.go.
 	Overrules     bool `protobuf:"varint,34,opt,name=overrules,proto3" json:"overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1118,6 +1136,13 @@ func (x *Message) GetTerm() uint64 {
 func (x *Message) GetLogTerm() uint64 {
 	if x != nil {
 		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *Message) GetLogSum() uint64 {
+	if x != nil {
+		return x.LogSum
 	}
 	return 0
 }
@@ -2080,12 +2105,13 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x16\n" +
-	"\x06holder\x18\x05 \x01(\x06R\x06holder\"Z\n" +
+	"\x06holder\x18\x05 \x01(\x06R\x06holder\"m\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x14\n" +
-	"\x05purge\x18\x04 \x01(\x04R\x05purge\"\x7f\n" +
+	"\x05purge\x18\x04 \x01(\x04R\x05purge\x12\x11\n" +
+	"\x03sum\x18\x82\x01 \x01(\x06R\x03sum\"\x7f\n" +
 	"\x05Trail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\x05since\x12\x18\n" +
@@ -2106,12 +2132,13 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\aRemnant\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\x129\n" +
-	"\tunapplied\x18\x03 \x03(\v2\x1b.keelhaul.replication.EntryR\tunapplied\"\xce\x01\n" +
+	"\tunapplied\x18\x03 \x03(\v2\x1b.keelhaul.replication.EntryR\tunapplied\"\xe7\x01\n" +
 	"\aCommand\x12\x1a\n" +
 	"\amachine\x18\x01 \x01(\fH\x00R\amachine\x123\n" +
 	"\x05split\x18\x02 \x01(\v2\x1b.keelhaul.replication.SplitH\x00R\x05split\x123\n" +
 	"\x05check\x18\x03 \x01(\v2\x1b.keelhaul.replication.CheckH\x00R\x05check\x125\n" +
-	"\x06resume\x18\x8c\x01 \x01(\v2\x1a.keelhaul.replication.MarkH\x00R\x06resumeB\x06\n" +
+	"\x06resume\x18\x8c\x01 \x01(\v2\x1a.keelhaul.replication.MarkH\x00R\x06resume\x12\x17\n" +
+	"\x06summed\x18\x82\x01 \x01(\bR\x06summedB\x06\n" +
 	"\x04kind\"l\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
@@ -2122,7 +2149,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"first_term\x18\x04 \x01(\x04R\tfirstTerm\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xf1\t\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\x8b\n" +
+	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -2135,7 +2163,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\t \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x19\n" +
-	"\blog_term\x18\v \x01(\x04R\alogTerm\x12\x14\n" +
+	"\blog_term\x18\v \x01(\x04R\alogTerm\x12\x18\n" +
+	"\alog_sum\x18\x82\x01 \x01(\x06R\x06logSum\x12\x14\n" +
 	"\x05index\x18\f \x01(\x04R\x05index\x12\x16\n" +
 	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06reject\x18\x0e \x01(\bR\x06reject\x12\x1f\n" +

@@ -306,6 +306,14 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sum))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Purge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purge))
 		i--
@@ -659,6 +667,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Summed {
+		i--
+		if m.Summed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -857,6 +877,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogSum))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Disowns {
 		i--
@@ -1972,6 +2000,9 @@ func (m *Mark) SizeVT() (n int) {
 	if m.Purge != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Purge))
 	}
+	if m.Sum != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2094,6 +2125,9 @@ func (m *Command) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Summed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2319,6 +2353,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.Disowns {
 		n += 3
+	}
+	if m.LogSum != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3307,6 +3344,16 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
+			}
+			m.Sum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4187,6 +4234,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_Check{Check: v}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Summed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Summed = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resume", wireType)
@@ -5331,6 +5398,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disowns = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogSum", wireType)
+			}
+			m.LogSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7538,6 +7615,16 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
+			}
+			m.Sum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8414,6 +8501,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_Check{Check: v}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Summed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Summed = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resume", wireType)
@@ -9552,6 +9659,16 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Disowns = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogSum", wireType)
+			}
+			m.LogSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
