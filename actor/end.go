@@ -22,8 +22,18 @@ import (
 // as long as they would have been kept anyway.
 func (t *Turn[S]) End() { t.ends = true }
 
+// Erase is [Turn.End] for data that must not be kept. It also takes the bodies and replies of all the actor's
+// turns, this one included, out of every answer and then off the disks, and drops the mail that is parked for it.
+//
+// The turn's reply and messages still go out, and its calls and those that are pending are still made.
+// But no sequel runs, since it would find no state, and bring some back.
+// The actor's key, position and ids stay, so a repeated message is not applied again.
+//
+// Like any effect, it is dropped if the turn refuses its message.
+func (t *Turn[S]) Erase() { t.ends, t.erases = true, true }
+
 // ending is the output of a turn that has ended its actor.
 func (e *effects) ending() app.Output {
-	sequels := slices.DeleteFunc(e.timers, func(t app.Timer) bool { return app.ExchangeOf(t.Name) == "" })
-	return app.Output{Ends: true, Sends: e.sends, Timers: sequels}
+	sequels := slices.DeleteFunc(e.timers, func(t app.Timer) bool { return app.ExchangeOf(t.Name) == "" || e.erases && t.Call == nil })
+	return app.Output{Ends: true, Erases: e.erases, Sends: e.sends, Timers: sequels}
 }

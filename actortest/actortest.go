@@ -66,6 +66,7 @@ type Turn struct {
 	From    string // "type/key" if an actor sent it, or "service/name"
 	Timer   string // the timer's name, if one sent it
 	Refusal error  // nil if it was applied
+	Erased  bool   // and so without its body, or the reason for a refusal
 }
 
 // History returns an actor's turns, oldest first.

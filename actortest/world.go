@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -179,6 +180,9 @@ func (w *World) deliver(a alarm) {
 	if a.call != nil {
 		w.attempt(a)
 		return
+	} else if a.message == api.EraseMessage {
+		w.commit(a, app.Output{}, ErrSkipped)
+		return
 	}
 	if a.answers() && !w.claim(&a.delivery) {
 		return
@@ -270,7 +274,7 @@ func (w *World) commit(d alarm, out app.Output, refusal error) {
 	}
 	var body bytes.Buffer
 	_ = json.Compact(&body, app.Unstamped(d.body)) // as a node's history shows it
-	turn := Turn{Time: w.now, Message: d.message, Body: body.String(), From: d.from, Refusal: refusal}
+	turn := Turn{Time: w.now, Message: d.message, Body: body.String(), From: d.from, Refusal: refusal, Erased: d.message == api.EraseMessage}
 	if d.exchange == "" {
 		turn.Timer = d.timer
 	} else if d.from == "" {
@@ -279,7 +283,9 @@ func (w *World) commit(d alarm, out app.Output, refusal error) {
 	a.history = append(a.history, turn)
 	w.actors[d.to] = a
 	w.conclude(d, &out, refusal)
-	w.release(d.to, out)
+	if w.release(d.to, out); out.Erases {
+		w.erase(d.to)
+	}
 }
 
 // release queues a turn's mail, and sets or cancels its timers.

@@ -69,6 +69,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.historyCommand(),
 		c.watchCommand(),
 		c.feedCommand(),
+		c.eraseCommand(),
 		c.listCommand(),
 		c.placementCommand(),
 		c.parkedCommand(),

@@ -59,7 +59,7 @@ func (c *cli) addTokenCommand() *cobra.Command {
 			return c.print(map[string]string{"name": grant.Name, "token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
 		},
 	}
-	cmd.Flags().StringSliceVar(&roles, "role", nil, "read, send, both with a comma, or admin")
+	cmd.Flags().StringSliceVar(&roles, "role", nil, "read, send, erase, several with commas, or admin")
 	cmd.Flags().StringSliceVar(&types, "type", nil, "the only actor types that it may reach (default: all)")
 	cmd.Flags().DurationVar(&life, "expires-in", 0, "how long it lasts (default: until revoked)")
 	_ = cmd.MarkFlagRequired("role")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	readers              // of every type, since the answer may speak of any actor
 	typeReaders          // of the type in the path
 	senders              // of some type; checkAddress looks at each send's
+	erasers              // of the type in the path
 	anyToken             // what a client needs to find its way
 	anyone               // what gives nothing away
 )
@@ -65,10 +67,12 @@ func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 	case x.grant == nil:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 		return errUnauthenticated
-	case a == anyToken:
+	case a == anyToken, a == senders && x.grant.Has(api.RoleErase): // see [exchange.needRoleFor]
 		return nil
 	case a == senders:
 		return x.needRole(api.RoleSend)
+	case a == erasers:
+		return cmp.Or(x.needRole(api.RoleErase), x.needType(x.actor.Type))
 	case a == typeReaders:
 		if err := x.needRole(api.RoleRead); err != nil {
 			return err

@@ -28,7 +28,7 @@ func (grants) Grant(token string) *api.Grant {
 	if limited {
 		g.Types = []string{typ}
 	}
-	if !g.Has(api.RoleRead) && !g.Has(api.RoleSend) {
+	if !g.Has(api.RoleRead) && !g.Has(api.RoleSend) && !g.Has(api.RoleErase) {
 		return nil
 	}
 	return g

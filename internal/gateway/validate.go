@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -63,6 +64,7 @@ func (g *Gateway) checkAddress(a ident.Actor, message string) *api.Error {
 		return err
 	}
 	switch handler := typ.Handlers[message]; {
+	case handler == nil && message == api.EraseMessage:
 	case handler == nil:
 		return api.Errorf(api.CodeUnknownMessage, "%s has no message %.64q; clients may send %q", typ.Name, message, openMessages(typ))
 	case !handler.Open:
@@ -73,7 +75,7 @@ func (g *Gateway) checkAddress(a ident.Actor, message string) *api.Error {
 
 // checkEnvelope checks all of a send but its body.
 func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
-	if err := x.needType(s.Type); err != nil {
+	if err := cmp.Or(x.needRoleFor(s.Message), x.needType(s.Type)); err != nil {
 		return err
 	}
 	switch s.Rejection = g.checkAddress(s.Actor(), s.Message); {

@@ -33,7 +33,15 @@ func TestBugFailingCallsRewriteTheirRequests(t *testing.T) {
 				w.t.Error("the sequel has lost its body")
 			}
 		},
-		"an erasure": func(w world, a *journal.Actor, _ *pb.Timer) { w.Must(a.Erase(w.t.Context())) },
+		"an erasure": func(w world, a *journal.Actor, _ *pb.Timer) {
+			w.Must(<-w.begin(a, erasing()))
+			call, _ := a.Timer(name)
+			if !bytes.Equal(call.GetRequest(), request) || call.Body != nil {
+				w.t.Fatal("the call must keep its request, and not its sequel")
+			}
+			call.Request, call.Result = nil, &pb.Result{Ending: uint32(app.Replied)}
+			w.Must(<-w.append(a.PrepareAside(journal.Reschedule(name, call))))
+		},
 	} {
 		t.Run(ending, func(t *testing.T) {
 			inWorld(t, 1, func(t *testing.T, w world) {

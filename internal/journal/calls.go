@@ -218,6 +218,9 @@ func (c *turnCalls) cancel(name string, named *namedCall) error {
 }
 
 func (c *turnCalls) write(name string, old, row *pb.Timer) error {
+	if c.t.Output.Erases {
+		dropSequel(row)
+	}
 	c.t.Calls = append(c.t.Calls, ListingsOf(row)...)
 	return c.d.replaceTimer(name, old, row)
 }

@@ -1,15 +1,12 @@
 package journal
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"maps"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/base/codec"
-	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -17,268 +14,150 @@ import (
 
 // An actor is erased in three stages, since it may have more turns than one entry could rewrite.
 //
-//  1. One aside deletes its state, collections and timers, and writes a row of kindErasure with
-//     its position. From then on readers redact the turns and receipts up to that position.
+//  1. One turn deletes its state, collections, timers and parked mail, and writes a row of kindErasure with its
+//     own position. From then on readers redact the turns, receipts and refusals up to that position.
 //  2. Whoever hosts the shard has those rows themselves redacted, a few in each entry, and
 //     then the row of kindErasure deleted. A new host finds that row, and begins again.
 //  3. With that last entry each replica asks its disk to purge the actor's spans, since
 //     the store keeps a replaced row until it happens to compact it.
 //
+// As a turn, an erasure has a place in the feed and among a watcher's turns, and a receipt that keeps a retry from erasing later ones.
+//
 // A reader must look for the erasure before it reads the turns. If it finds none, either there
 // was none as the read began, or the rows that it goes on to read are redacted already.
-
-// One entry of an erasure takes only so many rows, or bytes in them, since the shard's turns wait meanwhile.
-const eraseRows, eraseBytes = 256, 4 << 20
-
-// Erase removes the actor's state, collections and timers, and the bodies, replies and reasons of
-// its past turns, from every answer. Its position, its ids and the mail that it has sent all stay.
 //
-// It returns once that is committed. After an error, the Actor must not be used again. Some
-// of its timers may then be gone, and the erasure may or may not have taken place.
-func (a *Actor) Erase(ctx context.Context) error {
-	if a.s.commit(ctx, func(*pb.Entry) {}) == nil { // so that the disk has all of the actor's rows
-		return ErrEnded
+// A pending call goes on, since its service may have acted. But its sequel was written for a state that is gone, and would bring
+// some of that back. So the sequel becomes [api.EraseMessage], whose turn is skipped, and has the call's request purged.
+
+// erase adds the first stage to a turn, if it is due. It comes before all else that the turn writes, which may replace its rows.
+func (d *Draft) erase(t *Turn) error {
+	upTo := uint64(t.Position)
+	var err error
+	switch {
+	case t.Output.Erases:
+		var all bool
+		if all, err = d.dropPending(); !all {
+			d.size += limits.Change // for the rest, so that the turn is too large
+		}
+	case t.Record.Message == api.EraseMessage: // a call has ended, and the turns since its actor's erasure stay
+		upTo, err = d.actor.erasedUpTo()
+	default:
+		return nil
 	}
-	for done := false; !done; {
-		draft, err := a.PrepareAside(func(d *Draft) (err error) {
-			done, err = d.erase()
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		saved := make(chan error, 1)
-		draft.Append(func(err error) {
-			saved <- err
-			wake.Up(a.s.erased)
-		})
-		select {
-		case err = <-saved:
-		case <-ctx.Done():
-			err = ErrEnded
-		}
-		if err != nil {
-			return err
-		}
-	}
-	a.erased = &pb.Erasure{Position: uint64(a.position)}
-	return nil
+	d.put(kindErasure, "", &pb.Erasure{Position: upTo})
+	d.erases, d.actor.erased = true, nil
+	return err
 }
 
-// erase takes a step. The state goes only in the last, so no timer fires on an empty one.
-func (d *Draft) erase() (done bool, err error) {
-	a := d.actor
-	timers, refusals, err := a.listedRows()
-	if err != nil {
-		return false, err
+// history is the turn's row in the history.
+func (d *Draft) history(t *Turn) []byte {
+	r := t.Record
+	if d.erases {
+		r = proto.CloneOf(r)
+		redactRecord(r)
+		r.Erases = t.Output.Erases
 	}
-	for _, name := range timers {
-		if _, err := d.cancelTimer(name); err != nil {
+	return forHistory(r)
+}
+
+// afterErasure returns done, with what an erasure's commit must first set off.
+func (s *Session) afterErasure(done func(error)) func(error) {
+	return func(err error) {
+		s.tail.clear()
+		wake.Up(s.erased)
+		done(err)
+	}
+}
+
+// DropSomePending makes way for the erasure of an actor that has more timers, calls and parked mail than one turn can change.
+func DropSomePending(d *Draft) error {
+	_, err := d.dropPending()
+	return err
+}
+
+// dropPending deletes timers and parked mail, and the sequels of calls. It writes about as much as a handler may, and reports whether that was all.
+func (d *Draft) dropPending() (all bool, err error) {
+	const rowBytes = 64
+	budget := limits.Output
+	for _, rows := range []struct {
+		kind kind
+		drop func(name string) (wrote int, err error)
+	}{{kindParked, d.dropParked}, {kindTimer, d.dropTimer}} {
+		names, err := d.actor.namesOf(rows.kind)
+		if err != nil {
 			return false, err
 		}
-	}
-	for _, key := range refusals {
-		d.write(kindRefused, key[sliceKeyLen:sliceKeyLen+4], be64(lastNumber(key)), nil, true)
-	}
-	if len(timers) == eraseRows || len(refusals) == eraseRows {
-		return false, nil
-	}
-	d.turn.KeepsState, d.state = false, app.State{}
-	d.put(kindErasure, "", &pb.Erasure{Position: uint64(a.position)})
-	return true, errors.Join(d.changeItems(&app.Output{Ends: true}), d.setIndexed(nil))
-}
-
-// listedRows finds some of the actor's timers and refusals, which no span of its own holds all of.
-func (a *Actor) listedRows() (timers []string, refusals [][]byte, err error) {
-	own := a.all(kindTimer)
-	timersErr := a.s.walk(own, func(it *disk.Iterator) error {
-		for ok := it.First(); ok && len(timers) < eraseRows; ok = it.Next() {
-			timers = append(timers, string(it.Key()[len(own.Start):]))
-		}
-		return nil
-	})
-	refusalsErr := a.s.walk(sliceSpan(kindRefused, a.slice), func(it *disk.Iterator) error {
-		for ok := it.First(); ok && len(refusals) < eraseRows; ok = it.Next() {
-			if address, _, _ := cutText(it.Key()[min(sliceKeyLen+4, len(it.Key())):]); address == a.address {
-				refusals = append(refusals, bytes.Clone(it.Key()))
+		for _, name := range names {
+			if budget < 0 {
+				return false, nil
+			} else if wrote, err := rows.drop(name); err != nil {
+				return false, err
+			} else if wrote > 0 {
+				budget -= wrote + rowBytes
 			}
 		}
-		return nil
-	})
-	return timers, refusals, a.s.checked(errors.Join(timersErr, refusalsErr))
-}
-
-// erasedUpTo is the position up to which the actor's receipts may have replies that must not be shown.
-func (a *Actor) erasedUpTo() (uint64, error) {
-	if a.erased == nil {
-		erased := new(pb.Erasure)
-		if _, err := a.lookup(kindErasure, "", erased); err != nil {
-			return 0, err
-		}
-		a.erased = erased
 	}
-	return a.erased.Position, nil
+	return true, nil
 }
 
-// erasures lists the unfinished ones in some slices, by address.
-func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
-	found := map[string]ident.Position{}
-	return found, walk(s.DB, span(kindErasure, r), func(it *disk.Iterator) error {
+// namesOf lists the rows of a kind that the actor may have.
+func (a *Actor) namesOf(k kind) ([]string, error) {
+	rows := a.all(k)
+	names := a.s.unsavedNames(rows.Start) // first, since they leave it only for the disk
+	err := a.s.walk(rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
-			var e pb.Erasure
-			if err := current(it, &e); err != nil {
-				return err
-			}
-			actor, _, whole := cutActor(it.Key()[sliceKeyLen:])
-			if !whole {
-				return malformed(it.Key())
-			}
-			found[actor.String()] = ident.Position(e.Position)
+			names = append(names, string(it.Key()[len(rows.Start):]))
 		}
 		return nil
 	})
+	slices.Sort(names)
+	return slices.Compact(names), a.s.checked(err)
 }
 
-// redactRecord takes out of a turn what its actor was told, and what it said.
-func redactRecord(r *pb.Record) {
-	r.Body, r.Reason, r.Root, r.Way, r.Erased = nil, "", nil, 0, true
-	if r.Result != nil {
-		r.Result.Data = nil
+// dropParked consumes parked mail, so that its sender does not deliver it again. Of a timer it empties only the copy.
+func (d *Draft) dropParked(name string) (wrote int, err error) {
+	p := new(pb.Stuck)
+	if found, err := d.actor.readParked(name, p); !found || err != nil || p.Record.GetErased() {
+		return 0, err
+	}
+	r := p.Record
+	if r.From != "" {
+		return len(name) + len(r.From), d.receive(Piece{Number: p.Number, Cause: p.Cause, Record: r, Scope: p.Scope}, 0, true)
+	}
+	if redactRecord(r); p.Crash != "" {
+		p.Crash = "erased"
+	}
+	r.Message = api.EraseMessage
+	d.put(kindParked, name, p)
+	return len(name) + p.SizeVT(), nil
+}
+
+func (d *Draft) dropTimer(name string) (wrote int, err error) {
+	old, err := d.actor.Timer(name)
+	if old == nil || old.Message == api.EraseMessage {
+		return 0, err
+	} else if old.Service == "" {
+		_, err = d.cancelTimer(name)
+		return len(name), err
+	}
+	call := proto.CloneOf(old)
+	if dropSequel(call); call.BulkApart {
+		d.putBulk(name, call)
+	}
+	return len(name) + len(call.Request), d.replaceTimer(name, old, call)
+}
+
+// dropSequel leaves of a call only what its service must still be sent.
+func dropSequel(call *pb.Timer) {
+	call.Message, call.Body = api.EraseMessage, nil
+	if call.Result != nil {
+		call.Parked = false // its sequel was, and now needs no handler
 	}
 }
 
-// redact returns the new value for a row of history or a receipt, or nil if it is to stay as it is.
-func redact(key, value []byte, upTo uint64) ([]byte, error) {
-	if historyRing.has(kind(key[0])) {
-		var r pb.Record
-		if err := decode(key, value, &r); err != nil || r.Erased || lastNumber(key) > upTo {
-			return nil, err
-		}
-		redactRecord(&r)
-		return codec.Encode(&r), nil
-	}
-	var r pb.Receipt
-	if err := decode(key, value, &r); err != nil || len(r.Reply) == 0 || r.Position > upTo {
-		return nil, err
-	}
-	r.Reply = nil
-	return codec.Encode(&r), nil
-}
-
-// redactedKinds have the rows that an erasure rewrites.
-var redactedKinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k != kindReceipt && k < kindHistory })
-
-// finishErasures is the second stage. It fails only if the session is over.
-func (s *Session) finishErasures() error {
-	if err := s.checked(nil); err != nil {
-		return err
-	}
-	pending, err := s.erasures(s.desc.Range)
-	if err := s.checked(err); err != nil {
-		return err
-	}
-	for _, address := range slices.Sorted(maps.Keys(pending)) {
-		actor, _ := ident.ParseActor(address)
-		if err := s.finishErasure(ownerOf(actor), uint64(pending[address])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Session) finishErasure(o owner, upTo uint64) error {
-	commit := func(r *pb.Redaction) error {
-		r.Actor, r.Position = o.address, upTo
-		saved := make(chan *pb.Meta, 1)
-		s.enqueue(func(b *batch) (size int) {
-			b.entry.Redaction, b.awaited = r, append(b.awaited, saved)
-			return sizeInEntry(r.SizeVT())
-		})
-		if s.await(s.ctx, saved) == nil {
-			return ErrEnded
-		}
-		return nil
-	}
-	for _, k := range redactedKinds {
-		for rest := o.all(k); rest.Start != nil; s.Queue.Yield() { // each step is background work
-			keys, err := s.unredacted(&rest, upTo)
-			if err == nil && len(keys) > 0 {
-				err = commit(&pb.Redaction{Keys: keys})
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return commit(&pb.Redaction{Last: true})
-}
-
-// unredacted looks at the first rows of a span, and lists those that need redacting.
-// It moves the span's start past them, or makes it nil if there are no more.
-func (s *Session) unredacted(rest *disk.Span, upTo uint64) (keys [][]byte, err error) {
-	var next []byte
-	err = s.walk(*rest, func(it *disk.Iterator) error {
-		for ok, rows, size := it.First(), 0, 0; ok; ok, rows = it.Next(), rows+1 {
-			if rows == eraseRows || size >= eraseBytes {
-				next = bytes.Clone(it.Key())
-				break
-			}
-			value, err := it.Value()
-			if err != nil {
-				return err
-			}
-			size += len(value)
-			if redacted, err := redact(it.Key(), value, upTo); err != nil {
-				return err
-			} else if redacted != nil {
-				keys = append(keys, bytes.Clone(it.Key()))
-			}
-		}
-		return nil
-	})
-	rest.Start = next
-	return keys, s.checked(err)
-}
-
-// redaction applies a step of the second stage, unless a later erasure has taken that one's place.
-func (a *appender) redaction(r *pb.Redaction) error {
-	o, ok := a.owner(r.Actor)
-	if !ok {
-		return nil
-	}
-	var pending pb.Erasure
-	if found, err := get(a.Read, o.key(kindErasure, nil, nil), &pending); !found || err != nil || pending.Position != r.Position {
-		return err
-	}
-	for _, key := range r.Keys {
-		if len(key) == 0 || !slices.Contains(redactedKinds, kind(key[0])) || !o.all(kind(key[0])).Contains(key) {
-			continue
-		}
-		if err := a.redactRow(key, r.Position); err != nil {
-			return err
-		}
-	}
-	if r.Last {
-		a.delete(o, kindErasure, nil, nil)
-		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindSent, kindTimer, kindParked, kindItem}) {
-			a.Purge(o.all(k))
-		}
-		a.Purge(sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice), sliceSpan(kindIndex, o.slice)) // these are not in the order of actors
-	}
-	return nil
-}
-
-func (a *appender) redactRow(key []byte, upTo uint64) error {
-	value, closer, err := a.Read.Get(key)
-	if errors.Is(err, disk.ErrNotFound) {
-		return nil // it has expired since the host saw it
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	redacted, err := redact(key, value, upTo)
-	if redacted != nil {
-		a.Write.Set(key, redacted)
-	}
-	return err
+// clear is for an erasure, since the tail has turns as they were appended.
+func (t *feedTail) clear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.drop(len(t.runs))
 }

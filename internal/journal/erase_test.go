@@ -26,6 +26,10 @@ func secret(of string) []byte {
 	return sum[:]
 }
 
+func erasing() *journal.Turn {
+	return &journal.Turn{KeepID: true, Record: &pb.Record{Id: "erase", Body: secret("body")}, Output: app.Output{Ends: true, Erases: true, Reply: secret("reply")}}
+}
+
 var secrets = []string{"state", "body", "reply", "kept reply", "result", "timer", "item", "reason"}
 
 const confidedTurns = 300 // and as many timers and refusals: more than one step of an erasure takes
@@ -151,7 +155,7 @@ func TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns(t *testing.T) {
 		a := w.activate(s, box)
 		_, err := a.Receipt("1")
 		w.Must(err)
-		w.Must(a.Erase(t.Context()))
+		w.Must(<-w.begin(a, erasing()))
 		if r, err := a.Receipt("1"); r == nil || r.Reply != nil {
 			t.Errorf("the activation that erased it has the receipt %v, %v", r, err)
 		}
@@ -162,7 +166,7 @@ func TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns(t *testing.T) {
 		w.Await("the rows to be redacted", func() bool { return w.secretsInRows(n) == nil })
 		time.Sleep(time.Second)
 		w.wantErased(s)
-		past, err := s.History(t.Context(), box, 2*confidedTurns+1, 10)
+		past, err := s.History(t.Context(), box, 2*confidedTurns+2, 10)
 		w.Must(err)
 		if r, err := w.activate(s, box).Receipt("later"); err != nil || string(r.Reply) != "new" || len(past) != 1 || string(past[0].Body) != "new" {
 			t.Errorf("the turn after the erasure is %v, with the receipt %v, %v", past, r, err)
@@ -198,7 +202,15 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 			w.Must(err)
 			a, acknowledged := w.activate(s, box), make(chan bool, 1)
 			go s.Maintain()
-			go func() { acknowledged <- a.Erase(s.Context()) == nil }()
+			saved, ended := w.begin(a, erasing()), s.Context().Done()
+			go func() {
+				select {
+				case err := <-saved:
+					acknowledged <- err == nil
+				case <-ended:
+					acknowledged <- false
+				}
+			}()
 			select {
 			case <-log.blown:
 			case <-time.After(time.Second):
@@ -216,7 +228,7 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 				if _, state, err := s.Read(t.Context(), box); err != nil || state.Data == nil {
 					t.Fatalf("after %d steps the state is gone before the rest: %v", steps, err)
 				}
-				w.Must(w.activate(s, box).Erase(t.Context()))
+				w.Must(<-w.begin(w.activate(s, box), erasing()))
 			}
 			w.wantErased(s)
 			go s.Maintain()
@@ -238,7 +250,7 @@ func TestErasureTakesLargeRepliesAFewAtATime(t *testing.T) {
 		for i := range ids {
 			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
 		}
-		w.Must(a.Erase(t.Context()))
+		w.Must(<-w.begin(a, erasing()))
 		log.slow.Store(true)
 		go s.Maintain()
 		before := ids
@@ -287,7 +299,7 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 
 		s, _ = w.feedingHost(host, week)
 		go s.Maintain()
-		w.Must(w.activate(s, box).Erase(t.Context()))
+		w.Must(<-w.begin(w.activate(s, box), erasing()))
 		time.Sleep(10 * time.Second)
 		unlucky.Crash()
 		unlucky.Restart()
@@ -324,7 +336,7 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 					w.Nodes[2].Restart()
 				}
 				go s.Maintain()
-				w.Must(w.activate(s, actor).Erase(t.Context()))
+				w.Must(<-w.begin(w.activate(s, actor), erasing()))
 				if story == "with a replica away" { // for which the others keep their logs beyond the purge of their rows
 					time.Sleep(disk.PurgeEvery + time.Minute)
 					w.Nodes[2].Restart()

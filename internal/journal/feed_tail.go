@@ -61,11 +61,9 @@ func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
 	if len(v.Meta.Feeds) == 0 {
 		return
 	}
-	fed, erases := 0, false
+	fed := 0
 	for _, turn := range e.Turns {
-		if turn.Aside {
-			erases = erases || slices.ContainsFunc(turn.Writes, func(w *pb.Write) bool { return kind(w.Kind) == kindErasure })
-		} else if turn.Feed {
+		if turn.Feed {
 			fed++
 		}
 	}
@@ -75,7 +73,7 @@ func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
 		close(t.grown)
 		t.grown = nil
 	}
-	if erases || len(v.Turns) > 0 || budget == nil || time.Since(t.wanted) > tailLife {
+	if len(v.Turns) > 0 || budget == nil || time.Since(t.wanted) > tailLife {
 		t.drop(len(t.runs))
 	} else if fed > 0 {
 		t.add(newFeedRun(e, v.Meta.Fed+1-uint64(fed), fed), budget())

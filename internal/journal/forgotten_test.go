@@ -41,7 +41,7 @@ func TestErasedMailCannotBeTraced(t *testing.T) {
 					if number%2 == 1 {
 						w.Must(<-w.append(a.PrepareAside(journal.Drop(journal.Piece{Number: number, Record: &pb.Record{From: box.String()}}, false))))
 					} else if w.Must(<-w.begin(a, charge(number))); number == 2 {
-						w.Must(a.Erase(t.Context()))
+						w.Must(<-w.begin(a, erasing()))
 					}
 				}
 				if redacted {

@@ -122,7 +122,7 @@ func TestErasureRedactsInheritedIdsAndKeepsThem(t *testing.T) {
 		w.bequeath(box)
 		s, _ := w.host(w.Nodes[0], sevenEras)
 		go s.Maintain()
-		w.Must(w.activate(s, box).Erase(t.Context()))
+		w.Must(<-w.begin(w.activate(s, box), erasing()))
 		w.wantInherited(s, box)
 		if left := w.secretsInRows(w.Nodes[0]); len(left) > 0 {
 			t.Errorf("the rows still have %v", left)

@@ -37,8 +37,12 @@ func (s *Session) ReadList(ctx context.Context, l List, from Cursor, limit int) 
 func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	actorAt := sliceKeyLen
+	var erased map[string]ident.Position
 	if l == RefusedList {
 		actorAt += 4 // the era
+		if erased, err = s.erasures(s.desc.Range); err != nil {
+			return nil, nil, s.checked(err)
+		}
 	}
 	err = walk(s.DB, span(kind(l), s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.SeekGE(append([]byte{byte(l)}, from...)); ok; ok = it.Next() {
@@ -52,6 +56,8 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 				return err
 			} else if !whole || item.Record == nil {
 				return malformed(it.Key())
+			} else if upTo, is := erased[actor.String()]; is && item.Number <= uint64(upTo) {
+				continue
 			}
 			item.Record.Body, item.Record.Result, item.Crash = nil, nil, ""
 			page = append(page, item)

@@ -82,8 +82,8 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "erasure empties the feed's tail",
-		file: "internal/journal/feed_tail.go",
-		find: `if erases ||`, put: `if !BROKEN && erases ||`,
+		file: "internal/journal",
+		find: `s.tail.clear()`, put: `if !BROKEN { s.tail.clear() }`,
 		test:   "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
 		unseen: noRoute,
 	},

@@ -72,6 +72,16 @@ export class Actor<T extends ActorType = ActorType> {
   }
 
   /**
+   * Takes the state, collections and timers, and the bodies and replies of all turns, out of every answer.
+   *
+   * The token needs the role "erase". An erasure is a message, and is ordered and fails as in {@link send}.
+   * It counts once for its `id`, so to repeat it does not erase the turns that have come since.
+   */
+  erase(options: SendOptions = {}): Promise<Ack> {
+    return (this as Actor).send("$erase", {}, options);
+  }
+
+  /**
    * Gives up a message whose send ended in {@link Unknown}, and lets the actor's later messages go. It is still applied
    * at most once, but if a delayed copy is applied after all, that may be after them.
    *

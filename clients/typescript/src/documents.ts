@@ -35,5 +35,9 @@ export interface Turn {
   from?: string;
   timer?: string;
   exchange?: string;
+  /** Its body is gone. */
+  erased?: boolean;
+  /** It has erased itself, and all turns before it. */
+  erases?: boolean;
   result?: { outcome: "replied" | "refused" | "timed_out" | "unanswered"; reply?: unknown; reason?: string; may_have_acted?: boolean };
 }

@@ -15,6 +15,7 @@ type Role string
 const (
 	RoleRead  Role = "read"
 	RoleSend  Role = "send"
+	RoleErase Role = "erase"
 	RoleAdmin Role = "admin" // includes the others
 )
 

@@ -199,6 +199,9 @@ type Turn struct {
 	// or call that it is the sequel of. A call's id is its idempotency key.
 	Exchange string   `json:"exchange,omitempty"`
 	Result   *Resumed `json:"result,omitempty"` // of a sequel
+	// Erased says that the body, the reason and the result's data are gone. Erases marks the turn that did that, to itself and all before it.
+	Erased bool `json:"erased,omitempty"`
+	Erases bool `json:"erases,omitempty"`
 }
 
 // Resumed is what a sequel was given.

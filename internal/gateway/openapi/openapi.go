@@ -57,6 +57,7 @@ func (d *document) addActor(t *app.Type) {
 	path := "/v1/actors/" + t.Name + "/{key}"
 	state := carrying[api.State]("state", d.define(t.Name+".State", schemaOf(t.State)))
 	d.add("get", path, namingHost(operation(t, "Read", "Read the state, with every committed turn in it", state, "Timeout")))
+	d.add("delete", path, erasure(t))
 	d.add("get", path+"/history", operation(t, "History", "Read the turns, oldest first", ref("History"), "From", "Limit", "LastToken", "Timeout"))
 	d.add("get", path+"/placement", operation(t, "Placement", "Find the host and the replicas", ref("Placement")))
 	d.add("get", path+"/pending", operation(t, "Pending", "Read the first timers, and the first of the outbox", ref("Pending"), "Timeout"))

@@ -34,14 +34,16 @@ type digest = [sha256.Size]byte
 var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 func (t Token) check() error {
-	unknown := func(r api.Role) bool { return r != api.RoleRead && r != api.RoleSend && r != api.RoleAdmin }
+	unknown := func(r api.Role) bool {
+		return r != api.RoleRead && r != api.RoleSend && r != api.RoleErase && r != api.RoleAdmin
+	}
 	switch sum, err := hex.DecodeString(t.SHA256); {
 	case !tokenName.MatchString(t.Name):
 		return errors.New("a token's name is 1 to 63 letters, digits, dots, dashes or underscores")
 	case err != nil || len(sum) != sha256.Size:
 		return fmt.Errorf("token %s has no good sha256", t.Name)
 	case len(t.Roles) == 0 || slices.ContainsFunc(t.Roles, unknown):
-		return fmt.Errorf("token %s needs roles, from read, send and admin", t.Name)
+		return fmt.Errorf("token %s needs roles, from read, send, erase and admin", t.Name)
 	case t.Has(api.RoleAdmin) && len(t.Types) > 0:
 		return fmt.Errorf("token %s cannot be both an admin and limited to types, since an admin's work touches all of them", t.Name)
 	}

@@ -70,6 +70,14 @@ class Actor:
                 raise Unknown(id) from error
             raise
 
+    def erase(self, *, id: str | None = None, timeout: float | None = None) -> Ack:
+        """Take the state, collections and timers, and the bodies and replies of all turns, out of every answer.
+
+        The token needs the role "erase". An erasure is a message, and is ordered and fails as in `send`.
+        It counts once for its `id`, so to repeat it does not erase the turns that have come since.
+        """
+        return self.send("$erase", id=id, timeout=timeout)
+
     def forget(self, id: str, *, timeout: float | None = None) -> None:
         """Give up a message whose send raised Unknown, and let the actor's later messages go.
 

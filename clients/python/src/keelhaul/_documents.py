@@ -42,6 +42,8 @@ class Turn:
     timer: str | None = None
     exchange: str | None = None
     result: Any = None
+    erased: bool = False  # and so without its body
+    erases: bool = False  # itself, and all turns before it
 
 
 _D = TypeVar("_D", Ack, Snapshot, Turn)

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+)
+
+// erase serves DELETE /v1/actors/{type}/{key}. An erasure travels as a send, so it is ordered, retried and known again as one is.
+func (g *Gateway) erase(x *exchange) error {
+	s, err := g.parseErasure(x)
+	if err != nil {
+		return err
+	}
+	results := make([]api.Result, 1)
+	g.dispatch(x, []*api.Send{s}, nil, results)
+	if x.nameHost(results[0].Host); results[0].Err != nil {
+		return results[0].Err
+	}
+	x.write(http.StatusNoContent, nil)
+	return nil
+}
+
+func (g *Gateway) parseErasure(x *exchange) (*api.Send, *api.Error) {
+	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
+	if id == "" { // this node's own retries need one too
+		id = "erase-" + app.NewExchange(g.Env.Rand)
+	} else if !api.ValidID(id) {
+		idErr = invalid("an erasure's id (%s) is %s", api.HeaderID, api.IDRule)
+	}
+	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: api.EraseMessage, ID: id, Body: []byte("{}")}
+	if x.r.URL.RawQuery != "" || x.r.URL.ForceQuery { // it may be the rest of a key that was not escaped, and another actor would be erased
+		return nil, invalid("an erasure takes no query; a '?' in a key is written %%3F")
+	}
+	_, actorErr := g.checkActor(x.actor)
+	if err := cmp.Or(actorErr, idErr, setAfter(s, x.r.Header[api.HeaderAfter]), checkAfter(s), x.memory.grow(requestCost+sendCost)); err != nil {
+		return nil, err
+	}
+	return s, g.admit(x, len(s.Body))
+}
+
+// needRoleFor judges each send, since one batch may have messages and erasures.
+func (x *exchange) needRoleFor(message string) *api.Error {
+	if message == api.EraseMessage {
+		return x.needRole(api.RoleErase)
+	}
+	return x.needRole(api.RoleSend)
+}

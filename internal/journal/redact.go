@@ -1,0 +1,219 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// This is the second stage of an erasure, and what readers do until it has ended. See erase.go.
+
+// One entry takes only so many rows, or bytes in them, since the shard's turns wait meanwhile.
+const eraseRows, eraseBytes = 256, 4 << 20
+
+// erasedUpTo is the position up to which the actor's receipts may have replies that must not be shown.
+func (a *Actor) erasedUpTo() (uint64, error) {
+	if a.erased == nil {
+		erased := new(pb.Erasure)
+		if _, err := a.lookup(kindErasure, "", erased); err != nil {
+			return 0, err
+		}
+		a.erased = erased
+	}
+	return a.erased.Position, nil
+}
+
+// erasures lists the unfinished ones in some slices, by address.
+func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
+	found := map[string]ident.Position{}
+	return found, walk(s.DB, span(kindErasure, r), func(it *disk.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			var e pb.Erasure
+			if err := current(it, &e); err != nil {
+				return err
+			}
+			actor, _, whole := cutActor(it.Key()[sliceKeyLen:])
+			if !whole {
+				return malformed(it.Key())
+			}
+			found[actor.String()] = ident.Position(e.Position)
+		}
+		return nil
+	})
+}
+
+// redactRecord takes out of a turn what its actor was told, and what it said.
+func redactRecord(r *pb.Record) {
+	r.Body, r.Reason, r.Root, r.Way, r.Erased = nil, "", nil, 0, true
+	if r.Result != nil {
+		r.Result.Data = nil
+	}
+}
+
+// redact returns the new value for a row of history or a receipt, or nil if it is to stay as it is.
+func redact(key, value []byte, upTo uint64) ([]byte, error) {
+	if historyRing.has(kind(key[0])) {
+		var r pb.Record
+		if err := decode(key, value, &r); err != nil || r.Erased || lastNumber(key) > upTo {
+			return nil, err
+		}
+		redactRecord(&r)
+		return codec.Encode(&r), nil
+	}
+	var r pb.Receipt
+	if err := decode(key, value, &r); err != nil || len(r.Reply) == 0 || r.Position > upTo {
+		return nil, err
+	}
+	r.Reply = nil
+	return codec.Encode(&r), nil
+}
+
+// redactedKinds have the rows that an erasure rewrites.
+var redactedKinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k != kindReceipt && k < kindHistory })
+
+// finishErasures is the second stage. It fails only if the session is over.
+func (s *Session) finishErasures() error {
+	if err := s.checked(nil); err != nil {
+		return err
+	}
+	pending, err := s.erasures(s.desc.Range)
+	if err := s.checked(err); err != nil {
+		return err
+	}
+	for _, address := range slices.Sorted(maps.Keys(pending)) {
+		actor, _ := ident.ParseActor(address)
+		if err := s.finishErasure(ownerOf(actor), uint64(pending[address])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) finishErasure(o owner, upTo uint64) error {
+	commit := func(r *pb.Redaction) error {
+		r.Actor, r.Position = o.address, upTo
+		saved := make(chan *pb.Meta, 1)
+		s.enqueue(func(b *batch) (size int) {
+			b.entry.Redaction, b.awaited = r, append(b.awaited, saved)
+			return sizeInEntry(r.SizeVT())
+		})
+		if s.await(s.ctx, saved) == nil {
+			return ErrEnded
+		}
+		return nil
+	}
+	step := redactionStep{owner: o, upTo: upTo}
+	for _, rest := range o.redactedSpans() {
+		for rest.Start != nil {
+			if err := s.checked(s.walk(rest, func(it *disk.Iterator) (err error) {
+				rest.Start, err = step.gather(it)
+				return err
+			})); err != nil {
+				return err
+			} else if rest.Start == nil {
+				break
+			} else if len(step.keys) > 0 && commit(&pb.Redaction{Keys: step.keys}) != nil {
+				return ErrEnded
+			}
+			step = redactionStep{owner: o, upTo: upTo}
+			s.Queue.Yield() // each step is background work
+		}
+	}
+	s.Queue.Yield()
+	return commit(&pb.Redaction{Keys: step.keys, Last: true})
+}
+
+// redactedSpans have the rows that the second stage changes. The last has other actors' too.
+func (o owner) redactedSpans() (spans []disk.Span) {
+	for _, k := range redactedKinds {
+		spans = append(spans, o.all(k))
+	}
+	return append(spans, sliceSpan(kindRefused, o.slice))
+}
+
+// isRefusal reports whether a key is that of one of the actor's refusals, up to a position.
+func (o owner) isRefusal(key []byte, upTo uint64) bool {
+	address, _, _ := cutText(key[min(sliceKeyLen+4, len(key)):])
+	return sliceSpan(kindRefused, o.slice).Contains(key) && address == o.address && lastNumber(key) <= upTo
+}
+
+// A redactionStep gathers the rows that one entry is to change.
+type redactionStep struct {
+	owner
+	upTo        uint64
+	keys        [][]byte
+	rows, bytes int // that it has looked at
+}
+
+// gather returns the key at which the next step must go on, or nil if this one has seen all the rows.
+func (r *redactionStep) gather(it *disk.Iterator) (next []byte, err error) {
+	for ok := it.First(); ok; ok = it.Next() {
+		if r.rows == eraseRows || r.bytes >= eraseBytes {
+			return bytes.Clone(it.Key()), nil
+		}
+		value, err := it.Value()
+		r.rows, r.bytes = r.rows+1, r.bytes+len(value)
+		var redacted []byte
+		if err == nil && kind(it.Key()[0]) != kindRefused {
+			redacted, err = redact(it.Key(), value, r.upTo)
+		}
+		if err != nil {
+			return nil, err
+		} else if redacted != nil || r.isRefusal(it.Key(), r.upTo) {
+			r.keys = append(r.keys, bytes.Clone(it.Key()))
+		}
+	}
+	return nil, nil
+}
+
+// redaction applies a step of the second stage, unless a later erasure has taken that one's place.
+func (a *appender) redaction(r *pb.Redaction) error {
+	o, ok := a.owner(r.Actor)
+	if !ok {
+		return nil
+	}
+	var pending pb.Erasure
+	if found, err := get(a.Read, o.key(kindErasure, nil, nil), &pending); !found || err != nil || pending.Position != r.Position {
+		return err
+	}
+	for _, key := range r.Keys {
+		if o.isRefusal(key, r.Position) {
+			a.Write.Delete(key)
+		}
+		if len(key) == 0 || !slices.Contains(redactedKinds, kind(key[0])) || !o.all(kind(key[0])).Contains(key) {
+			continue
+		}
+		if err := a.redactRow(key, r.Position); err != nil {
+			return err
+		}
+	}
+	if r.Last {
+		a.delete(o, kindErasure, nil, nil)
+		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindSent, kindTimer, kindParked, kindItem}) {
+			a.Purge(o.all(k))
+		}
+		a.Purge(sliceSpan(kindDue, o.slice), sliceSpan(kindIndex, o.slice), sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice)) // these are not in the order of actors
+	}
+	return nil
+}
+
+func (a *appender) redactRow(key []byte, upTo uint64) error {
+	value, closer, err := a.Read.Get(key)
+	if errors.Is(err, disk.ErrNotFound) {
+		return nil // it has expired since the host saw it
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	redacted, err := redact(key, value, upTo)
+	if redacted != nil {
+		a.Write.Set(key, redacted)
+	}
+	return err
+}

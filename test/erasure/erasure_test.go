@@ -1,0 +1,167 @@
+package erasure_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+func TestErasedDataIsInNoAnswer(t *testing.T) {
+	for name, erase := range map[string]func(*registry){
+		"by the route": func(r *registry) { r.erase("") },
+		"by a handler": func(r *registry) { r.tell("last", tell{Confide: true, Call: true, Erase: true, Note: secret("body")}) },
+		"by a client":  func(r *registry) { r.Must(client.Erase(r.t.Context(), r.Client, "", actor.Key[person]("ann"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegistry(t, func(r *registry) {
+				r.confide()
+				if found := r.secretsInAnswers(); len(found) < 8 {
+					r.t.Fatalf("before the erasure, the answers show only %q", found)
+				}
+				erase(r)
+				if found := r.secretsInAnswers(); !slices.Equal(found, []string{"request"}) { // of the pending call
+					r.t.Errorf("the answers show %q", found)
+				}
+				r.closed.Store(false)
+				time.Sleep(3 * time.Minute)
+				if found := r.secretsInAnswers(); len(found) > 0 {
+					r.t.Errorf("once the calls have ended, the answers show %q", found)
+				}
+				history := r.want(http.StatusOK, http.MethodGet, ann+"/history", "", nil)
+				if calls := r.Nodes[0].Calls().Calls; len(calls) > 0 || strings.Count(history, `"behind"`) != 1 {
+					r.t.Errorf("the calls must end, and the mail behind the parked piece arrive: %v, %s", calls, history)
+				}
+			})
+		})
+	}
+}
+
+func TestErasedDataLeavesEveryFile(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.confide()
+		for _, n := range r.Nodes { // so that the rows are in the store's files too
+			r.Must(n.Stop())
+			n.Start()
+			time.Sleep(5 * time.Second)
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); len(found) != len(places)-1 { // no receipt has come
+				r.t.Fatalf("before the erasure, the search finds only %v", found)
+			}
+		}
+		r.erase("")
+		r.Nodes[1].PowerOff()
+		r.Nodes[1].Start()
+		time.Sleep(2 * time.Minute) // the first purge after a start, which the pending call outlasts
+		r.closed.Store(false)
+		time.Sleep(disk.PurgeEvery + 2*time.Minute)
+		for _, n := range r.Nodes {
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); len(found) > 0 {
+				r.t.Errorf("%s still has %v", n.Config.Name, found)
+			}
+		}
+		r.wantState(6, person{})
+	})
+}
+
+func TestRepeatedErasureSparesLaterTurns(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.tell("1", tell{Name: "Ann"})
+		r.erase("gdpr")
+		r.tell("2", tell{Name: "Anne"})
+		for _, n := range r.Nodes {
+			n.Kill()
+			n.Start()
+		}
+		time.Sleep(10 * time.Second)
+		r.erase("gdpr")
+		r.Must(client.Erase(r.t.Context(), r.Client, "gdpr", actor.Key[person]("ann")))
+		if again := r.tell("1", tell{Name: "Ann"}); !strings.Contains(again, `"duplicate":true`) || !strings.Contains(again, `"reply":null`) {
+			r.t.Errorf("an erased message is answered with %s", again)
+		}
+		r.want(http.StatusConflict, http.MethodDelete, ann, "2", nil)
+		r.want(http.StatusConflict, http.MethodPost, ann+"/tell", "gdpr", tell{})
+		r.wantState(3, person{Name: "Anne"})
+		r.erase("")
+		r.wantState(4, person{})
+	})
+}
+
+func TestPendingCallIsMadeAndItsSequelSkipped(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.closed.Store(true)
+		r.tell("1", tell{Call: true})
+		r.erase("")
+		r.tell("2", tell{Name: "Anne"})
+		r.closed.Store(false)
+		time.Sleep(time.Minute)
+		var requests []any
+		r.filed.Range(func(_, request any) bool { requests = append(requests, request); return true })
+		if len(requests) != 1 || requests[0] != secret("request") {
+			r.t.Errorf("the office has %v", requests)
+		}
+		r.wantState(4, person{Name: "Anne"})
+		turns := get[api.History](r, ann+"/history").Turns
+		if last := turns[3]; turns[2].Erased || last.Erases || last.Outcome != "skipped" || last.From != "service/office" || last.Result.Outcome != "replied" {
+			r.t.Errorf("the history is %+v", turns)
+		}
+	})
+}
+
+func TestErasureIsARecordInTheFeed(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		var page struct {
+			Cursor string
+			Turns  []api.FeedTurn
+		}
+		next := func() {
+			request := map[string]any{"types": []string{"person"}, "states": true, "cursor": page.Cursor, "wait_ms": 1000}
+			page.Turns = nil
+			r.Must(json.Unmarshal([]byte(r.want(http.StatusOK, http.MethodPost, "/v1/feed", "", request)), &page))
+		}
+		r.tell("1", tell{Name: "Ann"})
+		next()
+		r.erase("gdpr")
+		if next(); len(page.Turns) != 1 || !page.Turns[0].Erases || page.Turns[0].Position != 2 || !page.Turns[0].Ended {
+			r.t.Errorf("a reader that had the first turn goes on with %+v", page.Turns)
+		}
+	})
+}
+
+func TestBadErasuresEraseNothing(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.tell("1", tell{Name: "Ann"})
+		r.want(http.StatusUnprocessableEntity, http.MethodPost, ann+"/tell", "2", tell{Erase: true, Refuse: true})
+		r.want(http.StatusBadRequest, http.MethodDelete, ann+"?e", "", nil)
+		r.want(http.StatusBadRequest, http.MethodDelete, ann, strings.Repeat("x", 200), nil)
+		r.want(http.StatusBadRequest, http.MethodPost, ann+"/$erase", "3", tell{Name: "only the name"})
+		r.want(http.StatusNotFound, http.MethodDelete, "/v1/actors/parson/ann", "", nil)
+		for _, path := range []string{"/v1/actors/person", ann + "/", ann + "/history", ann + "/collections/notes"} {
+			r.want(http.StatusMethodNotAllowed, http.MethodDelete, path, "", nil)
+		}
+		r.wantState(2, person{Name: "Ann"})
+	})
+}
+
+func TestActorWithMoreTimersThanATurnCanCancelIsErased(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		for i := range 5 {
+			r.tell(fmt.Sprint(i), tell{Name: "Ann", Timers: 10_200, Note: fmt.Sprint(i)})
+		}
+		r.want(http.StatusServiceUnavailable, http.MethodDelete, ann, "gdpr", nil)
+		r.wantState(5, person{Name: "Ann"})
+		r.erase("gdpr")
+		if pending := r.want(http.StatusOK, http.MethodGet, ann+"/pending", "", nil); strings.Contains(pending, "xxx") {
+			r.t.Errorf("timers are left: %.200s", pending)
+		}
+		r.wantState(6, person{})
+	})
+}
