@@ -9,6 +9,7 @@ func (g *Gateway) Routes(actorType, message, collection string) []string {
 	all := []string{
 		rs.list.method + " " + actors,
 		rs.read.method + " " + actors + "/{key}",
+		rs.erase.method + " " + actors + "/{key}",
 		rs.send.method + " " + actors + "/{key}/" + message,
 		rs.items.method + " " + actors + "/{key}/collections/" + collection,
 	}

@@ -58,7 +58,7 @@ func TestProblems(t *testing.T) {
 		{"no route", "GET /v2", "", nil, 404, "not_found"},
 		{"bare slash in a key", "POST /v1/actors/shipment/a/b/payment", `{}`, withID, 404, "not_found"},
 		{"reading a message", "GET /v1/actors/shipment/box/payment", "", nil, 405, "method_not_allowed"},
-		{"deleting an actor", "DELETE /v1/actors/shipment/box", "", nil, 405, "method_not_allowed"},
+		{"replacing an actor", "PUT /v1/actors/shipment/box", "", nil, 405, "method_not_allowed"},
 		{"not ready", "GET /readyz", "", nil, 503, "minority"},
 		{"init of no nodes", "POST /v1/cluster/init", `{}`, nil, 400, "invalid"},
 		{"init misspelt", "POST /v1/cluster/init", `{"nodes":5,"replica":5}`, nil, 400, "invalid"},
