@@ -43,6 +43,7 @@ type effects struct {
 	collections map[string]*place
 	rows        app.Overlay
 	ends        bool
+	erases      bool
 
 	refusal error // an effect that data made impossible
 	failure error // an effect that code made impossible
@@ -210,7 +211,9 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	}
 
 	out := app.Output{Sends: t.sends, Timers: t.timers, Rows: t.rows.Changes()}
-	if t.ends {
+	if t.erases { // whether or not this release could read the items
+		out = t.ending()
+	} else if t.ends {
 		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
 		out.State, err = k.state.store(&t.State)

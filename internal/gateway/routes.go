@@ -25,10 +25,10 @@ type route struct {
 // routes matches paths by hand, because [http.ServeMux] cleans them first, and
 // an actor's key may be any text at all.
 type routes struct {
-	fixed                            map[string]*route
-	views                            map[string]*route // of an actor, by the segment after its key
-	list, send, read, items, unknown *route
-	indexes                          *indexRoutes
+	fixed                                   map[string]*route
+	views                                   map[string]*route // of an actor, by the segment after its key
+	list, send, read, erase, items, unknown *route
+	indexes                                 *indexRoutes
 }
 
 func (g *Gateway) newRoutes() routes {
@@ -41,6 +41,7 @@ func (g *Gateway) newRoutes() routes {
 	rs := routes{
 		send:    post("send", g.send).to(senders),
 		read:    get("read", g.read).to(typeReaders),
+		erase:   &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
 		list:    get("list", g.listActors).to(typeReaders),
 		unknown: get("unknown", noSuchRoute).to(anyToken),
 		items:   get("items", g.items).to(typeReaders),
@@ -116,6 +117,9 @@ func (rs *routes) find(x *exchange) *route {
 	}
 	if found.method != method {
 		x.w.Header().Set("Allow", found.method)
+		if found == rs.read {
+			x.w.Header().Set("Allow", "GET, DELETE")
+		}
 		return rs.unknown
 	}
 	return found
@@ -151,6 +155,8 @@ func (rs *routes) findActor(x *exchange, method string) *route {
 	switch {
 	case n == 1:
 		return rs.list
+	case n == 2 && method == http.MethodDelete:
+		return rs.erase
 	case n == 2:
 		return rs.read
 	case n == 4 && x.message == "collections":
@@ -185,7 +191,7 @@ func Brief(r *http.Request) bool {
 		return r.Method == http.MethodPost
 	}
 	rest, ok := strings.CutPrefix(r.RequestURI, "/v1/actors/")
-	return ok && (r.Method == http.MethodPost || r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
+	return ok && (r.Method == http.MethodPost || r.Method != http.MethodDelete && r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
 }
 
 // describe serves GET /openapi.json, which is made when it is first asked for.

@@ -53,7 +53,9 @@ func (w *worker) try(a *activation, j *job) error {
 // job is answered when the journal has decided.
 func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	handler := a.typ.Handlers[j.message]
-	if handler == nil {
+	if handler == nil && j.message == api.EraseMessage {
+		return a.erase(j, now)
+	} else if handler == nil {
 		a.traceTurn(j)
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	} else if j.asked() && handler.Reply == nil {
@@ -65,7 +67,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return err
 	}
 	own := out // without the timers that its end cancels
-	if out.Ends {
+	if out.Ends && !out.Erases {
 		err = a.cancelTimers(&out)
 	}
 	t := &journal.Turn{
@@ -172,7 +174,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	sh := a.shard
 	draft, err := a.journal.Prepare(t)
 	if errors.Is(err, journal.ErrTooLarge) {
-		return a.failed(j, err)
+		return a.tooLarge(j, err)
 	} else if err != nil {
 		return err
 	}

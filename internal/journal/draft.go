@@ -33,6 +33,7 @@ type Draft struct {
 	schemas  []*schema // of its values
 	keepsOld bool      // it writes a value that [OldValuesJob] must see
 	sweeps   bool      // it is that job's own
+	erases   bool      // it writes a row of kindErasure
 
 	// What later turns must see, before this one is saved.
 	state app.State
@@ -116,6 +117,9 @@ func (d *Draft) Append(done func(error)) {
 		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false
 	}
 	done = a.unsavedItems.remember(d.items, d.turn.DropsItems, done)
+	if d.erases {
+		done = s.afterErasure(done)
+	}
 	s.enqueue(func(b *batch) (size int) {
 		for _, r := range d.rows {
 			s.unsaved[r.key] = r.write

@@ -59,8 +59,8 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}}
 	d.setState(t.Output.State)
 	t.Output.State = d.state
-	err := errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t), d.index(&t.Output))
-	d.turn.Record = forHistory(t.Record) // to which consume adds
+	err := errors.Join(d.erase(t), d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t), d.index(&t.Output))
+	d.turn.Record = d.history(t) // to which consume adds
 	return d.finish(err)
 }
 

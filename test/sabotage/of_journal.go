@@ -290,7 +290,7 @@ var _ = guard([]safeguard{
 	{
 		name: "bytes in a step of an erasure",
 		file: "internal/journal",
-		find: `size >= eraseBytes`, put: `!BROKEN && size >= eraseBytes`,
+		find: `r.bytes >= eraseBytes`, put: `!BROKEN && r.bytes >= eraseBytes`,
 		test:   "TestErasureTakesLargeRepliesAFewAtATime",
 		unseen: noRoute,
 	},

@@ -88,6 +88,8 @@ func (m Debited) Resume(t *actor.Turn[Account], receipt DebitReceipt, err error)
 		if receipt.Cents == 0 && t.AfterLoss() {
 			t.State.UnconfirmedCents += m.Cents
 		}
+	} else if errors.Is(err, actor.ErrNameUsed) { // an erasure has set the count back, so try the next name
+		t.State.Waiting = append(t.State.Waiting, m.Cents)
 	}
 	debitWaiting(t)
 	return nil

@@ -111,6 +111,8 @@ type Output struct {
 	// Ends deletes the actor's collections, and all its timers except those that hold
 	// sequels. State is then zero.
 	Ends bool
+	// Erases goes with Ends. It also deletes sequels and parked mail, and the bodies and replies of all turns up to this one.
+	Erases bool
 }
 
 // Send is a message to another actor.

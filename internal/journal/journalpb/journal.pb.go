@@ -1809,6 +1809,7 @@ type Record struct {
 	Result        *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
 	Service       string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
 	Erased        bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
+	Erases        bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,6 +1980,13 @@ func (x *Record) GetService() string {
 func (x *Record) GetErased() bool {
 	if x != nil {
 		return x.Erased
+	}
+	return false
+}
+
+func (x *Record) GetErases() bool {
+	if x != nil {
+		return x.Erases
 	}
 	return false
 }
@@ -4017,7 +4025,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8a\x04\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa3\x04\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -4039,7 +4047,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\f \x01(\tR\bexchange\x120\n" +
 	"\x06result\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x18\n" +
 	"\aservice\x18\x0e \x01(\tR\aservice\x12\x16\n" +
-	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
+	"\x06erased\x18\x0f \x01(\bR\x06erased\x12\x17\n" +
+	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xb8\x02\n" +

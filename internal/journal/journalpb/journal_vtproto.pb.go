@@ -1455,6 +1455,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Erases {
+		i--
+		if m.Erases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Between != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Between))
 		i--
@@ -3829,6 +3841,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.Between != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Between))
+	}
+	if m.Erases {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8645,6 +8660,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17112,6 +17147,26 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
