@@ -19,9 +19,13 @@ type prompt struct {
 	see func(*api.Send)
 }
 
-func (p prompt) Send(s *api.Send, _ time.Time, done func(api.Result)) {
-	p.see(s)
-	done(api.Result{Ack: ack})
+func (p prompt) Send(sends []*api.Send, _ time.Time, done func(int, api.Result)) {
+	for i, s := range sends {
+		if s != nil {
+			p.see(s)
+			done(i, api.Result{Ack: ack})
+		}
+	}
 }
 
 const fee = `{"account":"acme-1234","cents":900,"note":"duty assessed at Rotterdam, entry 27NL0012345678, inspection waived"}`

@@ -15,8 +15,10 @@ type refusing struct {
 	code api.Code
 }
 
-func (r refusing) Send(_ *api.Send, _ time.Time, done func(api.Result)) {
-	done(api.Result{Err: api.Errorf(r.code, "scripted")})
+func (r refusing) Send(sends []*api.Send, _ time.Time, done func(int, api.Result)) {
+	for i := range sends {
+		done(i, api.Result{Err: api.Errorf(r.code, "scripted")})
+	}
 }
 
 func (r refusing) Read(_ ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {

@@ -37,33 +37,67 @@ func (g *Gateway) chainsOf(sends []*api.Send) *chains {
 	if !slices.ContainsFunc(sends, func(s *api.Send) bool { return s != nil && s.After != "" }) {
 		return nil
 	}
-	type name struct{ typ, key, id string }
-	c, nearest := &chains{entries: make([]chainEntry, len(sends))}, map[name]int{}
-	for i, s := range slices.Backward(sends) {
-		if s != nil && api.ValidID(s.ID) && checkAfter(s) == nil {
-			c.entries[i], nearest[name{s.Type, s.Key, s.ID}] = chainEntry{id: s.ID, after: s.AfterIDs()}, i
+	c := &chains{entries: make([]chainEntry, len(sends))}
+	// Most entries have one predecessor or none, and as many successors. These have room for that.
+	ids, places := make([]string, len(sends)), make([]int, 2*len(sends))
+	for i, s := range sends {
+		if s == nil || !api.ValidID(s.ID) || checkAfter(s) != nil {
+			continue
+		}
+		e := &c.entries[i]
+		if e.id, e.before, e.next = s.ID, places[2*i:2*i:2*i+1], places[2*i+1:2*i+1:2*i+2]; s.After != "" {
+			e.after = append(append(ids[i:i:i+1], s.After), s.MoreAfter...)
 		}
 	}
-	// An id that occurs twice means the last copy before the send, or failing that the first after it.
-	for i, s := range sends {
+	find, drawn := c.finder(sends), g.Env.Rand.Uint64()
+	for i := range sends {
 		e := &c.entries[i]
 		for _, id := range e.after {
-			k, found := nearest[name{s.Type, s.Key, id}]
-			if !found {
-				k = -1
-			} else {
+			k := find(i, id)
+			if k >= 0 {
 				p := &c.entries[k]
-				if p.next = append(p.next, i); len(p.after) > 0 && p.request == 0 {
-					p.request = g.Env.Rand.Uint64() | 1
+				if p.next = append(p.next, i); len(p.after) > 0 {
+					p.request = (drawn + 2*uint64(k)) | 1
 				}
 			}
 			e.before, c.bytes = append(e.before, k), c.bytes+nameCost(id)
 		}
-		if e.id != "" {
-			nearest[name{s.Type, s.Key, e.id}] = i
-		}
 	}
 	return c
+}
+
+// finder returns what says which entry the ith means by an id, or -1. An id that occurs twice means the last copy before
+// the send, or failing that the first after it. That is mostly the entry just before, so only the other ids are indexed.
+func (c *chains) finder(sends []*api.Send) func(i int, id string) int {
+	follows := func(i int, id string) bool {
+		return i > 0 && c.entries[i-1].id == id && sends[i-1].Actor() == sends[i].Actor()
+	}
+	sought := map[string]bool{}
+	for i := range sends {
+		for _, id := range c.entries[i].after {
+			if !follows(i, id) {
+				sought[id] = true
+			}
+		}
+	}
+	type name struct{ typ, key, id string }
+	copies := map[name][]int{}
+	for i, s := range sends {
+		if id := c.entries[i].id; sought[id] {
+			copies[name{s.Type, s.Key, id}] = append(copies[name{s.Type, s.Key, id}], i)
+		}
+	}
+	return func(i int, id string) int {
+		if follows(i, id) {
+			return i - 1
+		}
+		at := copies[name{sends[i].Type, sends[i].Key, id}]
+		if len(at) == 0 {
+			return -1
+		}
+		earlier, _ := slices.BinarySearch(at, i)
+		return at[max(earlier-1, 0)]
+	}
 }
 
 // nameCost is the memory that a predecessor's id takes, here and on its way to the host.
@@ -81,13 +115,13 @@ func (c *chains) mark(i int, s *api.Send) {
 	if c == nil {
 		return
 	}
-	s.Request = c.entries[i].request
+	s.Request = s.Attempt.Stamp(c.entries[i].request)
 	for n, k := range c.entries[i].before {
 		if k >= 0 && c.entries[k].request != 0 {
 			if s.AfterRequests == nil {
 				s.AfterRequests = make([]uint64, len(c.entries[i].before))
 			}
-			s.AfterRequests[n] = c.entries[k].request
+			s.AfterRequests[n] = s.Attempt.Stamp(c.entries[k].request)
 		}
 	}
 }
@@ -104,7 +138,7 @@ func (c *chains) widen(i int, s api.Send) (_ *api.Send, bytes int, _ *api.Error)
 		if n > 0 {
 			s.MoreAfter = append(s.MoreAfter, p.ID)
 		}
-		s.AfterRequests, bytes = append(s.AfterRequests, p.Request), bytes+nameCost(p.ID)
+		s.AfterRequests, bytes = append(s.AfterRequests, s.Attempt.Stamp(p.Request)), bytes+nameCost(p.ID)
 	}
 	return &s, bytes, nil
 }

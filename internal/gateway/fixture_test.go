@@ -44,7 +44,15 @@ func failure(key string) *api.Error {
 
 var ack = api.Ack{Position: 17, Token: 5, Reply: []byte(`{"events":3}`)}
 
-func (f *fake) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
+func (f *fake) Send(sends []*api.Send, deadline time.Time, done func(int, api.Result)) {
+	for i, s := range sends {
+		if s != nil {
+			f.send(s, deadline, func(r api.Result) { done(i, r) })
+		}
+	}
+}
+
+func (f *fake) send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	f.mu.Lock()
 	f.sends = append(f.sends, *s)
 	f.mu.Unlock()

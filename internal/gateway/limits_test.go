@@ -239,16 +239,3 @@ func TestGenerousLimitOfAHistoryKeepsNobodyOut(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
-
-func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
-	f := new(fake)
-	w := call(gateway.New(config(t, f)), "POST /v1/batch", `{"sends": [
-		{"type": "shipment", "key": "fail:overloaded", "message": "payment", "id": "1", "body": {}},
-		{"type": "shipment", "key": "fail:overloaded", "message": "payment", "id": "2", "after": "1", "body": {}},
-		{"type": "shipment", "key": "another", "message": "payment", "id": "2", "after": "1", "body": {}},
-		{"type": "shipment", "key": "fail:overloaded", "message": "payment", "id": "3", "after": "2", "body": {}}]}`)
-	got := decode[struct{ Results []struct{ Status int } }](t, w.Body).Results
-	if want := []struct{ Status int }{{429}, {429}, {200}, {429}}; !slices.Equal(got, want) || len(f.sends) != 2 {
-		t.Errorf("the results are %v, and %d sends were handed on", got, len(f.sends))
-	}
-}

@@ -87,24 +87,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	if f.missing == 0 {
 		return
 	}
-	for i, s := range sends {
-		if s == nil {
-			continue
-		}
-		// A successor shares its predecessor's refusal, or the host would hold it, and with it the
-		// response, until the time is up. Once it has been handed on, only the host can say "not applied".
-		if refusal := f.refusalOfPredecessor(sends, i); refusal != nil {
-			f.record(i, api.Result{Err: refusal})
-			continue
-		}
-		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
-		if s.Rejection != nil {
-			g.answerRetired(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
-			continue
-		}
-		order.mark(i, s)
-		g.Actors.Send(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
-	}
+	g.handOn(x, f, order, sends)
 
 	timer := time.NewTimer(time.Until(x.answer))
 	defer timer.Stop()
@@ -128,7 +111,33 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)
 	}
-	x.waited, x.shed = x.waited+atHosts, len(f.shed) > 0
+	x.waited, x.shed = x.waited+atHosts, f.shed
+}
+
+// handOn gives the sends their first try, in one batch unless some have less time.
+func (g *Gateway) handOn(x *exchange, f *flight, order *chains, sends []*api.Send) {
+	refused, waitUntil := x.memory.account.refused.Recent(), x.memory.waitUntil(x.work)
+	batch, hurried := slices.Clone(sends), []*api.Send(nil)
+	for i, s := range sends {
+		if s == nil {
+			continue
+		}
+		s.Caller, s.AfterRefusal = x.caller, s.After != "" && refused
+		if s.Rejection != nil {
+			batch[i] = nil
+			g.answerRetired(s, x.work, func(r api.Result) { f.record(i, r) })
+			continue
+		}
+		if order.mark(i, s); s.After != "" && waitUntil.Before(x.work) {
+			if hurried == nil {
+				hurried = make([]*api.Send, len(sends))
+			}
+			batch[i], hurried[i] = nil, s
+		}
+	}
+	if g.Actors.Send(batch, x.work, f.record); hurried != nil {
+		g.Actors.Send(hurried, waitUntil, f.record)
+	}
 }
 
 func attemptOf(x *exchange) (api.Attempt, *api.Error) {
@@ -149,7 +158,7 @@ func (g *Gateway) sendAgain(x *exchange, f *flight, order *chains, i int, s *api
 		f.record(i, api.Result{Err: err})
 		return
 	}
-	g.Actors.Send(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
+	g.Actors.Send([]*api.Send{s}, x.memory.waitUntil(x.work), func(_ int, r api.Result) { f.record(i, r) })
 }
 
 // flight gathers the results of one request's sends, and wakes its goroutine
@@ -162,24 +171,8 @@ type flight struct {
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
 	missing int
-	replies int   // the bytes of those in results
-	shed    []int // which of them were refused for overload
-}
-
-// refusalOfPredecessor is the 429, if any, that the send before the ith has had by now.
-func (f *flight) refusalOfPredecessor(sends []*api.Send, i int) *api.Error {
-	s := sends[i]
-	if s.After == "" {
-		return nil
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, k := range slices.Backward(f.shed) {
-		if p := sends[k]; p.Key == s.Key && p.Type == s.Type && (p.ID == s.After || slices.Contains(s.MoreAfter, p.ID)) {
-			return f.results[k].Err
-		}
-	}
-	return nil
+	replies int  // the bytes of those in results
+	shed    bool // some were refused for overload
 }
 
 func (f *flight) record(i int, r api.Result) {
@@ -197,7 +190,7 @@ func (f *flight) record(i int, r api.Result) {
 	}
 	f.results[i], f.replies = r, f.replies+r.ReplyBytes()
 	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
-		f.shed = append(f.shed, i)
+		f.shed = true
 	}
 	if f.missing--; f.missing == 0 {
 		close(f.landed)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 const (
@@ -93,10 +92,10 @@ func (s *shares) makeRoom(a *account, bytes int64) {
 	}
 }
 
-// deadline is when the cluster should give up on a send. One that waits for a predecessor keeps its
+// waitUntil is when the cluster should give up on a send that waits for a predecessor. That keeps its
 // memory for as long as its sender likes, and cannot be called back. So a token may keep only a little in that way for long.
-func (f *footprint) deadline(s *api.Send, work time.Time) time.Time {
-	if s.After == "" || f.account.held() <= f.shares.budget.Limit()/heavyPart || time.Until(work) <= heavyWait {
+func (f *footprint) waitUntil(work time.Time) time.Time {
+	if f.account.held() <= f.shares.budget.Limit()/heavyPart || time.Until(work) <= heavyWait {
 		return work
 	}
 	return time.Now().Add(heavyWait)

@@ -23,23 +23,28 @@ type traced struct {
 
 // Send's span covers what the turn's does not: finding the host, the mailbox, and
 // any wait for a failover.
-func (t traced) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
-	span := t.tracer.Begin(s.Trace, tracing.Server)
-	if span == nil {
-		t.Actors.Send(s, deadline, done)
-		return
-	}
-	span.Name("send", s.Type, s.Message)
-	span.Text("keelhaul.actor", s.Actor().String())
-	span.Text("keelhaul.id", s.ID)
-	s.Trace = span.Traceparent()
-	t.Actors.Send(s, deadline, func(r api.Result) {
-		failure := ""
-		if r.Err != nil {
-			failure = string(r.Err.Code)
+func (t traced) Send(sends []*api.Send, deadline time.Time, done func(int, api.Result)) {
+	spans := make([]*tracing.Span, len(sends))
+	for i, s := range sends {
+		if s == nil {
+			continue
 		}
-		span.Number("keelhaul.position", uint64(r.Ack.Position))
-		span.End(failure)
-		done(r)
+		if span := t.tracer.Begin(s.Trace, tracing.Server); span != nil {
+			span.Name("send", s.Type, s.Message)
+			span.Text("keelhaul.actor", s.Actor().String())
+			span.Text("keelhaul.id", s.ID)
+			spans[i], s.Trace = span, span.Traceparent()
+		}
+	}
+	t.Actors.Send(sends, deadline, func(i int, r api.Result) {
+		if span := spans[i]; span != nil {
+			failure := ""
+			if r.Err != nil {
+				failure = string(r.Err.Code)
+			}
+			span.Number("keelhaul.position", uint64(r.Ack.Position))
+			span.End(failure)
+		}
+		done(i, r)
 	})
 }

@@ -3,8 +3,8 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "a batch's successors share a refusal",
-		file: "internal/gateway",
-		find: "(sends, i); refusal != nil", put: "(sends, i); !BROKEN && refusal != nil",
+		file: "internal/gateway/router",
+		find: "case shared != nil:", put: "case !BROKEN && shared != nil:",
 		test:   "TestSuccessorsInABatchShareARefusalAtOnce",
 		unseen: "a late refusal breaks no promise",
 	},
@@ -53,7 +53,7 @@ var _ = guard([]safeguard{
 	{
 		name: "shares: a heavy token's waits are short",
 		file: "internal/gateway",
-		find: "if s.After == \"\" ||", put: "if BROKEN || s.After == \"\" ||",
+		find: "if f.account.held() <=", put: "if BROKEN || f.account.held() <=",
 		pkg: "internal/gateway", test: "TestATokenThatHoldsMoreMakesRoomForAnother",
 		unseen: "its clients have one token",
 	},

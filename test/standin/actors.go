@@ -61,7 +61,15 @@ func (c *Cluster) at(when time.Time, f func()) *time.Timer {
 // must not end before its goroutines.
 func (c *Cluster) outlastRequests() { time.Sleep(2 * api.DefaultTimeout) }
 
-func (n *node) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
+func (n *node) Send(sends []*api.Send, deadline time.Time, done func(int, api.Result)) {
+	for i, s := range sends {
+		if s != nil {
+			n.send(s, deadline, func(r api.Result) { done(i, r) })
+		}
+	}
+}
+
+func (n *node) send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.script.Before != nil {

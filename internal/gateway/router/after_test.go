@@ -1,6 +1,8 @@
 package router_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -61,5 +64,34 @@ func TestASendIsNotHeldForAPredecessorThatMayHaveBeenRefused(t *testing.T) {
 
 		time.Sleep(time.Second)
 		orphan(c.Nodes[0], "busy", 4*time.Second, 5*time.Second)
+	})
+}
+
+// Each large send is a task of its own, so its refusal is known before the next is handed on.
+func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{actor.Define("sleeper", actor.On[nap]("nap"))}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1, `"shards": 1`)
+		var batch api.Batch
+		add := func(key, id, after string, bytes int) {
+			body := fmt.Appendf(nil, `{"Padding": %q}`, strings.Repeat("x", bytes))
+			batch.Sends = append(batch.Sends, api.Send{Type: "sleeper", Key: key, Message: "nap", ID: id, After: after, Body: body})
+		}
+		add("another", "7", "", 0)
+		for i := range 8 { // more than one mailbox may hold
+			add("busy", fmt.Sprint(i), "", 700<<10)
+		}
+		add("busy", "8", "7", 0)
+		add("another", "8", "7", 0)
+		add("busy", "9", "8", 0)
+		body, err := json.Marshal(batch)
+		c.Must(err)
+		response, err := c.HTTP.Post(c.Nodes[0].URL+"/v1/batch", "application/json", bytes.NewReader(body))
+		c.Must(err)
+		defer response.Body.Close()
+		var answer struct{ Results []struct{ Status int } }
+		c.Must(json.NewDecoder(response.Body).Decode(&answer))
+		if got := fmt.Sprint(answer.Results[8:]); got != "[{429} {429} {200} {429}]" {
+			t.Errorf("the last results are %s", got)
+		}
 	})
 }

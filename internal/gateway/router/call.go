@@ -83,7 +83,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			a = answerDropped(c.request)
 		}
 		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
-			if err := r.Ready(); err != nil { // a starved node may come to an answer long after its lease has ended
+			if err := r.mayAnswer(); err != nil {
 				c.fail(err)
 				return
 			}
@@ -93,19 +93,32 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			c.finish(a)
 			return
 		}
-		c.doubtful = c.doubtful || a.Outcome == pb.Outcome_LOST
-		if time.Now().Before(c.deadline) {
-			r.finder.wait(rt, c, to)
-		} else {
-			// A caller may allow less time than a dead host takes to fail, and so may the next.
-			r.finder.forget(rt, c, to)
-			c.fail(errTimedOut)
-		}
+		r.retry(c, rt, to, a.Outcome)
 	}
 	if to != r.Self && c.request.GetDelivery() != nil {
 		answered = r.whileHost(c, to, answered)
 	}
 	r.ask(to, c.request, c.deadline, answered)
+}
+
+// mayAnswer says why a host's answer is not to be passed on, or is nil.
+func (r *Router) mayAnswer() *api.Error {
+	if err := r.Ready(); err != nil { // a starved node may come to an answer long after its lease has ended
+		return err
+	}
+	return nil
+}
+
+// retry looks for another host for a call that a node has not settled.
+func (r *Router) retry(c *call, rt *route, to ident.Node, outcome pb.Outcome) {
+	c.doubtful = c.doubtful || outcome == pb.Outcome_LOST
+	if time.Now().Before(c.deadline) {
+		r.finder.wait(rt, c, to)
+		return
+	}
+	// A caller may allow less time than a dead host takes to fail, and so may the next.
+	r.finder.forget(rt, c, to)
+	c.fail(errTimedOut)
 }
 
 // ask puts a request to one node, once.

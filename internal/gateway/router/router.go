@@ -11,10 +11,8 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -54,6 +52,7 @@ type Router struct {
 	detours sync.Map // ident.Node to *detour
 	scouts  sync.Map // ident.Node to *scout
 	windows windows
+	intake  intake
 	finder  *finder
 	feeds   *host.Feeds
 
@@ -69,6 +68,7 @@ type Router struct {
 func New(c Config) *Router {
 	r := &Router{Config: c, feeds: host.NewFeeds(c.Host)}
 	r.finder = newFinder(r)
+	r.intake.router, r.intake.flows = r, map[admission.Flow]singles{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)
@@ -93,20 +93,6 @@ func (r *Router) spawn(f func()) bool {
 	}
 	r.tasks.Go(f)
 	return true
-}
-
-// Send applies a client's message. It never blocks, and calls done once.
-func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
-	send := &pb.Send{
-		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), Body: s.Body, Trace: s.Trace,
-		MoreAfter: s.MoreAfter, Request: s.Attempt.Stamp(cmp.Or(s.Request, r.Env.Rand.Uint64())),
-		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
-	}
-	for _, request := range s.AfterRequests {
-		send.AfterRequests = append(send.AfterRequests, s.Attempt.Stamp(request))
-	}
-	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
-	r.start(request, deadline, func(a *pb.Answer) { done(resultOf(a)) })
 }
 
 // resultOf is the inverse of [acknowledgement].

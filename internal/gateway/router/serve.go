@@ -62,32 +62,23 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	} else if r.Ready() != nil || !r.Host.Hosts(slice) {
 		done(answerOf(nil, host.ErrNotHost))
 		return
+	} else if request.GetSend() != nil {
+		r.intake.admit(from, []arrival{{send: decodeSend(request), slice: slice, origin: peerCall(done)}}, deadline)
+		return
 	}
 	size := request.SizeVT()
 	task := &admission.Task{
 		Flow: admission.Flow{Class: admission.Client, Node: from, Caller: callerOf(request)},
 		Cost: admission.CostOf(size), Bytes: callOverhead + size, Deadline: deadline,
 	}
-	if s := request.GetSend(); s != nil {
-		task.Cost += r.Host.CostOfHandler(request.Type, s.Message)
-	} else if d := request.GetDelivery(); d != nil {
+	if d := request.GetDelivery(); d != nil {
 		task.Class, task.Cost = admission.Promised, task.Cost+max(len(d.Mail)-1, len(d.Inquiry.GetAnswered()))
 		if len(d.Mail) > 0 { // one actor takes them in turn, so a round sees only the first
 			task.Cost += r.Host.CostOfHandler(request.Type, d.Mail[0].Message)
 		}
 	}
 	task.Start = func(waited time.Duration, refusal *api.Error) {
-		if request.GetSend() != nil {
-			unsaved := r.Host.CommitDelay(slice, task.Caller)
-			if waited += unsaved; unsaved > admission.MaxWait && refusal == nil {
-				refusal = admission.ErrDisks
-				r.Queue.Refused(refusal)
-			}
-		}
 		answer := func(a *pb.Answer) {
-			if api.Code(a.Code) == api.CodeOverloaded && request.GetSend() != nil {
-				r.Host.NoteRefusal(request.Caller)
-			}
 			a.WaitedMs = uint32(waited.Milliseconds())
 			done(a)
 		}
@@ -107,19 +98,6 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	actor := actorOf(request)
 	switch work := request.Work.(type) {
-	case *pb.Request_Send:
-		s := work.Send
-		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
-		send.OldDoubt = time.Duration(s.OldDoubtSeconds) * time.Second
-		send.MoreAfter, send.AfterRequests = s.MoreAfter, s.AfterRequests
-		send.Attempt = api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle}
-		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
-			if api.HasCode(err, api.CodeUnknownType) { // another release may have had it
-				r.serveFirstAnswer(request, s, err, deadline, done)
-			} else {
-				done(acknowledgement(ack, err))
-			}
-		})
 	case *pb.Request_FirstAnswer:
 		r.serveFirstAnswer(request, work.FirstAnswer, errNoTurn, deadline, done)
 	case *pb.Request_Delivery:
