@@ -28,9 +28,9 @@ import (
 
 // Actors reaches any actor in the cluster. Its errors are [*api.Error].
 type Actors interface {
-	// Send never blocks. It calls done exactly once, perhaps before it returns
-	// and perhaps a little after the deadline.
-	Send(s *api.Send, deadline time.Time, done func(api.Result))
+	// Send takes one request's messages, and passes over those that are nil. It never blocks. It calls
+	// done exactly once for each, perhaps before it returns and perhaps a little after the deadline.
+	Send(sends []*api.Send, deadline time.Time, done func(i int, r api.Result))
 	// Read does likewise.
 	Read(a ident.Actor, who api.Caller, deadline time.Time, done func(api.ReadResult))
 	History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error)
