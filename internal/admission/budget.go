@@ -48,11 +48,14 @@ func (b *Budget) Used() int64 { return b.used.Load() }
 // Fits reports whether a holder of held bytes may have n more. The last quarter is for
 // promised work whose holder has nothing yet, so that nobody can keep out all charges
 // and timers. An empty budget takes anything, or a legal piece of work might never fit.
-func (b *Budget) Fits(class Class, held, n int) bool {
+func (b *Budget) Fits(class Class, held, n int) bool { return b.fitsBeside(0, class, held, n) }
+
+// fitsBeside counts so many more bytes as used.
+func (b *Budget) fitsBeside(more int, class Class, held, n int) bool {
 	if b == nil {
 		return true
 	}
-	used := b.used.Load()
+	used := b.used.Load() + int64(more)
 	free := b.limit - used - int64(n)
 	if class != Promised || held > 0 {
 		free -= b.limit / 4

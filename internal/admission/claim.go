@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -32,14 +33,21 @@ func (h *Holder) bell() *bell {
 func (h *Holder) Held() int64 { return h.held.Load() }
 
 // Weight is what must stay free for the holder to grow.
-func (h *Holder) Weight() int {
-	switch {
-	case h == nil:
+func (h *Holder) Weight() int { return h.weightWith(0) }
+
+func (h *Holder) weightWith(more int) int {
+	if h == nil {
 		return 0
-	case h.Share == 0:
-		return int(h.held.Load() / CallerShare)
 	}
-	return int(float64(h.held.Load()) / h.Share)
+	return int(float64(h.held.Load()+int64(more)) / cmp.Or(h.Share, CallerShare))
+}
+
+func (h *Holder) add(n int) {
+	if h != nil && n != 0 {
+		if h.held.Add(int64(n)); n < 0 {
+			h.shrunk.ring()
+		}
+	}
 }
 
 // Claim is the bytes that one piece of work has of a budget. It is for one goroutine at
@@ -169,11 +177,8 @@ func (c *Claim) note(n int) {
 		c.budget.passing.held.Add(int64(n))
 		c.passed = c.bytes+n > 0
 	}
-	if c.bytes += n; c.holder != nil && n != 0 {
-		if c.holder.held.Add(int64(n)); n < 0 {
-			c.holder.shrunk.ring()
-		}
-	}
+	c.bytes += n
+	c.holder.add(n)
 }
 
 func (c *Claim) counted(n int) int {

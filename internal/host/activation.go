@@ -1,7 +1,8 @@
 package host
 
 import (
-	"container/list"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -9,120 +10,161 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// activation is an actor in memory. At most one worker has it at a time, and
-// that is what makes its turns serial.
+// phase is where an activation is in its life.
+type phase uint8
+
+const (
+	waiting   phase = iota // for commits or for predecessors, with an empty mailbox
+	scheduled              // it is in the run queue, or in a lane
+	idle                   // it is among the idlers
+	dropped                // the shard has forgotten it, and may have another for its actor
+)
+
+// activation is an actor in memory. The goroutine that runs its [lane] is its worker.
 type activation struct {
 	shard *shard
 	typ   *app.Type
 	actor ident.Actor
-	// journal is read by the first turn, and belongs to the worker.
-	journal *journal.Actor
+
+	// These belong to the worker.
+	journal *journal.Actor // is read by the first turn
+	lane    *lane
+	quota   int // how many more jobs it may run before it leaves that
+
 	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
 	working admission.Holder
 	// admitted is the cost of its jobs that have not been answered, but for the postponed.
 	admitted atomic.Int64
 
 	// Guarded by shard.mu.
-	running    bool
-	mailbox    []*job
+	phase       phase
+	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
+	listed      bool // among the idlers
+	usedAgain   bool // since it joined them
+	nextReady   *activation
+	nextIdle    *activation
+	size        int64 // while idle
+
+	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
+	mu         sync.Mutex
+	mailbox    jobList
 	overdue    []uint64           // hashes of ids; see [activation.noteOverdue]
 	postponed  map[string][]*wait // by the id that they wait for
 	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated
 	nPostponed int                // of waits and links
-
-	unsaved int     // turns appended and not yet settled
-	last    *flight // the latest of them
-	lost    bool    // one was not saved
-
-	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
-
-	idleAt *list.Element
-	size   int64 // while idle
+	last       *flight            // the latest, unless that has landed
+	unsaved    int32              // flights that have not
+	lost       bool               // one was not saved
 }
 
-// flight is a turn between its append and its commit.
-type flight struct {
-	then []func(error) // answers that depend on it
-	// Until it lands:
-	turn   *pb.Record // nil for an aside
-	before *flight
-}
-
-// review gives the activation a worker if it has work, or lets it rest if it has
-// nothing left to wait for. The caller holds the lock.
+// review queues the activation if it has work, or lets it rest if it has
+// nothing left to wait for. The caller holds both locks.
 func (a *activation) review() {
-	switch {
-	case a.running || a.shard.over || a.idleAt != nil:
-	case len(a.mailbox) > 0:
-		a.running = true
-		a.shard.Memory.Force(goroutineCost)
-		a.shard.workers.start(a)
-	case a.unsaved > 0:
+	switch sh := a.shard; {
+	case a.phase == scheduled || a.phase == dropped || sh.over.Load():
+	case a.mailbox.length > 0:
+		if a.phase == idle {
+			sh.idle.remove(a)
+		}
+		a.phase = scheduled
+		sh.tab.Add(goroutineCost) // which it may need at any time
+		sh.ready.push(a)
+	case a.phase == idle || a.unsaved > 0:
 	case a.onlyVisited:
-		delete(a.shard.actors, a.actor)
+		a.drop()
 	case a.nPostponed == 0:
-		a.shard.rest(a)
+		a.phase, a.overdue = idle, nil
+		sh.idle.add(a)
 	case a.journal != nil && a.journal.Bytes() > a.nPostponed*jobOverhead:
 		a.journal = nil // it may wait for minutes, and no budget counts it
 	}
 }
 
-// next gives the worker a job, or takes the activation back from it.
-func (a *activation) next() *job {
+func (a *activation) drop() {
+	a.phase = dropped
+	delete(a.shard.actors, a.actor)
+}
+
+// change is for a goroutine other than the worker to end a wait. It calls f under both locks.
+func (a *activation) change(f func()) {
 	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
-	if len(a.mailbox) == 0 {
-		a.running = false
-		a.shard.Memory.Release(goroutineCost)
-		a.review()
+	defer a.shard.unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f()
+	a.review()
+}
+
+// next gives a lane a job, or nil if the activation has had its part of the batch.
+func (a *activation) next(l *lane) *job {
+	if a.quota == 0 {
 		return nil
 	}
-	j := a.mailbox[0]
-	a.mailbox[0], a.mailbox = nil, a.mailbox[1:]
-	return j
+	a.lane, a.quota = l, a.quota-1
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.mailbox.pop()
 }
 
-// takeOff notes a turn that is about to be appended, or with nil an aside.
-func (a *activation) takeOff(turn *pb.Record) *flight {
-	f, id := &flight{turn: turn}, turn.GetId()
-	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
+// leaveLane is for a caller that holds the shard's lock.
+func (a *activation) leaveLane() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.phase, a.lane = waiting, nil
+	a.shard.tab.Add(-goroutineCost)
+	a.review()
+}
+
+// drain takes all the jobs that have not begun.
+func (a *activation) drain() (jobs jobList) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id := range a.postponed {
+		a.recall(id)
+	}
+	for id, links := range a.links {
+		for _, l := range slices.Clone(links) {
+			a.dropLink(id, l)
+		}
+	}
+	jobs, a.mailbox = a.mailbox, jobList{}
+	return jobs
+}
+
+// takeOff notes a turn or an aside that is about to be appended.
+func (a *activation) takeOff(f *flight) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	f.before, a.last = a.last, f
-	a.shard.appends.unsaved.Add(1)
-	a.unsaved++
-	a.recallCopies(id)
-	a.recall(id)
-	return f
+	if a.unsaved++; a.nPostponed > 0 {
+		a.recallCopies(f.id())
+		a.recall(f.id())
+	}
 }
 
-// land notes the fate of a turn, and passes it on to those who depend on it.
+// land notes its fate. Nothing is added to f.then afterwards. The caller holds the shard's lock.
 func (a *activation) land(f *flight, err error) {
-	a.shard.mu.Lock()
-	a.shard.appends.settle(err)
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.unsaved--
-	f.turn, f.before = nil, nil
+	*f = flight{then: f.then} // the next may point to it for a while
 	a.lost = a.lost || err != nil
 	if a.last == f {
 		a.last = nil
 	}
 	a.review()
-	a.shard.mu.Unlock()
-	for _, then := range f.then {
-		then(err)
-	}
 }
 
-// unsavedTurn returns the turn that has consumed a client's id, if that has not landed.
-func (a *activation) unsavedTurn(id string) *pb.Record {
-	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
-	for f := a.last; f != nil; f = f.before {
-		if f.turn.GetId() == id {
-			return f.turn
+// unsavedSend returns the message whose turn has consumed a client's id, if that has not landed.
+func (a *activation) unsavedSend(id string) *api.Send {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for f := a.last; f != nil && f.job != nil; f = f.before {
+		if f.id() == id {
+			return f.job.send
 		}
 	}
 	return nil
@@ -131,12 +173,12 @@ func (a *activation) unsavedTurn(id string) *pb.Record {
 // whenSaved calls then once every turn so far is saved, or one is known not to be.
 // It is enough to watch the last, which the journal takes only after the others.
 func (a *activation) whenSaved(then func(error)) {
-	a.shard.mu.Lock()
+	a.mu.Lock()
 	last, lost := a.last, a.lost
 	if last != nil {
 		last.then = append(last.then, then)
 	}
-	a.shard.mu.Unlock()
+	a.mu.Unlock()
 	switch {
 	case last != nil:
 	case lost:

@@ -30,10 +30,10 @@ type wait struct {
 // A caller's postponed jobs count as one holder of the node's memory, and not as part of their
 // mailboxes, where they would keep out the very messages that they wait for.
 func (a *activation) postpone(w *wait) error {
-	sh, j := a.shard, w.job
+	j := w.job
 	j.work.Release()
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if err := a.roomToWait(j); err != nil {
 		return err
 	} else if a.postponed == nil {
@@ -51,9 +51,9 @@ func (a *activation) postpone(w *wait) error {
 // roomToWait says why a job's caller cannot have another wait or link. The caller holds the lock.
 func (a *activation) roomToWait(j *job) error {
 	switch sh := a.shard; {
-	case sh.over:
+	case sh.over.Load():
 		return ErrNotHost
-	case !sh.Memory.Fits(admission.Client, int(j.client.postponed.Load())+a.nPostponed*jobOverhead, 0):
+	case !sh.Memory.Fits(admission.Client, int(j.batch.client.postponed.Load())+a.nPostponed*jobOverhead, 0):
 		return sh.shed()
 	}
 	return nil
@@ -66,15 +66,15 @@ func (a *activation) roomToWait(j *job) error {
 // to its batch. Nobody can say which jobs those are, since most batches are refused unparsed.
 func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Duration) {
 	sh, j := a.shard, w.job
-	whole := j.deadline.Sub(since)
+	whole := j.batch.Deadline.Sub(since)
 	length = min(length, whole)
 	w.expiry = time.AfterFunc(time.Until(since.Add(length/2)), func() {
-		if length == whole || j.afterRefusal || sh.refusals.Of(j.token).Recent() {
+		if length == whole || j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent() {
 			a.giveUp(w, since.Add(length))
 			return
 		}
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
+		a.mu.Lock()
+		defer a.mu.Unlock()
 		if slices.Contains(a.postponed[w.id], w) {
 			a.awaitPredecessor(w, since, 2*length)
 		}
@@ -87,14 +87,14 @@ func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Dura
 // this, and cost no round trip.
 func (a *activation) giveUp(w *wait, until time.Time) {
 	sh := a.shard
-	ctx, cancel := context.WithDeadline(context.Background(), w.job.deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), w.job.batch.Deadline)
 	defer cancel()
 	err := errUnconfirmed
 	if sh.session.Log.Barrier(ctx) == nil {
 		err = errPredecessor(w.id)
 	}
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if slices.Contains(a.postponed[w.id], w) {
 		w.expiry = time.AfterFunc(time.Until(until), func() {
 			if a.expire(w) {
@@ -114,14 +114,9 @@ func errPredecessor(id string) error {
 }
 
 // expire ends a wait, unless it is over.
-func (a *activation) expire(w *wait) bool {
-	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
-	if !a.stopWaiting(w) {
-		return false
-	}
-	a.review()
-	return true
+func (a *activation) expire(w *wait) (ended bool) {
+	a.change(func() { ended = a.stopWaiting(w) })
+	return ended
 }
 
 // The rest is for callers that hold the lock.
@@ -154,19 +149,19 @@ func (a *activation) recall(id string) {
 	delete(a.postponed, id)
 	for _, w := range waits {
 		a.forget(w)
-		a.mailbox = append(a.mailbox, w.job)
+		a.mailbox.push(w.job)
 	}
 }
 
 // recallCopies returns the jobs that have id themselves, and are repeats from now on.
 // They go first, to leave their links before anything that comes after id is screened.
 func (a *activation) recallCopies(id string) {
-	var jobs []*job
+	var jobs jobList
 	for _, w := range slices.Clone(a.copies[id]) {
 		a.stopWaiting(w)
-		jobs = append(jobs, w.job)
+		jobs.push(w.job)
 	}
-	a.mailbox = slices.Insert(a.mailbox, 0, jobs...)
+	a.mailbox = jobs.before(a.mailbox)
 }
 
 func (a *activation) forget(w *wait) {
@@ -184,6 +179,6 @@ func (a *activation) endWait() {
 
 // setAside moves a job's cost from its actor to its caller's postponed jobs, or with -1 back.
 func (a *activation) setAside(j *job, sign int64) {
-	j.client.postponed.Add(sign * int64(j.held.Bytes()))
+	j.batch.client.postponed.Add(sign * int64(j.held.Bytes()))
 	a.admitted.Add(-sign * int64(j.held.Bytes()))
 }

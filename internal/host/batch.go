@@ -1,17 +1,20 @@
 package host
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// Batch is sends that came together from one caller, which is that of the first. They may be for any
-// shards, but it is cheapest if those of a shard lie side by side. Those for one actor keep their order.
+// Batch is sends that came together from one caller, which is that of the first.
+// They may be for any shards. Those for one actor keep their order.
 type Batch struct {
 	// Sends have their Request set, which is the same on every try of one client request. So the gateway's own
-	// retry is not reported as the client's duplicate. Their texts and bodies are kept, and must never change.
+	// retry is not reported as the client's duplicate. They are kept, even after their answers, and must never change.
 	Sends    []*api.Send
 	Deadline time.Time
 	// Answer is called once for each send, on any goroutine. It must count a large reply
@@ -20,19 +23,53 @@ type Batch struct {
 	// Done, unless nil, is called after the last of those. Neither may block.
 	Done func()
 
-	open atomic.Int32
+	client *client
+	open   atomic.Int32
 }
 
 // SendBatch applies each message whose id has not been applied already. It never blocks.
 func (h *Host) SendBatch(b *Batch) {
+	b.client = h.clients.Of(b.Sends[0].Caller)
 	b.open.Store(int32(len(b.Sends)))
+	h.requests.Add(uint64(len(b.Sends)))
+
+	type part struct {
+		slices ident.Range
+		shard  *shard
+		jobs   jobList
+	}
+	parts := make([]part, 0, 16)
 	for i, s := range b.Sends {
-		h.Send(s, s.Request, b.Deadline, func(ack api.Ack, err error) { b.answer(i, ack, err) })
+		slice := s.Actor().Slice()
+		at := slices.IndexFunc(parts, func(p part) bool { return p.slices.Contains(slice) })
+		if at < 0 {
+			sh := h.find(slice)
+			if sh == nil {
+				b.answer(i, api.Ack{}, ErrNotHost)
+				continue
+			}
+			at, parts = len(parts), append(parts, part{slices: sh.session.Range(), shard: sh})
+		}
+		parts[at].jobs.push(b.job(i))
+	}
+	for _, p := range parts {
+		p.shard.acceptEach(admission.Client, p.jobs, func(j *job) ident.Actor { return j.send.Actor() })
 	}
 }
 
+// Send is [Host.SendBatch] for one message.
+func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(api.Ack, error)) {
+	s.Request = request
+	h.SendBatch(&Batch{Sends: []*api.Send{s}, Deadline: deadline, Answer: func(_ int, ack api.Ack, err error) { done(ack, err) }})
+}
+
+func (b *Batch) job(i int) *job {
+	s := b.Sends[i]
+	return &job{kind: sendJob, message: s.Message, body: s.Body, trace: s.Trace, id: s.ID, after: s.FullStamps(), send: s, batch: b, index: i}
+}
+
 func (b *Batch) answer(i int, ack api.Ack, err error) {
-	if b.Answer(i, ack, err); b.open.Add(-1) == 0 && b.Done != nil {
+	if b.Answer(i, ack, err); b.Done != nil && b.open.Add(-1) == 0 {
 		b.Done()
 	}
 }

@@ -73,7 +73,7 @@ func newCalls(sh *shard) *calls {
 }
 
 // caller works through one service's agenda. An attempt has a slot only while the service has it. What
-// it found may then wait long for a slow actor, and counts only against that actor's [lane].
+// it found may then wait long for a slow actor, and counts only against that actor's [allowance].
 type caller struct {
 	*firing
 	service service
@@ -155,10 +155,10 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		found := c.try(c.service, f.Actor, f.Name, call, false)
-		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the lanes narrow
+		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the allowances small
 			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
 		}
-		c.deliver(f, &job{timer: f.Name, attempt: found}, func(err error) {
+		c.deliver(f, &job{kind: attemptJob, timer: f.Name, attempt: found}, func(err error) {
 			end(err != nil && !found.unsent)
 			ended()
 		})

@@ -17,7 +17,7 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 		return j.cause.Own().Then(j.number, "news")
 	case len(j.cause) > 0:
 		return j.cause
-	case j.id == "":
+	case j.kind != sendJob:
 		return a.causeOfInherited(j)
 	}
 	// A restore that loses an id frees it for another message.
@@ -37,13 +37,13 @@ func (a *activation) setScope(j *job, t *journal.Turn) (behindGap bool, err erro
 	if t.Cause == nil {
 		return false, nil
 	}
-	if t.Root = j.scope.GetRoot(); j.id != "" {
+	if t.Root = j.scope.GetRoot(); j.kind == sendJob {
 		t.Root = a.firstCause(j.id)
 	} else if t.Root == nil {
 		t.Root = journal.InheritedRoot(t.Cause)
 	}
 	switch scoped := len(j.scope.GetId()) > 0; {
-	case j.id != "", scoped && j.parked.GetDoubtful():
+	case j.kind == sendJob, scoped && j.parked.GetDoubtful():
 		t.Scope = &pb.Scope{Id: t.Cause.Kin()}
 	case scoped && j.from != "":
 		t.Scope, behindGap, err = a.journal.ScopeOf(j.piece())

@@ -58,7 +58,7 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 
 	from, jobs := d.From.String(), make([]*job, len(d.Mail))
 	for i, m := range d.Mail {
-		jobs[i] = &job{message: m.Message, body: m.Body, trace: m.Trace, cause: m.Cause, scope: m.Scope, from: from, number: d.Series + m.Number, oldest: i == 0, exchange: m.Exchange}
+		jobs[i] = &job{kind: mailJob, message: m.Message, body: m.Body, trace: m.Trace, cause: m.Cause, scope: m.Scope, from: from, number: d.Series + m.Number, oldest: i == 0, exchange: m.Exchange}
 		jobs[i].repeat, jobs[i].doubt = m.Repeat, m.Doubt
 		if m.Ending != 0 {
 			jobs[i].result = &pb.Result{Ending: m.Ending, Data: m.Body}

@@ -35,12 +35,12 @@ type firing struct {
 	catchingUp sync.WaitGroup
 	bulk       atomic.Int64 // what a job may be expected to hold beyond its overhead
 
-	mu    sync.Mutex
-	lanes map[ident.Actor]*lane
+	mu         sync.Mutex
+	allowances map[ident.Actor]*allowance
 }
 
-// lane is an actor that has timers firing.
-type lane struct {
+// allowance is an actor that has timers firing.
+type allowance struct {
 	actor ident.Actor
 	out   int // timers in its mailbox, or being saved
 
@@ -50,9 +50,9 @@ type lane struct {
 }
 
 func newFiring(t *timers) *firing {
-	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, passing: admission.Slicer{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
+	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, passing: admission.Slicer{Queue: t.Queue}, allowances: map[ident.Actor]*allowance{}}
 	f.begin = func(timer journal.Firing, ended func()) {
-		f.deliver(timer, &job{timer: timer.Name, setAt: timer.SetAt}, func(error) { ended() })
+		f.deliver(timer, &job{kind: timerJob, timer: timer.Name, setAt: timer.SetAt}, func(error) { ended() })
 	}
 	return f
 }
@@ -91,15 +91,15 @@ func (f *firing) due(timer journal.Firing) {
 	}
 }
 
-// join counts a timer in its actor's lane, or leaves it for later.
-func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
+// join counts a timer in its actor's allowance, or leaves it for later.
+func (f *firing) join(timer journal.Firing) (l *allowance, passed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch l = f.lanes[timer.Actor]; {
+	switch l = f.allowances[timer.Actor]; {
 	case l == nil:
-		l = &lane{actor: timer.Actor, out: 1}
-		f.lanes[l.actor] = l
-		f.nLanes.Add(1)
+		l = &allowance{actor: timer.Actor, out: 1}
+		f.allowances[l.actor] = l
+		f.nAllowances.Add(1)
 		return l, false
 	case l.room != nil:
 		l.passedMs = min(l.passedMs, timer.DueMs)
@@ -112,31 +112,31 @@ func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
 	return l, true
 }
 
-// claim counts one more timer in a lane, if that is within its share. The caller holds the lock.
-func (f *firing) claim(l *lane) bool {
+// claim counts one more timer in an allowance, if that is within its share. The caller holds the lock.
+func (f *firing) claim(l *allowance) bool {
 	pool := f.sharedFirings() * jobOverhead / (jobOverhead + int(f.bulk.Load()))
-	if l.out >= fairShare(pool, int(f.nLanes.Load())) {
+	if l.out >= fairShare(pool, int(f.nAllowances.Load())) {
 		return false
 	}
 	l.out++
 	return true
 }
 
-// closeIfIdle ends a lane that has nothing left to do. The caller holds the lock.
-func (f *firing) closeIfIdle(l *lane) {
+// closeIfIdle ends an allowance that has nothing left to do. The caller holds the lock.
+func (f *firing) closeIfIdle(l *allowance) {
 	if l.out == 0 && l.room == nil {
-		delete(f.lanes, l.actor)
-		f.nLanes.Add(-1)
+		delete(f.allowances, l.actor)
+		f.nAllowances.Add(-1)
 	}
 }
 
-// fire hands on a timer that its lane has counted.
-func (f *firing) fire(l *lane, timer journal.Firing) {
+// fire hands on a timer that its allowance has counted.
+func (f *firing) fire(l *allowance, timer journal.Firing) {
 	f.begin(timer, func() { f.leave(l) })
 }
 
-// leave takes one timer out of a lane's count.
-func (f *firing) leave(l *lane) {
+// leave takes one timer out of an allowance's count.
+func (f *firing) leave(l *allowance) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	l.out--
@@ -160,7 +160,7 @@ func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 
 // catchUp fires what the scan has passed over. It finishes each lap before it goes
 // back for more, or timers that fail again and again would hide those behind them.
-func (f *firing) catchUp(l *lane) {
+func (f *firing) catchUp(l *allowance) {
 	slice, laps := l.actor.Slice(), admission.Puller{Queue: f.Queue}
 	for fromMs := f.nextLap(l); fromMs != journal.Never; fromMs = f.nextLap(l) {
 		nextMs, _ := f.session.Due(f.agenda, slice, fromMs, f.nowMs(), func(timer journal.Firing) { // an error ends the session
@@ -172,8 +172,8 @@ func (f *firing) catchUp(l *lane) {
 	}
 }
 
-// nextLap says where a lap begins. If none is needed, the lane has caught up.
-func (f *firing) nextLap(l *lane) (fromMs int64) {
+// nextLap says where a lap begins. If none is needed, the allowance has caught up.
+func (f *firing) nextLap(l *allowance) (fromMs int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if fromMs, l.passedMs = l.passedMs, journal.Never; fromMs == journal.Never {
@@ -183,8 +183,8 @@ func (f *firing) nextLap(l *lane) (fromMs int64) {
 	return fromMs
 }
 
-// awaitRoom counts one more timer in a lane, unless the session ends first.
-func (f *firing) awaitRoom(l *lane) bool {
+// awaitRoom counts one more timer in an allowance, unless the session ends first.
+func (f *firing) awaitRoom(l *allowance) bool {
 	for {
 		f.mu.Lock()
 		claimed := f.claim(l)

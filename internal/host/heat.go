@@ -1,6 +1,7 @@
 package host
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,18 +26,22 @@ type heat struct {
 	until time.Time
 }
 
-func (h *heat) count(a ident.Actor) {
+// count takes the actor of each of some turns.
+func (h *heat) count(actors iter.Seq[ident.Actor]) {
 	if !h.on.Load() {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch {
-	case time.Now().After(h.until):
+	if time.Now().After(h.until) {
 		h.on.Store(false)
-	case len(h.tally) < maxTallied || h.tally[a] > 0:
-		h.tally[a]++
-	default:
+		return
+	}
+	for a := range actors {
+		if len(h.tally) < maxTallied || h.tally[a] > 0 {
+			h.tally[a]++
+			continue
+		}
 		for other := range h.tally {
 			if h.tally[other]--; h.tally[other] == 0 {
 				delete(h.tally, other)

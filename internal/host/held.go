@@ -136,9 +136,9 @@ func (sh *shard) answerInquiry(d *Delivery, done func(Receipt, error)) {
 	from := d.From.String()
 	var jobs []*job
 	for _, exchange := range d.Inquiry.Answered {
-		jobs = append(jobs, &job{inquiry: true, from: from, exchange: exchange})
+		jobs = append(jobs, &job{kind: inquiryJob, from: from, exchange: exchange})
 	}
-	oldest := &job{inquiry: true, from: from, number: d.Series + d.Inquiry.Oldest}
+	oldest := &job{kind: inquiryJob, from: from, number: d.Series + d.Inquiry.Oldest}
 	if jobs = append(jobs, oldest); !d.Inquiry.Cleared {
 		oldest.doubt = pb.Doubt_LISTED_ROOT
 	}

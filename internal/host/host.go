@@ -1,8 +1,8 @@
 // Package host runs the actors of the shards that this node leads.
 //
-// A message's way is: [Host.Send] admits it to its actor's mailbox, a worker
+// A message's way is: [Host.SendBatch] admits it to its actor's mailbox, a [lane]
 // takes the turn and appends it to the journal, and the commit releases the
-// reply, the outgoing mail and the timers. The worker does not wait for the
+// reply, the outgoing mail and the timers. The lane does not wait for the
 // commit, so a busy actor has many turns on their way at once. In return it
 // keeps one rule: whatever it learns while a turn is unsaved, it tells nobody
 // until that turn is saved.
@@ -119,11 +119,11 @@ type Host struct {
 	refusals  admission.Accounts[string, admission.LastRefusal] // by token
 	reads     chan struct{}                                     // see [journal.Config]
 
-	shards   atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	nFiring  atomic.Int64             // timers that have been taken from the disk
-	requests atomic.Uint64            // for any shard
-	nLanes   atomic.Int64             // actors that have timers firing
-	relay    *relay
+	shards      atomic.Pointer[[]*shard] // by range; replaced whole, under mu
+	nFiring     atomic.Int64             // timers that have been taken from the disk
+	requests    atomic.Uint64            // for any shard
+	nAllowances atomic.Int64             // actors that have timers firing
+	relay       *relay
 
 	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
 	crashWindow                    crashWindow
@@ -302,6 +302,11 @@ func (h *Host) Ranges() (ranges []ident.Range, version uint64, changed <-chan st
 
 func (h *Host) shardOf(slice ident.Slice) *shard {
 	h.requests.Add(1)
+	return h.find(slice)
+}
+
+// find is shardOf for a request that has been counted.
+func (h *Host) find(slice ident.Slice) *shard {
 	shards := *h.shards.Load()
 	i := sort.Search(len(shards), func(i int) bool { return shards[i].session.Range().Start > slice })
 	if i == 0 || !shards[i-1].session.Range().Contains(slice) {
@@ -338,21 +343,4 @@ func (h *Host) Hosting() []api.Hosted {
 		hosting = append(hosting, api.Hosted{Shard: sh.session.Shard(), Token: sh.session.Token()})
 	}
 	return hosting
-}
-
-// Send applies a client's message, unless its id has been already. request is
-// the same on every try of one client request, so that the gateway's own retry
-// is not reported as the client's duplicate.
-//
-// Send never blocks. It calls done once, perhaps at once; done must not block.
-func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(api.Ack, error)) {
-	sh := h.shardOf(s.Actor().Slice())
-	if sh == nil {
-		done(api.Ack{}, ErrNotHost)
-		return
-	}
-	sh.accept(s.Actor(), admission.Client, &job{
-		message: s.Message, body: s.Body, trace: s.Trace, sentIn: s.Attempt,
-		id: s.ID, after: s.FullStamps(), afterRefusal: s.AfterRefusal, oldDoubt: s.OldDoubt, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
-	})
 }

@@ -15,9 +15,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 )
 
-// job is a message on its way to a turn. It has one of three sources, or is
-// an attempt, an order or an errand.
+// jobKind says where a job comes from, and so which of its fields are set when it is admitted.
+type jobKind uint8
+
+const (
+	errandJob  jobKind = iota // takes no turn
+	sendJob                   // a client's message
+	mailJob                   // another actor's
+	inquiryJob                // a part of an [Inquiry], which takes no turn
+	timerJob                  // a timer or a sequel
+	attemptJob                // what came of an attempt at the call that its timer holds; it takes no turn
+	orderJob                  // about a parked message, whose fields it gets when it is screened
+)
+
+// job is a message on its way to a turn, or other work that must come between an actor's turns.
 type job struct {
+	kind    jobKind
+	next    *job // in its [jobList]
 	message string
 	body    []byte
 	trace   string
@@ -26,17 +40,13 @@ type job struct {
 	span    *tracing.Span // of its turn, if that is traced
 
 	// A client.
-	client       *client
-	token        string
-	id           string
-	after        []api.Predecessor // that are not yet known to have had their turns
-	linked       []string          // what it must wait for besides; see [link]
-	afterRefusal bool              // see [api.Send]
-	oldDoubt     time.Duration     // likewise
-	request      uint64
-	sentIn       api.Attempt
-	deadline     time.Time
-	began        time.Time // its run
+	send   *api.Send
+	batch  *Batch
+	index  int // in that
+	id     string
+	after  []api.Predecessor // that are not yet known to have had their turns
+	linked []string          // what it must wait for besides; see [link]
+	began  time.Time         // its run
 
 	// An actor.
 	from   string
@@ -44,8 +54,6 @@ type job struct {
 	oldest bool     // the sender has no earlier mail for this actor
 	repeat bool     // as in [pb.Mail]
 	doubt  pb.Doubt // likewise; in an inquiry, any means that its sender still has one
-	// inquiry marks a part of an [Inquiry], which takes no turn.
-	inquiry bool
 
 	// A timer. Its message is looked up when its turn comes.
 	timer string
@@ -57,23 +65,87 @@ type job struct {
 	result   *pb.Result // a sequel's
 	service  string     // that it came from
 
-	attempt *attempt  // at the call that timer holds, or that order names; this job takes no turn
+	attempt *attempt  // at the call that timer holds, or that order names
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 
 	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
 	errand func(*activation, *job) error
 
-	crash string          // how its handler crashed a sandbox, if it did
-	slow  bool            // its handler overran, now or on an earlier try, or is held by the quarantine
-	held  admission.Claim // what it was admitted at
-	to    *activation     // once it is admitted
-	work  admission.Claim // on the workspace
-	wrote int             // by a run whose output had no room, beyond what it was given
-	run   run             // of its handler
-	done  func(api.Ack, error)
+	crash string               // how its handler crashed a sandbox, if it did
+	slow  bool                 // its handler overran, now or on an earlier try, or is held by the quarantine
+	held  admission.Claim      // what it was admitted at
+	to    *activation          // once it is admitted
+	work  admission.Claim      // on the workspace
+	wrote int                  // by a run whose output had no room, beyond what it was given
+	run   run                  // of its handler
+	done  func(api.Ack, error) // unless it has a batch
 
 	onTrial bool // work has less room than its handler's forecast asks for
+}
+
+// jobList is a queue of jobs. The zero value is empty.
+type jobList struct {
+	first, last *job
+	length      int
+}
+
+func listOf(jobs ...*job) (l jobList) {
+	for _, j := range jobs {
+		l.push(j)
+	}
+	return l
+}
+
+func (l *jobList) push(j *job) { *l = l.before(jobList{j, j, 1}) }
+
+// before joins two lists, and uses both up.
+func (l jobList) before(rest jobList) jobList {
+	if l.length == 0 {
+		return rest
+	} else if rest.length == 0 {
+		return l
+	}
+	l.last.next = rest.first
+	return jobList{l.first, rest.last, l.length + rest.length}
+}
+
+// pop returns nil if there is none.
+func (l *jobList) pop() *job {
+	j := l.first
+	if l.length <= 1 {
+		*l = jobList{}
+	} else {
+		l.first, l.length, j.next = j.next, l.length-1, nil
+	}
+	return j
+}
+
+// client is nil unless the job is a client's.
+func (j *job) client() *client {
+	if j.kind != sendJob {
+		return nil
+	}
+	return j.batch.client
+}
+
+// discharge gives back the memory that a job was admitted at.
+func (j *job) discharge(memory *admission.Tab) {
+	j.to.admitted.Add(-int64(j.held.Bytes()))
+	memory.Release(&j.held)
+}
+
+// tell gives its answer to a job that is discharged, or was never admitted. It must not be called under a lock.
+func (j *job) tell(ack api.Ack, err error) {
+	if j.span != nil {
+		j.span.End(failureOf(err))
+	}
+	if j.kind == sendJob {
+		j.batch.answer(j.index, ack, err)
+	} else {
+		j.done(ack, err)
+	}
+	j.work.Release() // only now has the reply been counted by whoever takes it on
 }
 
 // jobOverhead is roughly what a job holds on to besides its body, here and in

@@ -61,8 +61,8 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 
 // followLinks adds what the repeats of id were to come after, except for self. It stops at one more than a job may hold.
 func (a *activation) followLinks(ids []string, id, self string) []string {
-	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, l := range a.links[id] {
 		for _, missing := range l.missing {
 			if missing != self && len(ids) <= api.MaxAfter && !slices.Contains(ids, missing) {
@@ -94,10 +94,10 @@ func (a *activation) leaveLink(j *job) error {
 	}
 
 	sh, id := a.shard, j.id
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	same := slices.IndexFunc(a.links[id], func(l *link) bool { return slices.Equal(l.missing, missing) })
-	if same >= 0 && !a.links[id][same].until.Before(j.deadline) {
+	if same >= 0 && !a.links[id][same].until.Before(j.batch.Deadline) {
 		return nil
 	} else if err := a.roomToWait(j); err != nil {
 		return err
@@ -109,15 +109,10 @@ func (a *activation) leaveLink(j *job) error {
 	if a.links == nil {
 		a.links = map[string][]*link{}
 	}
-	l := &link{missing: missing, until: j.deadline, client: j.client, held: sh.Memory.Claim(&j.client.working)}
+	l := &link{missing: missing, until: j.batch.Deadline, client: j.batch.client, held: sh.Memory.Claim(&j.batch.client.working)}
 	l.held.Set(bytes)
 	l.client.postponed.Add(int64(bytes))
-	l.expiry = time.AfterFunc(time.Until(l.until), func() {
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
-		a.dropLink(id, l)
-		a.review()
-	})
+	l.expiry = time.AfterFunc(time.Until(l.until), func() { a.change(func() { a.dropLink(id, l) }) })
 	a.links[id] = append(a.links[id], l)
 	a.nPostponed++ // which keeps the activation
 	return nil
@@ -163,6 +158,6 @@ func (a *activation) breakCycle(w *wait) {
 	if found := search(w, nil); found != nil {
 		a.stopWaiting(found)
 		found.job.linked = found.job.linked[1:]
-		a.mailbox = append(a.mailbox, found.job)
+		a.mailbox.push(found.job)
 	}
 }

@@ -131,7 +131,7 @@ func (w workspace) settle(c *admission.Claim, holder *admission.Holder, size int
 }
 
 func (j *job) class() admission.Class {
-	if j.id != "" {
+	if j.kind == sendJob {
 		return admission.Client
 	}
 	return admission.Promised
@@ -139,7 +139,7 @@ func (j *job) class() admission.Class {
 
 // swelling is how much larger than its JSON a client has made its message, where that is worth counting.
 func (j *job) swelling(handler *app.Handler) int {
-	if j.id == "" || len(j.body) <= covered/copies || handler.Decoded == nil {
+	if j.kind != sendJob || len(j.body) <= covered/copies || handler.Decoded == nil {
 		return 0
 	}
 	return max(handler.Decoded(j.body)-len(j.body), 0)
@@ -201,6 +201,7 @@ func (a *activation) countOutput(j *job, written, given int) error {
 // first lets go of its state, which it can once that is saved.
 func (a *activation) awaitRoom(j *job, short shortage) error {
 	j.onTrial = false
+	a.lane.handOn()
 	saved := make(chan error, 1)
 	a.whenSaved(func(err error) { saved <- err })
 	if <-saved != nil {
@@ -208,9 +209,9 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 	}
 	session := a.shard.session.Context()
 	ctx := session
-	if j.id != "" {
+	if j.kind == sendJob {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, j.deadline)
+		ctx, cancel = context.WithDeadline(ctx, j.batch.Deadline)
 		defer cancel()
 	}
 	if a.reserve(j, short.size-len(a.journal.State().Data)) == nil {

@@ -17,7 +17,7 @@ const stuckAfter = 8
 type metrics struct {
 	fences, activations, turns, duplicates, failures, delivered prometheus.Counter
 	attempts, callsEnded                                        *prometheus.CounterVec
-	lateAnswers, abandoned, rejected, rewritten                 prometheus.Counter
+	lateAnswers, abandoned, rejected, rewritten, handedOn       prometheus.Counter
 	timerDelay                                                  prometheus.Histogram
 }
 
@@ -77,6 +77,7 @@ func newMetrics(h *Host) metrics {
 		lateAnswers: counter("late_answers_total", "Answers dropped because their askers had timed out."),
 		fences:      counter("fences_total", "Times that this node took a shard over."),
 		activations: counter("activations_total", "Actors read into memory."),
+		handedOn:    counter("batches_split_total", "Batches of turns that were split up, since one of them was slow."),
 		turns:       counter("turns_total", "Turns committed."),
 		duplicates:  counter("duplicates_total", "Sends answered from the record of their id."),
 		failures:    counter("handler_failures_total", "Handlers that panicked, overran or failed."),

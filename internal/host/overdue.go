@@ -17,8 +17,8 @@ var overdueSeed = maphash.MakeSeed()
 // noteOverdue is for a client's job whose time had run out when its turn came.
 func (a *activation) noteOverdue(j *job) {
 	hash := maphash.String(overdueSeed, j.id)
-	a.shard.mu.Lock()
-	defer a.shard.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if slices.Contains(a.overdue, hash) {
 		return
 	} else if len(a.overdue) == maxOverdue {
@@ -30,7 +30,7 @@ func (a *activation) noteOverdue(j *job) {
 // claimFront reports whether a job may go first, which uses its place up. One that comes after
 // others may not: it could pass a repeat that has yet to leave its [link]. The caller holds the lock.
 func (a *activation) claimFront(j *job) bool {
-	if len(a.overdue) == 0 || j.id == "" || len(j.after) > 0 {
+	if len(a.overdue) == 0 || j.kind != sendJob || len(j.after) > 0 {
 		return false
 	}
 	i := slices.Index(a.overdue, maphash.String(overdueSeed, j.id))

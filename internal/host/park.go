@@ -114,16 +114,16 @@ func (a *activation) turnAway(j *job, why error) {
 	failure, ok := errors.AsType[*api.Error](why)
 	if a.callOffTimeout(j, why) {
 		return
-	} else if ok && failure.Code == api.CodeInvalid && j.id != "" {
+	} else if ok && failure.Code == api.CodeInvalid && j.kind == sendJob {
 		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id
 		return
-	} else if ok && failure.ActorOnly && j.sentIn.Settle && sh.room() < ident.RoomSpent {
+	} else if ok && failure.ActorOnly && j.kind == sendJob && j.send.Attempt.Settle && sh.room() < ident.RoomSpent {
 		a.settleFailure(j, failure) // or its client must hold the message until an upgrade ends
 		return
 	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
 		sh.answer(j, api.Ack{}, why)
 		return
-	} else if j.id != "" {
+	} else if j.kind == sendJob {
 		sh.untold.keep(a.actor, j, failure)
 		a.tellFailure(j, failure)
 		return

@@ -81,7 +81,7 @@ func (sh *shard) resubmitAfter(j *job, wait func() (*attempt, error)) {
 		if sh.session.Context().Err() != nil {
 			err = ErrNotHost
 		} else if err == nil {
-			again := &job{order: j.order, attempt: found, done: j.done}
+			again := &job{kind: orderJob, order: j.order, attempt: found, done: j.done}
 			j.done = func(api.Ack, error) { sh.accept(j.to.actor, admission.Promised, again) }
 		}
 		sh.answer(j, api.Ack{}, err)

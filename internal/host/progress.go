@@ -14,9 +14,9 @@ type progress struct {
 	lost    atomic.Bool // one was, since the last look
 }
 
-func (p *progress) settle(err error) {
-	if p.unsaved.Add(-1); err == nil {
-		p.saved.Add(1)
+func (p *progress) settle(appends int, err error) {
+	if p.unsaved.Add(-int64(appends)); err == nil {
+		p.saved.Add(uint64(appends))
 	} else {
 		p.lost.Store(true)
 	}

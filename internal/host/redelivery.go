@@ -69,8 +69,8 @@ func (r redelivery) answer() error {
 	}
 	a.shard.metrics.duplicates.Inc()
 	ack, err := journal.Answer(r.receipt)
-	if ack.Duplicate = r.receipt.Request != j.request; ack.Duplicate {
-		ack.TakenIn = j.sentIn.Earlier(r.receipt.Request)
+	if ack.Duplicate = r.receipt.Request != j.send.Request; ack.Duplicate {
+		ack.TakenIn = j.send.Attempt.Earlier(r.receipt.Request)
 	}
 	a.answerWhenSaved(j, ack, err)
 	return nil
@@ -112,11 +112,11 @@ func (r redelivery) compare() (likeness, error) {
 // compareBodies reads the first body as this program would, with its conversions.
 func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
 	a, j := r.a, r.j
-	turn := a.unsavedTurn(j.id) // before the history, which it may reach meanwhile
-	if turn == nil {
-		if turn, err = a.journal.TurnOf(r.receipt); turn == nil {
-			return undecided, err
-		}
+	var turn *pb.Record
+	if s := a.unsavedSend(j.id); s != nil { // before the history, which it may reach meanwhile
+		turn = &pb.Record{Message: s.Message, Body: s.Body}
+	} else if turn, err = a.journal.TurnOf(r.receipt); turn == nil {
+		return undecided, err
 	}
 	a.shard.charge(a.shard.session.Context(), j.class(), len(turn.Body))
 	if turn.Message != j.message {
@@ -169,7 +169,7 @@ func (r redelivery) takeOver(error) {
 	} else {
 		r.a.answerWhenSaved(r.j, api.Ack{}, errUnverified(r.j.id, r.receipt))
 	}
-	r.a.shard.workers.work(r.a)
+	r.a.shard.workers.work(r.a.lane)
 }
 
 func errUnverified(id string, r *pb.Receipt) error {

@@ -13,7 +13,7 @@ func (h *Host) Requests() uint64 { return h.requests.Load() }
 func (h *Host) Forget() {
 	for _, sh := range *h.shards.Load() {
 		sh.mu.Lock()
-		sh.evictDownTo(0)
+		sh.idle.evictDownTo(0)
 		sh.session.TrimFilter(0)
 		busy := make(map[ident.Actor]*activation, len(sh.actors)) // a map never shrinks
 		maps.Copy(busy, sh.actors)

@@ -106,7 +106,7 @@ func (r *retries) retryOne(actor ident.Actor, stuck *pb.Stuck) bool {
 		defer func() { leave(harmless) }()
 	}
 	for {
-		j := &job{order: o, done: func(_ api.Ack, err error) { tried <- err }}
+		j := &job{kind: orderJob, order: o, done: func(_ api.Ack, err error) { tried <- err }}
 		r.accept(actor, admission.Promised, j)
 		select {
 		case err := <-tried:

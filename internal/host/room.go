@@ -40,7 +40,7 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 		return nil
 	}
 	stored, growth := len(a.journal.State().Data), turnOverhead
-	if j.id != "" { // any other message only moves to the history
+	if j.kind == sendJob { // any other message only moves to the history
 		growth += len(j.body)
 	}
 	deletes := out.Ends && stored > 0
@@ -56,7 +56,7 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 	case growth <= 0,
 		small && deletes,
 		small && room <= ident.RoomSpent && j.from != "" && more == 0,
-		small && room == ident.RoomLow && (j.id != "" || more <= 1):
+		small && room == ident.RoomLow && (j.kind == sendJob || more <= 1):
 		return nil
 	case j.from != "" && j.order == nil:
 		return errNoRoomForMail

@@ -13,8 +13,8 @@ import (
 // screen decides whether a job is owed a turn. If it is not, and there is no
 // error, then its answer has been arranged. This is where exactly-once is kept:
 // each source leaves a row with its turn, and here that row is looked for.
-func (a *activation) screen(w *worker, j *job, now time.Time) (owed bool, err error) {
-	if j.id != "" && time.Now().After(j.deadline) {
+func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error) {
+	if j.kind == sendJob && now.local.After(j.batch.Deadline) {
 		a.noteOverdue(j)
 		return false, errTooLate // its client has gone, or is about to retry
 	}
@@ -23,21 +23,21 @@ func (a *activation) screen(w *worker, j *job, now time.Time) (owed bool, err er
 	} else if err := a.reserve(j, len(j.body)); err != nil {
 		return false, err
 	}
-	switch {
-	case j.id != "":
+	switch j.kind {
+	case sendJob:
 		return a.screenClient(w, j)
-	case j.inquiry:
-		return false, a.screenInquiry(j, now)
-	case j.from != "":
+	case inquiryJob:
+		return false, a.screenInquiry(j, now.wall)
+	case mailJob:
 		owed, err = a.screenMail(j)
-	case j.order != nil:
+	case orderJob:
 		owed, err = a.screenOrder(j)
-	case j.errand != nil:
+	case errandJob:
 		return false, j.errand(a, j)
-	case j.attempt != nil:
+	case attemptJob:
 		return false, a.noteAttempt(j)
-	default:
-		owed, err = a.screenTimer(j, now)
+	case timerJob:
+		owed, err = a.screenTimer(j, now.wall)
 	}
 	if owed { // The message of a timer, a sequel or an order has only now been read, and may yet wait for its run.
 		err = a.reserve(j, len(j.body)+len(j.result.GetData()))
@@ -51,11 +51,11 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	} else if receipt != nil {
 		return false, redelivery{w, a, j, receipt, a.typ.Handlers[j.message]}.answer()
 	}
-	if j.oldDoubt > 0 && a.shard.session.MayHaveForgotten(a.actor.Type, j.message, j.oldDoubt) {
+	if j.send.OldDoubt > 0 && a.shard.session.MayHaveForgotten(a.actor.Type, j.message, j.send.OldDoubt) {
 		a.answerWhenConfirmed(j, api.ErrOutlivedID)
 		return false, nil
 	}
-	if barred, err := a.journal.Barred(j.id, j.sentIn); barred || err != nil {
+	if barred, err := a.journal.Barred(j.id, j.send.Attempt); barred || err != nil {
 		return false, cmp.Or(err, errBarred)
 	}
 	missing, linked, err := a.firstMissing(j)
@@ -71,7 +71,7 @@ var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than i
 // tellFailure answers a client whose handler has failed. A failure may come of an old
 // state, or quote an unsaved one, so it takes a majority's word or a commit. The caller must be the worker.
 func (a *activation) tellFailure(j *job, failure *api.Error) {
-	if !j.sentIn.Settle || failure.Code != api.CodeHandlerFailed {
+	if !j.send.Attempt.Settle || failure.Code != api.CodeHandlerFailed {
 		a.answerWhenConfirmed(j, failure)
 		return
 	} else if a.shard.room() >= ident.RoomSpent { // to settle it takes a row
@@ -85,7 +85,7 @@ func (a *activation) tellFailure(j *job, failure *api.Error) {
 func (a *activation) settleFailure(j *job, failure *api.Error) {
 	settled := *failure
 	settled.Settled = true
-	if a.aside(j, journal.Bar(j.id, j.sentIn), func() { a.shard.answer(j, api.Ack{}, &settled) }) != nil {
+	if a.aside(j, journal.Bar(j.id, j.send.Attempt), func() { a.shard.answer(j, api.Ack{}, &settled) }) != nil {
 		a.shard.answer(j, api.Ack{}, ErrNotHost)
 	}
 }

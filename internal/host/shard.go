@@ -1,8 +1,7 @@
 package host
 
 import (
-	"container/list"
-	"slices"
+	"cmp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
-
-// activationOverhead is what an idle activation takes in parts of a fixed size.
-const activationOverhead = 592
 
 // mailboxWeight keeps a mailbox to an eighth of the memory that is free. A slow actor gives
 // little back, and a dozen that each took half of what was left would leave nothing.
@@ -35,15 +31,18 @@ type shard struct {
 	turns   atomic.Uint64 // committed
 	appends *progress
 
-	mu        sync.Mutex // guards the activations too
-	over      bool
-	actors    map[ident.Actor]*activation
-	idle      list.List // of *activation, the longest idle first
-	idleBytes int64
+	over atomic.Bool // set under the lock
+
+	mu     sync.Mutex // see [shard.unlock]
+	actors map[ident.Actor]*activation
+	ready  runQueue
+	idle   idlers
+	tab    admission.Tab // on Memory
 }
 
 func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
+	sh.ready, sh.tab = newRunQueue(), admission.Tab{Budget: h.Memory}
 	sh.scan = newScan(sh)
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = newCalls(sh)
@@ -52,94 +51,126 @@ func newShard(h *Host, session *journal.Session) *shard {
 	return sh
 }
 
+// unlock releases the lock, and does once what any number of changes under it call for.
+func (sh *shard) unlock() {
+	if sh.tab.Settle(); sh.idle.grown {
+		share := sh.shardBudget()
+		sh.idle.evictDownTo(share - sh.session.TrimFilter(share/filterPart) - sh.session.FeedBytes())
+	}
+	l := sh.ready.laneToStart(sh)
+	if sh.mu.Unlock(); l != nil {
+		sh.workers.start(l)
+	}
+}
+
 // accept puts jobs in an actor's mailbox, activating it if need be, or turns
 // them all away.
 func (sh *shard) accept(actor ident.Actor, class admission.Class, jobs ...*job) {
-	if err := sh.admit(actor, class, jobs); err != nil {
+	sh.mu.Lock()
+	err := sh.admit(actor, class, listOf(jobs...))
+	if sh.unlock(); err != nil {
 		for _, j := range jobs {
-			j.done(api.Ack{}, err)
+			j.tell(api.Ack{}, err)
 		}
 	}
 }
 
-func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) error {
-	typ := sh.Types[actor.Type]
-	if typ == nil {
-		if jobs[0].id != "" {
+// acceptEach is accept for jobs of any actors. Each is judged by itself, but one that
+// comes after another of them shares that one's refusal, since it could only wait in vain.
+func (sh *shard) acceptEach(class admission.Class, jobs jobList, actorOf func(*job) ident.Actor) {
+	type message struct {
+		actor ident.Actor
+		id    string
+	}
+	var (
+		refused jobList
+		reasons = map[message]error{}
+	)
+	sh.mu.Lock()
+	for j := jobs.pop(); j != nil; j = jobs.pop() {
+		var err error
+		actor := actorOf(j)
+		for _, p := range j.after {
+			err = cmp.Or(err, reasons[message{actor, p.ID}])
+		}
+		if err == nil {
+			err = sh.admit(actor, class, listOf(j))
+		}
+		if err != nil {
+			refused.push(j)
+			reasons[message{actor, j.id}] = err
+		}
+	}
+	sh.unlock()
+	for j := refused.pop(); j != nil; j = refused.pop() {
+		j.tell(api.Ack{}, reasons[message{actorOf(j), j.id}])
+	}
+}
+
+// admit is for a caller that holds the lock.
+func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) error {
+	var (
+		caller     *admission.Holder
+		held, cost int
+	)
+	if client := jobs.first.client(); client != nil {
+		if caller = &client.working; sh.Types[actor.Type] == nil {
 			return errUnknownType(actor)
 		}
-		typ = &app.Type{Name: strings.Clone(actor.Type)} // without handlers, so its mail and timers get parked
 	}
-	cost := 0
-	for _, j := range jobs {
+	for j := jobs.first; j != nil; j = j.next {
 		cost += j.cost()
 	}
-	var caller *admission.Holder
-	if client := jobs[0].client; client != nil {
-		caller = &client.working
-	}
-
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	a, held := sh.actors[actor], caller.Weight()
+	a := sh.actors[actor]
 	if a != nil {
 		held = max(held, mailboxWeight*int(a.admitted.Load()))
 	}
 	switch {
-	case sh.over:
+	case sh.over.Load():
 		return ErrNotHost
-	case !sh.Memory.Fits(class, held, cost):
+	case !sh.tab.Fits(class, caller, held, cost):
 		return sh.shed()
 	case a == nil:
-		// The key may be part of a request's buffer, which must not live as long.
-		a = &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
-		a.working.Share, a.onlyVisited = actorShare, true
-		sh.actors[a.actor] = a
-	case a.idleAt != nil:
-		sh.rouse(a)
+		a = sh.activate(actor)
 	}
 	a.onlyVisited = a.onlyVisited && class == admission.Background
-	for _, j := range jobs {
-		j.to, j.held = a, sh.Memory.Claim(caller)
-		j.held.Set(j.cost())
+	for j := jobs.first; j != nil; j = j.next {
+		j.to, j.held = a, sh.tab.Claim(caller, j.cost())
 		a.admitted.Add(int64(j.held.Bytes()))
 	}
-	if a.claimFront(jobs[0]) {
-		a.mailbox = slices.Insert(a.mailbox, 0, jobs...)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.claimFront(jobs.first) {
+		a.mailbox = jobs.before(a.mailbox)
 	} else {
-		a.mailbox = append(a.mailbox, jobs...)
+		a.mailbox = a.mailbox.before(jobs)
 	}
 	a.review()
 	return nil
+}
+
+// activate copies the actor's name, which may be part of a request's buffer. That must not live as long.
+func (sh *shard) activate(actor ident.Actor) *activation {
+	typ := sh.Types[actor.Type]
+	if typ == nil {
+		typ = &app.Type{Name: strings.Clone(actor.Type)} // without handlers, so its mail and timers get parked
+	}
+	a := &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
+	a.working.Share, a.onlyVisited = actorShare, true
+	sh.actors[a.actor] = a
+	return a
 }
 
 func errUnknownType(a ident.Actor) error {
 	return api.Errorf(api.CodeUnknownType, "the actor's host runs a program without the type %q", a.Type)
 }
 
-// answer ends an admitted job. It must not be called under the lock.
+// answer ends an admitted job. It must not be called under a lock.
 func (sh *shard) answer(j *job, ack api.Ack, err error) {
-	j.to.admitted.Add(-int64(j.held.Bytes()))
-	j.held.Release()
-	if j.span != nil {
-		j.span.End(failureOf(err))
-	}
-	j.done(ack, err)
-	j.work.Release() // only now has the reply been counted by whoever takes it on
-}
-
-// rest keeps an activation that has nothing to do, for as long as the shard's
-// share of the memory budget allows. All that it knows is on the disk.
-func (sh *shard) rest(a *activation) {
-	a.size = activationOverhead + int64(len(a.actor.Key))
-	if a.journal != nil {
-		a.size += int64(a.journal.Bytes())
-	}
-	a.mailbox, a.overdue = nil, nil
-	a.idleAt = sh.idle.PushBack(a)
-	sh.idleBytes += a.size
-	share := sh.shardBudget()
-	sh.evictDownTo(share - sh.session.TrimFilter(share/filterPart) - sh.session.FeedBytes())
+	memory := admission.Tab{Budget: sh.Memory}
+	j.discharge(&memory)
+	memory.Settle()
+	j.tell(ack, err)
 }
 
 // filterPart is how many times larger a shard's budget is than its filter of ids may grow.
@@ -150,41 +181,19 @@ func (h *Host) shardBudget() int64 { return h.MemoryBudget / int64(max(len(*h.sh
 
 func (h *Host) filterBudget() int64 { return h.shardBudget() / filterPart }
 
-func (sh *shard) evictDownTo(bytes int64) {
-	for sh.idleBytes > bytes {
-		oldest := sh.idle.Front().Value.(*activation)
-		sh.rouse(oldest)
-		delete(sh.actors, oldest.actor)
-	}
-}
-
-func (sh *shard) rouse(a *activation) {
-	sh.idle.Remove(a.idleAt)
-	sh.idleBytes -= a.size
-	a.idleAt = nil
-}
-
 // close sends away the jobs that have not had their turn. Those that have are
 // answered by the journal.
 func (sh *shard) close() {
-	var jobs []*job
+	var jobs jobList
 	sh.mu.Lock()
-	sh.over = true
+	sh.over.Store(true)
 	for _, a := range sh.actors {
-		if a.idleAt == nil {
-			for id := range a.postponed {
-				a.recall(id)
-			}
-			for id, links := range a.links {
-				for _, l := range slices.Clone(links) {
-					a.dropLink(id, l)
-				}
-			}
-			jobs, a.mailbox = append(jobs, a.mailbox...), nil
+		if a.phase != idle {
+			jobs = jobs.before(a.drain())
 		}
 	}
 	sh.mu.Unlock()
-	for _, j := range jobs {
+	for j := jobs.pop(); j != nil; j = jobs.pop() {
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	}
 }

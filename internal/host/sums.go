@@ -13,7 +13,7 @@ import (
 // unpark carries out an operator's order. The skip of a sum of beats comes back undone,
 // and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
 func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
-	sh.accept(a, admission.Promised, &job{order: o, done: func(ack api.Ack, err error) {
+	sh.accept(a, admission.Promised, &job{kind: orderJob, order: o, done: func(ack api.Ack, err error) {
 		if err != nil || o.sum == nil {
 			done(ack, err)
 			return

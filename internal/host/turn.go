@@ -14,9 +14,9 @@ import (
 
 // take gives a job its turn, if it is owed one, and sees that it is answered.
 // It reports false if the handler overran, and the worker was replaced.
-func (w *worker) take(a *activation, j *job) bool {
+func (w *worker) take(a *activation, j *job, now moment) bool {
 	sh := a.shard
-	switch err := w.try(a, j); {
+	switch err := w.try(a, j, now); {
 	case err == errOverran:
 		return false
 	case errors.Is(err, journal.ErrEnded):
@@ -28,18 +28,20 @@ func (w *worker) take(a *activation, j *job) bool {
 }
 
 // try screens a job and takes its turn, as often as it takes to find room for that.
-func (w *worker) try(a *activation, j *job) error {
-	for unscreened := *j; ; {
-		now := a.shard.timeOf(j)
+func (w *worker) try(a *activation, j *job, now moment) error {
+	for unscreened := *j; ; now = a.shard.now() {
+		if j.timer != "" {
+			now.wall = a.shard.TimerTime()
+		}
 		owed, err := a.screen(w, j, now)
-		if owed && !a.retell(j) {
-			err = w.turn(a, j, now)
+		if j.began = now.local; owed && !a.retell(j) {
+			err = w.turn(a, j, now.wall)
 		}
 		short, ok := err.(shortage)
 		if !ok {
 			return err
 		}
-		if j.work.Release(); j.id == "" {
+		if j.work.Release(); j.kind != sendJob {
 			unscreened.wrote = j.wrote
 			*j = unscreened // and so without the timer or the parked message that was read for it
 		}
@@ -72,11 +74,11 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
-		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
+		Output: out, Fingerprint: j.fingerprint(), KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
 		News: j.parked.GetDoubtful(), Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
-	if j.id != "" {
-		t.Identity = journal.IdentityOf(j.message, out.Identity)
+	if j.kind == sendJob {
+		t.Request, t.Identity = j.send.Request, journal.IdentityOf(j.message, out.Identity)
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
@@ -98,6 +100,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 // A [shortage] may come before the run or after it. The output is then dropped, as a crash would drop it.
 func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling int, now time.Time) (app.Output, error) {
 	sh := a.shard
+	if forecast.lengthy() {
+		a.lane.handOn()
+	}
 	sh.pace(forecast)
 	j.run = forecast.begin(sh.TurnTimeout)
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
@@ -112,7 +117,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.workspace.settle(&j.work, &a.working, given+swelling)
 	}
 	in := app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
+		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
 	if j.fired != nil {
@@ -148,16 +153,16 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 // objection says why a handler's run, which ended with err, cannot be a turn.
 func (a *activation) objection(j *job, out *app.Output, err error) error {
 	switch {
-	case sandbox.Is(err, sandbox.BadMessage) && j.id != "":
+	case sandbox.Is(err, sandbox.BadMessage) && j.kind == sendJob:
 		return api.Errorf(api.CodeInvalid, "the body does not fit message %q: %v", j.message, err)
 	case errors.Is(err, journal.ErrEnded):
 		return err
 	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
 		return journal.ErrEnded
-	case sandbox.Is(err, sandbox.NewerState) && j.id != "":
+	case sandbox.Is(err, sandbox.NewerState) && j.kind == sendJob:
 		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
 		return a.shard.errUnreadable(a.actor, err)
-	case sandbox.Is(err, sandbox.Held) && j.id != "":
+	case sandbox.Is(err, sandbox.Held) && j.kind == sendJob:
 		return api.Errorf(api.CodeUnavailable, "the handler of %q has not run: %v; retry with the same id", j.message, err)
 	case err != nil:
 		return a.failed(j, err)
@@ -181,19 +186,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	size := max(draft.Size(), len(t.Output.State.Data))
 	sh.workspace.settle(&j.work, &a.working, size)
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))
-	bytes := int64(draft.Weight())
-	sh.noteUnsaved(j.client, bytes)
-	f := a.takeOff(t.Record)
-	draft.Append(func(err error) {
-		sh.noteUnsaved(j.client, -bytes)
-		if err != nil {
-			sh.metrics.unsaved(err).Inc()
-			sh.answer(j, api.Ack{}, ErrLost)
-		} else {
-			a.release(j, t)
-		}
-		a.land(f, err)
-	})
+	a.lane.save(draft, flight{job: j, position: t.Position, receipt: t.Receipt, mail: t.Mail, calls: t.Calls, timers: t.Output.Timers})
 	return nil
 }
 
@@ -204,43 +197,8 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 		return err
 	}
 	a.shard.workspace.settle(&j.work, &a.working, draft.Size()+len(a.journal.State().Data))
-	bytes := int64(draft.Weight())
-	a.shard.noteUnsaved(j.client, bytes)
-	f := a.takeOff(nil)
-	draft.Append(func(err error) {
-		a.shard.noteUnsaved(j.client, -bytes)
-		if err != nil {
-			a.shard.answer(j, api.Ack{}, ErrLost)
-		} else {
-			saved()
-		}
-		a.land(f, err)
-	})
+	a.lane.save(draft, flight{job: j, saved: saved})
 	return nil
-}
-
-// release lets a committed turn be seen. Nothing else does.
-func (a *activation) release(j *job, t *journal.Turn) {
-	sh := a.shard
-	sh.metrics.turns.Inc()
-	sh.turns.Add(1)
-	sh.heat.count(a.actor)
-	sh.bells.ring(a.actor, t.Position)
-	for _, sent := range t.Mail {
-		sh.relay.post(sh.outbox, sent)
-	}
-	sh.calls.expectAll(a.actor, t.Calls)
-	for _, timer := range t.Output.Timers {
-		if timer.Call == nil && timer.Message != "" {
-			sh.timers.expect(a.actor.Slice(), timer.DueMs)
-		}
-	}
-	if t.Receipt == nil { // mail and timers are consumed even if refused
-		sh.answer(j, api.Ack{Position: t.Position, Token: sh.session.Token()}, nil)
-		return
-	}
-	ack, err := journal.Answer(t.Receipt)
-	sh.answer(j, ack, err)
 }
 
 // failed reports a handler's failure. The message is not consumed.

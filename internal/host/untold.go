@@ -45,7 +45,7 @@ type lateFailure struct {
 // there are too many it keeps the old ones, or each might be gone before its caller came back.
 func (u *untold) keep(a ident.Actor, j *job, failure *api.Error) {
 	now := time.Now()
-	if failure.Code != api.CodeHandlerFailed || j.began.IsZero() || j.deadline.Sub(now) >= now.Sub(j.began) {
+	if failure.Code != api.CodeHandlerFailed || j.began.IsZero() || j.batch.Deadline.Sub(now) >= now.Sub(j.began) {
 		return
 	}
 	u.mu.Lock()
@@ -84,15 +84,14 @@ func (u *untold) take(a ident.Actor, j *job) *api.Error {
 }
 
 // retell answers a job that is owed a turn with the failure of its last attempt, if that
-// is untold. Otherwise the job's run begins. The caller must be the worker.
+// is untold. The caller must be the worker.
 func (a *activation) retell(j *job) (answered bool) {
-	if j.id == "" {
+	if j.kind != sendJob {
 		return false
 	}
 	if failure := a.shard.untold.take(a.actor, j); failure != nil {
 		a.tellFailure(j, failure)
 		return true
 	}
-	j.began = time.Now()
 	return false
 }

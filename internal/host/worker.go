@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
@@ -15,14 +14,13 @@ import (
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.
 const maxIdleWorkers = 256
 
-// task is what a worker is started for: an activation's mailbox, or a read of state.
+// task is what a worker is started for: a lane, or a read of state.
 type task interface {
 	// perform reports false if the application overran, and the worker was replaced.
 	perform(*worker) bool
 }
 
-// workers has one goroutine for each task, so that no actor ever waits for another.
-// Admission is what bounds their number.
+// workers has one goroutine for each task. Admission is what bounds their number.
 type workers struct {
 	idle    chan task
 	resting atomic.Int32
@@ -58,7 +56,8 @@ func (p *workers) close() {
 
 func (p *workers) work(t task) {
 	w := new(worker)
-	w.renew = w.renewAlarm
+	w.alarm, w.renew = newWatchdog(w.overrun), w.renewAlarm
+	defer w.alarm.close()
 	for ; t != nil; t = p.rest() {
 		if !t.perform(w) {
 			return // its successor has its place in all
@@ -81,7 +80,7 @@ func (p *workers) rest() task {
 // the worker and the old one is abandoned. That is safe because the application is
 // given bytes that it may not change, and returns bytes that are then ignored.
 type worker struct {
-	alarm *time.Timer
+	alarm *watchdog
 	renew func() error // [worker.renewAlarm], made once
 	// What is running, for the alarm.
 	call  quarantine.Call
@@ -113,15 +112,11 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 	note := sh.Quarantine.Note(&w.call)
 	defer note.End()
 	w.shard, w.owner = sh, owner
-	if w.alarm == nil {
-		w.alarm = time.AfterFunc(sh.TurnTimeout, w.overrun)
-	} else {
-		w.alarm.Reset(sh.TurnTimeout)
-	}
+	w.alarm.set(sh.TurnTimeout)
 	returned := false
 	defer func() {
 		switch {
-		case !w.alarm.Stop():
+		case !w.alarm.stop():
 			w.countHung(-1)
 			r, err = sandbox.Return{}, errOverran
 		case !returned: // nothing can stop runtime.Goexit
@@ -140,10 +135,10 @@ func (w *worker) forget() { *w = worker{alarm: w.alarm, renew: w.renew} }
 
 // renewAlarm is an [app.Input]'s Renew.
 func (w *worker) renewAlarm() error {
-	if !w.alarm.Stop() {
+	if !w.alarm.stop() {
 		return errOverran
 	}
-	w.alarm.Reset(w.shard.TurnTimeout)
+	w.alarm.set(w.shard.TurnTimeout)
 	return w.shard.session.Context().Err()
 }
 
@@ -155,15 +150,6 @@ func (w *worker) overrun() {
 func (w *worker) countHung(delta int) {
 	w.owner.hangs(delta)
 	w.shard.Quarantine.Abandon(&w.call, delta)
-}
-
-func (a *activation) perform(w *worker) bool {
-	for j := a.next(); j != nil; j = a.next() {
-		if !w.take(a, j) {
-			return false
-		}
-	}
-	return true
 }
 
 // handle runs a job's handler.
@@ -195,5 +181,5 @@ func (j *job) takeOver(why error) {
 	}
 	j.run.cancel()
 	a.turnAway(j, a.failed(j, why))
-	a.shard.workers.work(a)
+	a.shard.workers.work(a.lane)
 }

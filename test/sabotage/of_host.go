@@ -53,14 +53,21 @@ var _ = guard([]safeguard{
 	{
 		name: "mail after the commit",
 		file: "internal/host",
-		find: "f := a.takeOff(t.Record)",
+		find: "a.lane.save(draft, flight{job: j, position:",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
 				sh.relay.post(sh.outbox, t.Mail[i])
 			}
 		}()
-		f := a.takeOff(t.Record)`,
+		a.lane.save(draft, flight{job: j, position:`,
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
+	},
+	{
+		name: "a slow turn hands its lane on",
+		file: "internal/host",
+		find: "!l.shared || l.at == len(l.actors)", put: "BROKEN || !l.shared || l.at == len(l.actors)",
+		test:   "TestNoActorWaitsForAnotherOfItsBatch",
+		unseen: "it costs only time",
 	},
 	{
 		name: "duplicate's answer after the commit",

@@ -1,0 +1,147 @@
+package host_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host"
+)
+
+// keyed is a note for an actor. Its line is its id.
+type keyed struct {
+	key string
+	note
+}
+
+// timedAnswer has how long after its batch began it came.
+type timedAnswer struct {
+	answer
+	took time.Duration
+}
+
+// beginBatch returns what waits for the answers.
+func (w *world) beginBatch(notes ...keyed) func() []timedAnswer {
+	answers, began, done := make([]timedAnswer, len(notes)), time.Now(), make(chan struct{})
+	b := &host.Batch{Deadline: began.Add(time.Minute), Done: func() { close(done) }}
+	b.Answer = func(i int, ack api.Ack, err error) { answers[i] = timedAnswer{answer{ack, err}, time.Since(began)} }
+	for _, n := range notes {
+		body, err := json.Marshal(n.note)
+		w.Must(err)
+		w.requests++
+		b.Sends = append(b.Sends, &api.Send{Type: "diary", Key: n.key, Message: "note", ID: n.Line, Body: body, Request: w.requests})
+	}
+	w.host.Load().SendBatch(b)
+	return func() []timedAnswer {
+		<-done
+		return answers
+	}
+}
+
+func TestNoActorWaitsForAnotherOfItsBatch(t *testing.T) {
+	for name, trouble := range map[string]note{
+		"slow": {Line: "x", Hang: time.Second}, "overrunning": {Line: "x", Hang: 5 * time.Second}, "exiting": {Line: "x", Exit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				other := func(key string) keyed { return keyed{key, note{Line: "quick"}} }
+				answers := w.beginBatch(other("before"), other("same"), keyed{"same", trouble}, other("behind"), keyed{"same", note{Line: "last"}})()
+				for _, i := range []int{0, 1, 3} {
+					if a := answers[i]; a.err != nil || a.took > 50*time.Millisecond {
+						t.Errorf("send %d gets %v after %v", i, a.err, a.took)
+					}
+				}
+				if w.Must(answers[4].err); name == "slow" {
+					w.wantLines("same", "quick", "x", "last")
+				} else {
+					w.wantCode(answers[2].answer, api.CodeHandlerFailed)
+					w.wantLines("same", "quick", "last")
+				}
+				time.Sleep(time.Minute)
+			})
+		})
+	}
+}
+
+func TestThousandsOfSlowActorsHoldUpNoLaterBatch(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("first", note{Line: "x", Hang: time.Second}).err) // or the rest would wait for a forecast
+		var crowd []keyed
+		for i := range 3000 {
+			crowd = append(crowd, keyed{fmt.Sprint(i), note{Line: "x", Hang: time.Second}})
+		}
+		slow := w.beginBatch(crowd...)
+		if a := w.beginBatch(keyed{"quick", note{Line: "x"}})()[0]; a.err != nil || a.took > 50*time.Millisecond {
+			t.Errorf("a quick actor gets %v after %v", a.err, a.took)
+		}
+		for _, a := range slow() {
+			if a.err != nil || a.took > 1200*time.Millisecond {
+				t.Fatalf("a slow one gets %v after %v", a.err, a.took)
+			}
+		}
+	})
+}
+
+// Lanes are handed on at all points of their batches, while more batches come for the same actors.
+func TestTurnsKeepTheirOrderAcrossLanes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var (
+			random    = rand.New(rand.NewPCG(1, 2))
+			lines     = map[string][]string{}
+			batches   []func() []timedAnswer
+			positions []ident.Position
+		)
+		for range 40 {
+			var notes []keyed
+			for range 1 + random.IntN(150) {
+				n := keyed{fmt.Sprint(random.IntN(1 + random.IntN(30))), note{Line: fmt.Sprint(len(positions))}}
+				if random.IntN(40) == 0 {
+					n.Hang = time.Duration(random.IntN(5)) * time.Millisecond
+				}
+				notes, lines[n.key] = append(notes, n), append(lines[n.key], n.Line)
+				positions = append(positions, ident.Position(len(lines[n.key])))
+			}
+			batches = append(batches, w.beginBatch(notes...))
+			time.Sleep(time.Duration(random.IntN(3)) * time.Millisecond)
+		}
+		for _, answers := range batches {
+			for _, a := range answers() {
+				if a.err != nil || a.Position != positions[0] {
+					t.Fatalf("got %+v, want position %d", a, positions[0])
+				}
+				positions = positions[1:]
+			}
+		}
+		for key, want := range lines {
+			w.wantLines(key, want...)
+		}
+		time.Sleep(time.Second)
+		if split, left := w.node.Metric("keelhaul_host_batches_split_total"), w.node.Metric("keelhaul_host_queued_bytes"); split == 0 || left != 0 {
+			t.Errorf("%v batches were split, and %v bytes not given back", split, left)
+		}
+	})
+}
+
+func TestASendSharesTheRefusalOfItsPredecessorInABatch(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.memory = 1 << 20
+		w.moveTo(w.Nodes[1])
+		large := `{"Padding":"` + strings.Repeat("x", 900<<10) + `"}`
+		answers, done := make([]answer, 4), make(chan struct{})
+		b := &host.Batch{Deadline: time.Now().Add(time.Minute), Done: func() { close(done) }}
+		b.Answer = func(i int, ack api.Ack, err error) { answers[i] = answer{ack, err} }
+		for _, s := range []struct{ id, after, body string }{{"1", "", "{}"}, {"2", "1", large}, {"3", "2", "{}"}, {"4", "1", "{}"}} {
+			b.Sends = append(b.Sends, &api.Send{Type: "diary", Key: "a", Message: "note", ID: s.id, After: s.after, Body: []byte(s.body)})
+		}
+		w.host.Load().SendBatch(b)
+		<-done
+		w.wantCode(answers[1], api.CodeOverloaded)
+		w.wantCode(answers[2], api.CodeOverloaded)
+		w.Must(answers[3].err)
+	})
+}
