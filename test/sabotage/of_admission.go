@@ -25,14 +25,14 @@ var _ = guard([]safeguard{
 	{
 		name: "memory: a holder's threshold",
 		file: "internal/admission",
-		find: "\tcase h == nil:", put: "\tcase h == nil || BROKEN:",
+		find: "if h == nil {\n\t\treturn 0", put: "if h == nil || BROKEN {\n\t\treturn 0",
 		test:   "TestGreedyHoldersLeaveRoomForAModestOne",
 		unseen: "it does not measure memory",
 	},
 	{
 		name: "memory: a holder's release wakes its claims",
 		file: "internal/admission",
-		find: "c.holder.shrunk.ring()", put: "if !BROKEN { c.holder.shrunk.ring() }",
+		find: "h.shrunk.ring()", put: "if !BROKEN { h.shrunk.ring() }",
 		pkg: "internal/admission", test: "TestAClaimThatWaitsForItsOwnHolderHoldsUpNoOther",
 		unseen: "it takes a failed turn of megabytes",
 	},

@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "schema: stored messages are read strictly",
 		file: "internal/host",
-		find: "Stored: j.id == \"\"", put: "Stored: j.id == \"\" && !BROKEN",
+		find: "Stored: j.kind != sendJob", put: "Stored: j.kind != sendJob && !BROKEN",
 		pkg: "test/roundtrip", test: "TestRenamedFieldParksAPendingTimer",
 		unseen: soundValues,
 	},
@@ -125,7 +125,7 @@ var _ = guard([]safeguard{
 	{
 		name: "short wait after a refusal",
 		file: "internal/host",
-		find: "j.afterRefusal || sh.refusals.Of(j.token).Recent()", put: "!BROKEN && (j.afterRefusal || sh.refusals.Of(j.token).Recent())",
+		find: "j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent()", put: "!BROKEN && (j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent())",
 		test:   "TestAPredecessorThatMayHaveBeenRefusedIsHardlyWaitedFor",
 		unseen: clientManners,
 	},
