@@ -19,7 +19,7 @@ func (a *activation) erase(j *job, now time.Time) error {
 		return api.Errorf(api.CodeInvalid, "the body of %s must be {}: it erases all of the actor", api.EraseMessage)
 	}
 	t.Output = app.Output{Ends: true, Erases: true}
-	t.Fingerprint, t.Identity, t.Request, t.KeepID = j.fingerprint(), journal.IdentityOf(j.message, app.Identity{}), j.request, true
+	t.Fingerprint, t.Identity, t.Request, t.KeepID = j.fingerprint(), journal.IdentityOf(j.message, app.Identity{}), j.send.Request, true
 	if err := a.checkRoom(j, &t.Output, false); err != nil {
 		return err
 	}
