@@ -50,6 +50,7 @@ func analyse(t reflect.Type) *schema {
 	a.floats.note(t, map[reflect.Type]bool{})
 	// Short of recursion, each level of nesting takes a type of its own.
 	a.unbounded = a.unbounded || a.dynamic || len(a.nodes) > api.MaxBodyDepth
+	a.direct = a.isDirect()
 	return &a.schema
 }
 
@@ -186,10 +187,11 @@ func (a *analysis) addFields(object *node, e embedding, path string) {
 			if f.Type == droppedType && !omitsZero {
 				a.loses("%s is dropped, but would still be written: add omitzero to its json tag", path)
 			}
-			omits := omitsZero || slices.Contains(options, "omitempty")
+			omitsEmpty := slices.Contains(options, "omitempty")
+			omits := omitsZero || omitsEmpty
 			a.addField(object, &field{
 				node: a.node(placed{f.Type, e.inMap}, path), name: cmp.Or(tag, f.Name), label: labelOf(e.Type, f), index: index,
-				optional: e.optional || omits, omits: omits, quoted: slices.Contains(options, "string"),
+				optional: e.optional || omits, omits: omits, omitsZero: omitsZero, omitsEmpty: omitsEmpty, quoted: slices.Contains(options, "string"),
 			})
 		}
 	}
@@ -199,6 +201,7 @@ func (a *analysis) addField(object *node, f *field) {
 	if object.byName[f.name] != nil {
 		a.loses("%v has two fields named %q in JSON, which would not both be saved: give one another name with a json tag", object.typ, f.name)
 	}
+	f.number = len(object.fields)
 	object.fields, object.byName[f.name] = append(object.fields, f), f
 	if !f.optional {
 		object.required++

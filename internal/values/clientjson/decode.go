@@ -52,7 +52,10 @@ func (u *UnknownField) Error() string { return fmt.Sprintf("%v has no field for 
 func targetOf(pointer any) *schema { return schemaOf(reflect.TypeOf(pointer).Elem()) }
 
 func (s *schema) decode(data []byte, into any, from source) error {
-	if s.plain() && s.decodePlain(data, into, from) {
+	// A client may read an answer into a value that it has filled in part.
+	if v := reflect.ValueOf(into).Elem(); s.direct && v.IsZero() && s.readDirectly(data, v, from) {
+		return nil
+	} else if s.plain() && s.decodePlain(data, into, from) {
 		return nil
 	}
 	return s.decodeFully(data, into, from, nil)

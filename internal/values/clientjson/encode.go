@@ -74,6 +74,11 @@ func withAddress(v reflect.Value) reflect.Value {
 var errTooDeep = fmt.Errorf("it has a cycle, or nests more than %d levels deep: keep the parts in a slice, a map or a collection, and link them by index or key", api.MaxBodyDepth)
 
 func (s *schema) show(v reflect.Value) ([]byte, error) {
+	if s.direct {
+		if data := s.writeDirectly(v); data != nil {
+			return data, nil
+		}
+	}
 	// This comes first, because encoding/json recurses without limit, and a stack overflow is fatal.
 	inspected := s.unbounded || s.times
 	if inspected {

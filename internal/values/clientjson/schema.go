@@ -7,7 +7,7 @@
 //   - [DecodeResponse] refuses an answer that its type would show wrongly.
 //
 // Each type is analysed once, and its values get only the checks that it calls for. A type without JSON methods needs only
-// decode.go. One that reads itself is judged by what it writes again, and where that differs, by calls of its methods on
+// decode.go, and the simplest only direct*. One that reads itself is judged by what it writes again, and where that differs, by calls of its methods on
 // changed JSON (probe_*). It never gets the caller's bytes, so it may keep a slice. The files body_* bound what a body can cost.
 //
 // Errors name types and fields, and never quote values.
@@ -23,6 +23,7 @@ type schema struct {
 	root *node
 	traits
 	floats  floats
+	direct  bool // see direct.go
 	maps    bool // it has one
 	element int  // the size of the largest thing that a slice, a map or a pointer holds in it
 
@@ -85,6 +86,9 @@ type field struct {
 	optional bool // some values are not written
 	omits    bool // its own tag says so, and not only a pointer that it is embedded through
 	quoted   bool // it has the option "string"
+	number   int  // among its struct's fields
+
+	omitsZero, omitsEmpty bool // its options
 }
 
 var schemas sync.Map // of *schema, by reflect.Type

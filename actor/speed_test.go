@@ -1,0 +1,76 @@
+package actor_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// BenchmarkEvent runs Parcelwise's events from bytes to bytes, with the turns of their mail and timers. The shipments are too many for the processor's caches.
+func BenchmarkEvent(b *testing.B) {
+	registry, err := actor.Registry(freight.Shipments, freight.Accounts)
+	if err != nil {
+		b.Fatal(err)
+	}
+	note := `,"note":"` + strings.Repeat("n", 100) + `"}`
+	type event struct {
+		handler *app.Handler
+		body    []byte
+	}
+	shipment, mix := registry["shipment"].Handlers, []event(nil)
+	for _, e := range []struct {
+		share      int
+		name, body string
+	}{{14, "carrier_event", `{"code":"in_customs"`}, {2, "customs_fee", `{"account":"run-1234","cents":54321`}, {3, "payment", `{"cents":54321`}, {1, "set_deadline", `{"name":"d1x2y","due_ms":1799423000000`}} {
+		for range e.share {
+			mix = append(mix, event{shipment[e.name], []byte(e.body + note)})
+		}
+	}
+	for _, stateBytes := range []int{0, 2000} {
+		b.Run(fmt.Sprint("state=", stateBytes), func(b *testing.B) {
+			turn := func(h *app.Handler, a *activeActor, body []byte, stored bool) app.Output {
+				out, err := a.turn(h, app.Input{Actor: ident.Actor{Type: "shipment", Key: "run-123456"}, Now: time.Unix(1799423000, 0), Body: body, Stored: stored})
+				if err != nil {
+					b.Fatal(err)
+				}
+				return out
+			}
+			const line = `{"marks":"0123456789abcdef","goods":"bicycle frames","pieces":250,"grams":500000,"value_cents":5000000}`
+			shipments, account := make([]activeActor, 100_000), new(activeActor)
+			manifest := []byte(`{"lines":[` + strings.TrimSuffix(strings.Repeat(line+",", (stateBytes+len(line))/(len(line)+1)), ",") + `]}`)
+			for i := range shipments {
+				turn(shipment["set_manifest"], &shipments[i], manifest, false)
+				turn(mix[0].handler, &shipments[i], mix[0].body, false)
+			}
+			charge, deadline := registry["account"].Handlers["charge"], shipment["deadline"]
+			b.ReportAllocs()
+			for b.Loop() {
+				e, a := mix[rand.IntN(len(mix))], &shipments[rand.IntN(len(shipments))]
+				out := turn(e.handler, a, e.body, false)
+				for _, s := range out.Sends {
+					turn(charge, account, s.Body, true)
+				}
+				for _, t := range out.Timers {
+					turn(deadline, a, t.Body, true)
+				}
+			}
+		})
+	}
+}
+
+// activeActor is what a host keeps between turns.
+type activeActor struct{ state app.State }
+
+func (a *activeActor) turn(h *app.Handler, in app.Input) (app.Output, error) {
+	in.State = a.state
+	out, err := h.Run(in)
+	a.state = out.State
+	return out, err
+}
