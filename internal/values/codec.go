@@ -75,7 +75,10 @@ func (f form) address(pointer any) unsafe.Pointer {
 	return v.UnsafePointer()
 }
 
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+var (
+	encoders = sync.Pool{New: func() any { return &encoder{b: make([]byte, 0, 4<<10)} }}
+	decoders = sync.Pool{New: func() any { return new(decoder) }}
+)
 
 // encode lends the fields of a value to use.
 func (c *Codec) encode(pointer any, whole bool, use func(fields []byte)) (err error) {
@@ -111,9 +114,12 @@ func (c *Codec) Decode(data []byte, form int, pointer any) (err error) {
 		return err
 	}
 	defer catch(&err)
-	d, p := &decoder{b: fieldsOf(v)}, c.forms[form].address(pointer)
+	d, p := decoders.Get().(*decoder), c.forms[form].address(pointer)
+	d.b = fieldsOf(v)
 	r.forms[form].read(d, p)
 	d.end()
+	*d = decoder{}
+	decoders.Put(d)
 	c.forms[form].load(p)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"strconv"
 	"time"
 
@@ -38,9 +39,16 @@ func (d *decoder) leave() { d.depth-- }
 func (d *decoder) uvarint() uint64 {
 	if d.absent {
 		return 0
-	} else if d.at < len(d.b) && d.b[d.at] < 0x80 {
-		d.at++
-		return uint64(d.b[d.at-1])
+	} else if d.at+8 <= len(d.b) {
+		// Up to eight bytes, with no branch on their number, which the processor could not predict.
+		w := binary.LittleEndian.Uint64(d.b[d.at:])
+		if ends := ^w & 0x8080808080808080; ends != 0 {
+			d.at += bits.TrailingZeros64(ends)>>3 + 1
+			w &= ends ^ (ends - 1)
+			w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+			w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+			return w&0x000000000fffffff | w&0x0fffffff00000000>>4
+		}
 	}
 	v, n := binary.Uvarint(d.b[d.at:])
 	d.check(n > 0)
@@ -114,13 +122,16 @@ func digitsOf(f float64, size int) string {
 }
 
 func (d *decoder) text() string {
-	n := len(d.bytes())
+	n := d.uvarint()
 	if n == 0 {
 		return ""
 	} else if d.s == "" {
 		d.s = string(d.b)
 	}
-	return d.s[d.at-n : d.at]
+	rest := d.s[d.at:]
+	d.check(n <= uint64(len(rest)))
+	d.at += int(n)
+	return rest[:n]
 }
 
 // time chooses the zone as [time.Parse] does.

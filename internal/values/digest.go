@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -19,7 +20,7 @@ import (
 // It fails for a message that could not be saved, that has a value in a field which is not stored, or a word that is written differently each time.
 func (c *Codec) Digest(pointer any) (digest [16]byte, err error) {
 	err = c.encode(pointer, true, func(fields []byte) {
-		sum := sha256.Sum256((&decoder{b: fields}).canonical(make([]byte, 0, 256), c.forms[0].node))
+		sum := sha256.Sum256((&decoder{b: fields}).canonical(fields[len(fields):], c.forms[0].node)) // in the encoder's spare room
 		copy(digest[:], sum[:])
 	})
 	return digest, err
@@ -35,7 +36,15 @@ func (d *decoder) canonical(b []byte, n *node) []byte {
 	}
 	b = append(b, 1)
 	switch n.kind {
-	case kindInt, kindUint, kindFloat:
+	case kindText:
+		text := d.bytes()
+		return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+	case kindInt:
+		at := len(b)
+		b = strconv.AppendInt(append(b, 0), d.varint(), 10)
+		b[at] = byte(len(b) - at - 1)
+		return b
+	case kindUint, kindFloat:
 		return appendText(b, d.digits(n))
 	case kindRaw, kindAny:
 		return appendText(b, canonicalJSON(d.optional()))

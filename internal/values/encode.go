@@ -193,24 +193,34 @@ func (e *encoder) container(n *node, p unsafe.Pointer, depth int) {
 func bitmapSize(n *node) int { return max((len(n.fields)+7)/8, 1) }
 
 func (e *encoder) fields(n *node, p unsafe.Pointer, depth int) {
-	bitmap, owner, outer := len(e.b), e.owner, e.field
-	e.b = append(e.b, make([]byte, bitmapSize(n))...)
-	for i := range n.fields {
-		f, start := &n.fields[i], len(e.b)
-		at := unsafe.Add(p, f.offset)
-		e.owner, e.field = n, i
-		if f.omitsEmpty && f.kind >= kindRaw && e.omitEmpty(f.node, at) {
-			e.b = append(e.b, 0)
-		} else {
-			e.value(f.node, at, depth)
-		}
-		if isZeros(e.b[start:]) {
-			e.b = e.b[:start]
-		} else {
-			e.b[bitmap+i/8] |= 1 << (i % 8)
-		}
+	b, bitmap := e.b, len(e.b)
+	for range bitmapSize(n) {
+		b = append(b, 0)
 	}
-	e.owner, e.field = owner, outer
+	// Most fields are integers and ASCII texts, which cannot fail. They are written here, with the buffer in registers.
+	for i := range n.fields {
+		f := &n.fields[i]
+		switch at := unsafe.Add(p, f.offset); {
+		case f.kind == kindInt && f.size == 8:
+			if *(*int64)(at) == 0 {
+				continue
+			}
+			b = binary.AppendVarint(b, *(*int64)(at))
+		case f.kind == kindText && isASCII(*(*string)(at)):
+			if *(*string)(at) == "" {
+				continue
+			}
+			b = appendText(b, *(*string)(at))
+		default:
+			e.b = b
+			present := e.otherField(n, i, at, depth)
+			if b = e.b; !present {
+				continue
+			}
+		}
+		b[bitmap+i>>3] |= 1 << (i & 7)
+	}
+	e.b = b
 	for i := 0; e.whole && i < len(n.unstored); i++ {
 		if at := n.unstored[i].follow(p, false); at != nil && !reflect.NewAt(n.unstored[i].typ, at).Elem().IsZero() {
 			e.fail("has a value in a field that is not stored")
@@ -222,6 +232,37 @@ func (e *encoder) fields(n *node, p unsafe.Pointer, depth int) {
 			e.fail("has an embedded pointer that would be saved just as nil is: drop the pointer, or leave it nil")
 		}
 	}
+}
+
+// otherField writes a struct's field, unless it is zero.
+func (e *encoder) otherField(n *node, i int, p unsafe.Pointer, depth int) (present bool) {
+	f, start, owner, outer := &n.fields[i], len(e.b), e.owner, e.field
+	e.owner, e.field = n, i
+	if f.omitsEmpty && f.kind >= kindRaw && e.omitEmpty(f.node, p) {
+		e.b = append(e.b, 0)
+	} else {
+		e.value(f.node, p, depth)
+	}
+	e.owner, e.field = owner, outer
+	if isZeros(e.b[start:]) {
+		e.b = e.b[:start]
+	}
+	return len(e.b) > start
+}
+
+// isASCII takes eight bytes at a time, and the last eight whether or not they overlap those.
+func isASCII(s string) bool {
+	var all uint64
+	if b := unsafe.Slice(unsafe.StringData(s), len(s)); len(b) < 8 {
+		for _, c := range b {
+			all |= uint64(c)
+		}
+	} else {
+		for all = binary.LittleEndian.Uint64(b[len(b)-8:]); len(b) > 8; b = b[8:] {
+			all |= binary.LittleEndian.Uint64(b)
+		}
+	}
+	return all&0x8080808080808080 == 0
 }
 
 // omitEmpty reports whether a field under omitempty is to be written as nil. An empty list has always come back so, and
