@@ -3,6 +3,7 @@ package actor_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// BenchmarkEvent runs Parcelwise's events from bytes to bytes, with the turns of their mail and timers. The shipments are too many for the processor's caches.
+// BenchmarkEvent runs Parcelwise's events from bytes to bytes, with the turns of their mail and timers.
 func BenchmarkEvent(b *testing.B) {
 	registry, err := actor.Registry(freight.Shipments, freight.Accounts)
 	if err != nil {
@@ -33,8 +34,9 @@ func BenchmarkEvent(b *testing.B) {
 			mix = append(mix, event{shipment[e.name], []byte(e.body + note)})
 		}
 	}
-	for _, stateBytes := range []int{0, 2000} {
-		b.Run(fmt.Sprint("state=", stateBytes), func(b *testing.B) {
+	for _, c := range [][2]int{{0, 100}, {0, 100_000}, {2000, 100}, {2000, 100_000}, {64_000, 2000}} {
+		stateBytes, actors := c[0], c[1]
+		b.Run(fmt.Sprintf("state=%d/actors=%d", stateBytes, actors), func(b *testing.B) {
 			turn := func(h *app.Handler, a *activeActor, body []byte, stored bool) app.Output {
 				out, err := a.turn(h, app.Input{Actor: ident.Actor{Type: "shipment", Key: "run-123456"}, Now: time.Unix(1799423000, 0), Body: body, Stored: stored})
 				if err != nil {
@@ -43,13 +45,14 @@ func BenchmarkEvent(b *testing.B) {
 				return out
 			}
 			const line = `{"marks":"0123456789abcdef","goods":"bicycle frames","pieces":250,"grams":500000,"value_cents":5000000}`
-			shipments, account := make([]activeActor, 100_000), new(activeActor)
+			shipments, account := make([]activeActor, actors), new(activeActor)
 			manifest := []byte(`{"lines":[` + strings.TrimSuffix(strings.Repeat(line+",", (stateBytes+len(line))/(len(line)+1)), ",") + `]}`)
 			for i := range shipments {
 				turn(shipment["set_manifest"], &shipments[i], manifest, false)
 				turn(mix[0].handler, &shipments[i], mix[0].body, false)
 			}
 			charge, deadline := registry["account"].Handlers["charge"], shipment["deadline"]
+			defer runtime.KeepAlive(make([]byte, 64<<20)) // so that collections are as rare as in a node
 			b.ReportAllocs()
 			for b.Loop() {
 				e, a := mix[rand.IntN(len(mix))], &shipments[rand.IntN(len(shipments))]
@@ -66,11 +69,14 @@ func BenchmarkEvent(b *testing.B) {
 }
 
 // activeActor is what a host keeps between turns.
-type activeActor struct{ state app.State }
+type activeActor struct {
+	state   app.State
+	decoded any
+}
 
 func (a *activeActor) turn(h *app.Handler, in app.Input) (app.Output, error) {
-	in.State = a.state
+	in.State, in.Decoded = a.state, a.decoded
 	out, err := h.Run(in)
-	a.state = out.State
+	a.state, a.decoded = out.State, out.Decoded
 	return out, err
 }
