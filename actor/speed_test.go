@@ -69,14 +69,11 @@ func BenchmarkEvent(b *testing.B) {
 }
 
 // activeActor is what a host keeps between turns.
-type activeActor struct {
-	state   app.State
-	decoded any
-}
+type activeActor struct{ state app.State }
 
 func (a *activeActor) turn(h *app.Handler, in app.Input) (app.Output, error) {
-	in.State, in.Decoded = a.state, a.decoded
+	in.State = a.state
 	out, err := h.Run(in)
-	a.state, a.decoded = out.State, out.Decoded
+	a.state = out.State
 	return out, err
 }

@@ -44,7 +44,6 @@ type version[S any] struct {
 	typ     reflect.Type
 	codec   *values.Codec
 	swell   int
-	keeps   bool
 	upgrade func(old any) (S, error) // takes a pointer; nil for the present one
 }
 
@@ -53,7 +52,7 @@ func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S]
 	if err = cmp.Or(clientjson.CheckState(t), err); err != nil {
 		return version[S]{}, err
 	}
-	return version[S]{t, codec, codec.Swell(), codec.Keeps(), upgrade}, nil
+	return version[S]{t, codec, codec.Swell(), upgrade}, nil
 }
 
 func (v version[S]) decode(data []byte, into any) error {
@@ -100,26 +99,6 @@ func (c *stateCodec[S]) load(stored app.State, state *S) error {
 	}
 	c.present.codec.Loaded(state)
 	return nil
-}
-
-// loadKept is load for a turn. It returns nil if the state is not of a kind that is kept.
-func (c *stateCodec[S]) loadKept(in *app.Input, state *S) (*values.Decoded, error) {
-	if c.present.keeps && in.State.Version == c.version() {
-		kept, _ := in.Decoded.(*values.Decoded)
-		if kept, err := c.present.codec.Load(in.State.Data, kept, state); kept != nil && err == nil {
-			return kept, nil
-		}
-	}
-	return nil, c.load(in.State, state)
-}
-
-func (c *stateCodec[S]) storeKept(state *S, kept *values.Decoded) (app.State, any, error) {
-	data, next, err := c.present.codec.Store(state, kept)
-	if err != nil || len(data) > limits.Answer/2/c.present.swell {
-		stored, err := c.store(state)
-		return stored, nil, err
-	}
-	return app.State{Version: c.version(), Data: data}, next, nil
 }
 
 // read returns the version that a state has, and a pointer to it in the type of that. For the present version it uses the pointer that it is given.

@@ -45,7 +45,6 @@ type encoder struct {
 	steps int
 	// whole says that the value must have nothing in a field that is not stored, and no word whose text varies.
 	whole bool
-	kept  *Decoded // of the state before its turn, or nil
 }
 
 func (e *encoder) fail(format string, args ...any) {
@@ -239,9 +238,7 @@ func (e *encoder) fields(n *node, p unsafe.Pointer, depth int) {
 func (e *encoder) otherField(n *node, i int, p unsafe.Pointer, depth int) (present bool) {
 	f, start, owner, outer := &n.fields[i], len(e.b), e.owner, e.field
 	e.owner, e.field = n, i
-	if stored := e.kept.unchanged(f, p); stored != "" {
-		e.b = append(e.b, stored...)
-	} else if f.omitsEmpty && f.kind >= kindRaw && e.omitEmpty(f.node, p) {
+	if f.omitsEmpty && f.kind >= kindRaw && e.omitEmpty(f.node, p) {
 		e.b = append(e.b, 0)
 	} else {
 		e.value(f.node, p, depth)

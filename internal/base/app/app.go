@@ -85,8 +85,6 @@ type Input struct {
 	Rows   Rows   // of the actor's collections
 	Result Result // for a sequel
 	Beat   Beat   // for a timer
-	// Decoded is that of an earlier output, or nil.
-	Decoded any
 	// AfterLoss says that the cluster has had a restore or a recovery.
 	AfterLoss bool
 	Rand      *rand.Rand // for the ids of exchanges
@@ -104,8 +102,6 @@ type Input struct {
 type Output struct {
 	State State
 	Reply []byte // JSON, or a stored value if the message was one; empty if there is none
-	// Decoded, unless nil, spares the next turn the decoding of State.
-	Decoded any
 	// Identity is that of a client's message. It is given with a refusal too.
 	Identity Identity
 	Sends    []Send
