@@ -38,7 +38,7 @@ func (g *Gateway) checkAge(s *api.Send, age time.Duration) *api.Error {
 	switch retention := g.Retention(); {
 	case retention == 0:
 		return api.Errorf(api.CodeUnavailable, "this node has not yet heard of its cluster; retry with the same id")
-	case age > retention && g.Types[s.Type].Handlers[s.Message].ForgetID:
+	case age > retention && s.Message != api.EraseMessage && g.Types[s.Type].Handlers[s.Message].ForgetID:
 		return api.ErrOutlivedID
 	case age > retention:
 		s.OldDoubt = age

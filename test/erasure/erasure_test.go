@@ -165,3 +165,13 @@ func TestActorWithMoreTimersThanATurnCanCancelIsErased(t *testing.T) {
 		r.wantState(6, person{})
 	})
 }
+
+func TestErasureInDoubtForLongerThanTheRetentionIsStillKnown(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.erase("gdpr")
+		r.tell("1", tell{Name: "Ann"})
+		r.doubt = 30 * 24 * time.Hour
+		r.erase("gdpr")
+		r.wantState(2, person{Name: "Ann"})
+	})
+}

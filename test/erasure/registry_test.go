@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,8 +114,9 @@ var people = actor.Define("person", actor.Feed[person](), actor.Holds(notes),
 type registry struct {
 	*memcluster.Cluster
 	t      *testing.T
-	closed atomic.Bool // the office
-	filed  sync.Map    // its requests, by key
+	closed atomic.Bool   // the office
+	filed  sync.Map      // its requests, by key
+	doubt  time.Duration // that each request says it has been in
 }
 
 func inRegistry(t *testing.T, story func(*registry)) {
@@ -147,6 +149,9 @@ func (r *registry) do(method, path, id string, body any) (status int, answer str
 	request, _ := http.NewRequest(method, r.Nodes[0].URL+path, strings.NewReader(string(data)))
 	if id != "" {
 		request.Header.Set(api.HeaderID, id)
+	}
+	if r.doubt > 0 {
+		request.Header.Set(api.HeaderDoubt, strconv.Itoa(int(r.doubt.Seconds())))
 	}
 	response, err := r.HTTP.Do(request)
 	r.Must(err)
