@@ -38,6 +38,7 @@ const (
 	Asks         Name = "asks"
 	Watches      Name = "watches"
 	Feed         Name = "feed"
+	Erasure      Name = "erasure"
 	Parking      Name = "parking"
 
 	// These are of the hostile workload.
@@ -71,6 +72,7 @@ var checks = []struct {
 	{Watches, 2, "A watcher gets each committed turn once, in order and soon", "turns", checkWatches},
 	{Feed, 2, "A reader of the feed gets each committed turn of its part once, and each actor's in order", "records", checkFeed},
 	{Parking, 1, "A parked message is applied or skipped once, in its place, and operators are told the truth", "messages", checkParking},
+	{Erasure, 2, "No answer shows an erased turn's data, and no later turn loses its own", "answers", checkErasure},
 	{Statuses, 7, "A hostile request gets the answer that the documents give", "answers", checkStatuses},
 	{Fates, 7, "A hostile message has its turn once, or none if it fails", "messages", checkFates},
 	{ReadBack, 7, "What was saved reads back, and nothing else does", "actors", checkReadBack},

@@ -20,6 +20,7 @@ type line struct {
 	Watch        *Watch        `json:"watch,omitempty"`
 	Reading      *Reading      `json:"reading,omitempty"`
 	Intervention *Intervention `json:"intervention,omitempty"`
+	Glimpse      *Glimpse      `json:"glimpse,omitempty"`
 	Trial        *Trial        `json:"trial,omitempty"`
 	Audit        *Audit        `json:"audit,omitempty"`
 	Condemnation *Condemnation `json:"condemnation,omitempty"`
@@ -53,6 +54,9 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Interventions); i++ {
 		err = encoder.Encode(line{Intervention: &h.Interventions[i]})
+	}
+	for i := 0; err == nil && i < len(h.Glimpses); i++ {
+		err = encoder.Encode(line{Glimpse: &h.Glimpses[i]})
 	}
 	for i := 0; err == nil && i < len(h.Trials); i++ {
 		err = encoder.Encode(line{Trial: &h.Trials[i]})
@@ -98,6 +102,8 @@ func Load(r io.Reader) (*History, error) {
 			h.Readings = append(h.Readings, *l.Reading)
 		case l.Intervention != nil:
 			h.Interventions = append(h.Interventions, *l.Intervention)
+		case l.Glimpse != nil:
+			h.Glimpses = append(h.Glimpses, *l.Glimpse)
 		case l.Trial != nil:
 			h.Trials = append(h.Trials, *l.Trial)
 		case l.Audit != nil:

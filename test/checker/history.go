@@ -23,6 +23,7 @@ type History struct {
 	Watches       []Watch
 	Readings      []Reading
 	Interventions []Intervention
+	Glimpses      []Glimpse
 	Trials        []Trial
 	Audits        []Audit
 	Condemnations []Condemnation
@@ -43,6 +44,8 @@ type Setting struct {
 	Feed bool `json:"feed,omitzero"`
 	// Hostile says that the hostile workload ran too.
 	Hostile bool `json:"hostile,omitzero"`
+	// Erasing says that actors were erased.
+	Erasing bool `json:"erasing,omitzero"`
 }
 
 // exercises reports whether the load was meant to give a check something to check.
@@ -56,6 +59,8 @@ func (s Setting) exercises(check Name) bool {
 		return s.Feed
 	case Parking:
 		return s.Desks
+	case Erasure:
+		return s.Erasing
 	case Statuses, Fates, ReadBack, Blame, Deaths, Neighbours, HealthyDisks:
 		return s.Hostile
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/test/desk"
+	"github.com/keelhaul/keelhaul/test/dossier"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/rogue"
@@ -30,7 +31,7 @@ func (s *simulation) servePayments() (stop func()) {
 
 // runTestbed runs a node as command testbed does, on the node's own network.
 func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
-	types := append(rogue.Types(upgraded), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks)
+	types := append(rogue.Types(upgraded), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}
