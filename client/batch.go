@@ -50,10 +50,13 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	if ages := doubtAges(calls); ages != "" {
 		header.Set(api.HeaderDoubt, ages)
 	}
-	path, body, decode := "/v1/batch", []byte(nil), decodeResults
+	path, body, decode, framed := "/v1/batch", []byte(nil), decodeResults, false
 	if k := calls[0]; k.goesBare() {
 		header.Set(api.HeaderID, k.ID)
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
+	} else if framed = c.frames.Load() && !n.onlyJSON.Load(); framed {
+		header.Set("Content-Type", api.FrameType)
+		body, decode = encodeFrame(calls), decodeFrame
 	} else {
 		body = encodeBatch(calls)
 	}
@@ -65,6 +68,11 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		advice, err = c.exchange(ctx, n, http.MethodPost, path, body, upload, header, func(answer []byte) error {
 			return decode(answer, outcomes)
 		})
+	}
+	if framed && mayRejectFrames(err) {
+		if n.onlyJSON.Store(true); api.HasCode(err, api.CodeInvalid) {
+			err = errNoFrames
+		}
 	}
 	over.Store(true)
 	count(0)
@@ -92,6 +100,14 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	return outcomes, advice.waited
 }
 
+// mayRejectFrames reports whether a batch may have failed for being binary, as at a node that has been rolled back, or at a firewall.
+func mayRejectFrames(err error) bool {
+	return api.HasCode(err, api.CodeInvalid) || proxyStatus(err)/100 == 4
+}
+
+// errNoFrames has the code that says "not applied, so try again".
+var errNoFrames = api.Errorf(api.CodeOverloaded, "the node takes batches only as JSON")
+
 // hail fails if an attempt has been made long, and its node does not answer a small request. Silence cuts
 // attempts off as a narrow link does, and they would grow until one outlasted the silence by minutes.
 func (c *Client) hail(n *node, upload time.Duration, cutOffs int) error {
@@ -114,14 +130,36 @@ func uncertain(err error) bool {
 	return !errors.As(err, new(dialError)) && !errors.As(err, new(strangerError))
 }
 
+func encodeFrame(calls []*call) []byte {
+	frame := api.BeginFrame(make([]byte, 0, encodedSize(calls, 12)), len(calls))
+	for _, k := range calls {
+		s := api.Send{Type: k.Type, Key: k.Key, Message: k.Name, ID: k.ID, After: k.after, Body: k.Body}
+		frame = s.AppendFrame(frame)
+	}
+	return frame
+}
+
+func decodeFrame(answer []byte, outcomes []outcome) error {
+	return api.DecodeResults(answer, len(outcomes), func(i int, ack Ack, err *api.Error) {
+		if outcomes[i].ack = ack; err != nil {
+			outcomes[i].err = err
+		}
+	})
+}
+
+// encodedSize is room for a batch whose form adds so much to each call.
+func encodedSize(calls []*call, envelope int) int {
+	size := envelope
+	for _, k := range calls {
+		size += envelope + len(k.Type) + len(k.Key) + len(k.Name) + len(k.ID) + len(k.after) + len(k.Body)
+	}
+	return size
+}
+
 // encodeBatch writes an [api.Batch]. The bodies were checked when they came in,
 // and a general encoder would go through each of them again.
 func encodeBatch(calls []*call) []byte {
-	size := len(`{"sends":[]}`)
-	for _, k := range calls {
-		size += 64 + len(k.Type) + len(k.Key) + len(k.Name) + len(k.ID) + len(k.after) + len(k.Body)
-	}
-	b := append(make([]byte, 0, size), `{"sends":[`...)
+	b := append(make([]byte, 0, encodedSize(calls, 64)), `{"sends":[`...)
 	for i, k := range calls {
 		if i > 0 {
 			b = append(b, ',')

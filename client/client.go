@@ -76,6 +76,7 @@ type Client struct {
 	queued         delay  // in nodes' queues, by their answers
 	name           string // and requests: see [api.Attempt]
 	requests       atomic.Uint64
+	frames         atomic.Bool   // the cluster takes batches in binary, by its routes
 	lateReads      chan struct{} // a slot for each that is under way
 
 	outlines atomic.Pointer[members.Program] // as a node last gave them, if any was asked

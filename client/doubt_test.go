@@ -176,6 +176,7 @@ func (e entry) Apply(t *actor.Turn[diary]) error {
 type pausedNode struct {
 	http.RoundTripper
 	batch   atomic.Pointer[string]
+	form    string // the batch's Content-Type
 	revoked atomic.Bool
 }
 
@@ -185,6 +186,7 @@ func (p *pausedNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.URL.Path != "/v1/batch":
 	case p.batch.Load() == nil:
 		body, _ := io.ReadAll(r.Body)
+		p.form = r.Header.Get("Content-Type")
 		p.batch.Store(new(string(body)))
 		<-r.Context().Done()
 		return nil, net.ErrClosed
@@ -226,9 +228,12 @@ func TestDelayedCopyDoesNotOvertakeOnACluster(t *testing.T) {
 				}
 				story.fault(paused, story.first, false)
 				c.Must(write(", then this"))
-				woken, err := c.HTTP.Post(c.Nodes[0].URL+"/v1/batch", "application/json", strings.NewReader(*paused.batch.Load()))
+				kept := *paused.batch.Load()
+				woken, err := c.HTTP.Post(c.Nodes[0].URL+"/v1/batch", paused.form, strings.NewReader(kept))
 				c.Must(err)
-				woken.Body.Close()
+				if woken.Body.Close(); woken.StatusCode != http.StatusOK {
+					t.Fatalf("the story failed: the delayed copy got %s", woken.Status)
+				}
 
 				if _, state := c.Nodes[0].Get("/v1/actors/diary/d"); !strings.Contains(state, `"`+story.first+`, then this"`) {
 					t.Errorf("the diary is %s", state)

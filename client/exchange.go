@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ func adviceOf(h http.Header) advice {
 		n, _ := strconv.Atoi(h.Get(name)) // zero if there is none
 		return time.Duration(min(max(n, 0), most))
 	}
-	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, number("Retry-After", maxRetryAfter) * time.Second}
+	retryAfter := cmp.Or(number(api.HeaderRetry, 1000*maxRetryAfter)*time.Millisecond, number("Retry-After", maxRetryAfter)*time.Second)
+	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, retryAfter}
 }
 
 // exchange makes one request, and has decode read the body of a 200. The error is an

@@ -24,6 +24,7 @@ type node struct {
 	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
 	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
 	unshared   atomic.Int32           // good answers to batches since a connection last gave a second
+	onlyJSON   atomic.Bool            // it, or a proxy on the way, has turned down a binary frame
 	spareAsks  chan struct{}          // a slot for each that is under way; see [maxSpareAsks]
 
 	probing   bool

@@ -93,7 +93,7 @@ func (c *Client) fetchRoutes(from *node) {
 		c.blame(from, err)
 		return
 	}
-	if len(table.Shards) > 0 {
+	if c.frames.Store(table.Frames == api.FrameType); len(table.Shards) > 0 {
 		c.adopt(table)
 	}
 }

@@ -267,19 +267,6 @@ func TestCloseAnswersEveryone(t *testing.T) {
 	})
 }
 
-func TestRetryAfterOfABatchIsHonouredByThoseRefused(t *testing.T) {
-	inWorld(t, client.Config{}, func(w *world) {
-		w.warm()
-		w.Play(failing("a", 1, scripted(api.CodeOverloaded)))
-		refused := w.send(w.Context(), "one", "a", client.InOrder)
-		time.Sleep(prompt)
-		w.sendToAll("b")
-		if refused.want(nil).took < time.Second {
-			w.Errorf("it came back after %v", refused.took)
-		}
-	})
-}
-
 // The sends that a replica forwards to a dead host hang until the failover.
 func TestFailoverSlowsNoSendToAnotherHost(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {

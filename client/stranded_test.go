@@ -148,8 +148,12 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	sends := bytes.Count(body, []byte(`"key"`))
+	if framed, err := api.DecodeSends(body); err == nil {
+		sends = len(framed)
+	}
 	s.mu.Lock()
-	wait := max(time.Until(s.busyUntil), 0) + time.Duration(bytes.Count(body, []byte(`"key"`)))*s.perSend
+	wait := max(time.Until(s.busyUntil), 0) + time.Duration(sends)*s.perSend
 	s.busyUntil, s.open, s.mostOpen = time.Now().Add(wait), s.open+1, max(s.mostOpen, s.open+1)
 	queued, idle := wait, s.idle
 	wait += s.away[r.URL.Hostname()]

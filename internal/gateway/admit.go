@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -69,14 +71,49 @@ func (d *demand) note(refused bool, now time.Time) []string {
 	return d.retryAfter
 }
 
+// leastRetry is a few rounds of the admission queue.
+const leastRetry = 10 * time.Millisecond
+
+// excess computes [api.HeaderRetry] by the rule of [demand], but for one token's sends, and without rounding up. So a
+// stray refusal costs milliseconds. If its callers come back too soon, they are refused more, and told to wait longer.
+type excess struct {
+	mu              sync.Mutex
+	since           time.Time
+	served, refused [2]int // in this second, and in the one before
+}
+
+// note counts an answer's sends, and returns the pause for those that are refused.
+func (e *excess) note(served, refused int, now time.Time) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if age := now.Sub(e.since); age >= 2*time.Second {
+		e.since, e.served, e.refused = now, [2]int{}, [2]int{}
+	} else if age >= time.Second {
+		e.since, e.served, e.refused = now, [2]int{1: e.served[0]}, [2]int{1: e.refused[0]}
+	}
+	e.served[0], e.refused[0] = e.served[0]+served, e.refused[0]+refused
+	const idle = 1000 // so many sends a second are served, at least, if they are offered
+	pause := time.Second * time.Duration(e.refused[0]+e.refused[1]) / time.Duration(max(e.served[0]+e.served[1], idle))
+	return min(max(pause, leastRetry), maxRetryAfter*time.Second)
+}
+
 // advise sets the headers by which a caller paces itself.
 func (x *exchange) advise(refused bool) {
 	if !x.admitted && !refused {
 		return
 	}
 	header := x.w.Header()
-	if retryAfter := x.demand.note(refused, time.Now()); refused {
+	now := time.Now()
+	if retryAfter := x.demand.note(refused, now); refused {
 		header["Retry-After"] = retryAfter
+	}
+	switch a := x.memory.account; {
+	case a == nil:
+	case !refused:
+		a.excess.note(max(x.sends, 1), 0, now)
+	case x.r.Method == http.MethodPost || x.admitted: // else it may be a watcher, for which no room is made soon
+		shed := cmp.Or(x.shed, admission.CostOf(int(min(x.r.ContentLength, api.MaxBatchBytes))))
+		header[api.HeaderRetry] = []string{strconv.FormatInt(a.excess.note(x.sends-x.shed, shed, now).Milliseconds(), 10)}
 	}
 	if ms := x.waited.Milliseconds(); ms > 0 {
 		header[api.HeaderQueue] = []string{strconv.FormatInt(ms, 10)}

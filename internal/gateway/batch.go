@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,7 +26,11 @@ func (g *Gateway) batch(x *exchange) error {
 	if err := g.admit(x, len(body)); err != nil {
 		return err
 	}
-	sends, results, err := parseBatch(body)
+	parse, respond := parseBatch, x.respondWithResults
+	if x.r.Header.Get("Content-Type") == api.FrameType {
+		parse, respond = parseFrame, x.respondWithFrame
+	}
+	sends, results, err := parse(body)
 	if err != nil {
 		return err
 	}
@@ -51,8 +56,26 @@ func (g *Gateway) batch(x *exchange) error {
 	}
 	g.dispatch(x, sends, order, results)
 	g.metrics.countSends(results...)
-	x.respondInParts(encodeResults(results), "]}\n")
+	respond(results)
 	return nil
+}
+
+var typeFrame = []string{api.FrameType}
+
+// parseFrame is [parseBatch] for a binary frame, none of whose entries can have the wrong shape.
+func parseFrame(frame []byte) ([]*api.Send, []api.Result, *api.Error) {
+	sends, err := api.DecodeSends(frame)
+	return sends, make([]api.Result, len(sends)), err
+}
+
+func (x *exchange) respondWithFrame(results []api.Result) {
+	p := parts{last: api.BeginFrame(make([]byte, 0, (len(results)+1)*ackBytes/2), len(results))}
+	for i := range results {
+		var last []byte
+		p.last, last = results[i].AppendFrame(p.last)
+		p.addJSON(last)
+	}
+	x.write(http.StatusOK, typeFrame, append(p.done, p.last)...)
 }
 
 // parseBatch returns a send for each entry. One with an error in its result is only what
@@ -113,7 +136,7 @@ func (p *batchParser) list() error {
 	}
 	for p.dec.PeekKind() != ']' {
 		if len(p.sends) == api.MaxBatchSends {
-			return api.Errorf(api.CodeTooLarge, "a batch holds at most %d sends: split it", api.MaxBatchSends)
+			return api.ErrBatchTooLong
 		}
 		s, flaw, err := p.entry()
 		if err != nil {
@@ -224,8 +247,8 @@ func (p *batchParser) expect(kind jsontext.Kind) error {
 	return err
 }
 
-// encodeResults writes an [api.BatchResults], but for its end.
-func encodeResults(results []api.Result) parts {
+// respondWithResults writes an [api.BatchResults].
+func (x *exchange) respondWithResults(results []api.Result) {
 	p := parts{last: append(make([]byte, 0, (len(results)+1)*ackBytes), `{"results":[`...)}
 	for i, r := range results {
 		if i > 0 {
@@ -240,5 +263,5 @@ func encodeResults(results []api.Result) parts {
 		p.addAck(r.Ack)
 		p.last = append(p.last, '}')
 	}
-	return p
+	x.respondInParts(p, "]}\n")
 }

@@ -24,6 +24,7 @@ type account struct {
 	small, bulk admission.Holder
 	reports     admission.Holder
 	refused     admission.LastRefusal
+	excess      excess
 	wants       atomic.Pointer[want] // see [shares]
 	bodies      bodies
 	gathering   sync.Mutex // its scrapes take turns, since each needs about a MiB until it is encoded

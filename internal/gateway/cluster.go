@@ -60,6 +60,7 @@ func (g *Gateway) shardRoutes(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	routes.Frames = api.FrameType
 	return x.respond(routes)
 }
 

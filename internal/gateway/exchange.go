@@ -44,7 +44,8 @@ type exchange struct {
 	demand   *demand
 	admitted bool          // it has been through the admission queue
 	waited   time.Duration // there, and in the hosts'
-	shed     bool          // some or all of it was refused for overload
+	sends    int           // that it has
+	shed     int           // of those, refused for overload
 
 	actor      ident.Actor // from the path, and not yet checked
 	message    string      // likewise
@@ -174,7 +175,7 @@ func (x *exchange) write(status int, contentType []string, body ...[]byte) {
 		size += len(part)
 	}
 	x.status = status
-	x.advise(x.shed || status == http.StatusTooManyRequests)
+	x.advise(x.shed > 0 || status == http.StatusTooManyRequests)
 	header := x.w.Header()
 	header["Content-Type"] = contentType
 	if x.unread {

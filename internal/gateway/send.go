@@ -111,7 +111,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)
 	}
-	x.waited, x.shed = x.waited+atHosts, f.shed
+	x.waited, x.sends, x.shed = x.waited+atHosts, len(sends), f.shed
 }
 
 // handOn gives the sends their first try, in one batch unless some have less time.
@@ -171,8 +171,8 @@ type flight struct {
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
 	missing int
-	replies int  // the bytes of those in results
-	shed    bool // some were refused for overload
+	replies int // the bytes of those in results
+	shed    int // how many were refused for overload
 }
 
 func (f *flight) record(i int, r api.Result) {
@@ -190,7 +190,7 @@ func (f *flight) record(i int, r api.Result) {
 	}
 	f.results[i], f.replies = r, f.replies+r.ReplyBytes()
 	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
-		f.shed = true
+		f.shed++
 	}
 	if f.missing--; f.missing == 0 {
 		close(f.landed)

@@ -105,6 +105,18 @@ class ClientTest(unittest.TestCase):
         actor.send("m")
         self.assertGreaterEqual(time.monotonic() - began, 1)
 
+    def test_a_pause_in_milliseconds_comes_before_retry_after(self) -> None:
+        def refusal(h: BaseHTTPRequestHandler) -> None:
+            h.send_response(429)
+            h.send_header("Retry-After", "60")
+            h.send_header("Keelhaul-Retry-Ms", "200")
+            h.end_headers()
+            h.wfile.write(b'{"status": 429, "code": "overloaded", "detail": ""}')
+
+        actor, began = self.serve(refusal, OK), time.monotonic()
+        actor.send("m")
+        self.assertTrue(0.2 <= time.monotonic() - began < 20)
+
     def test_errors_say_whether_it_may_be_applied(self) -> None:
         lost, busy = problem(503, "unavailable"), problem(429, "overloaded", "60")
         for script, error in [

@@ -231,7 +231,7 @@ export class Node {
       }
     }
     const number = (header: string) => Number(response.headers.get(header)) || 0;
-    const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
+    const retryAfterMs = Math.min(number("Keelhaul-Retry-Ms") || 1000 * number("Retry-After"), longestRetryAfterMs);
     if (response.status === 200) {
       if (!isMeasurement) this.distance.answered(began);
       silenceMs = withDistance(); // a stream would keep a distance that this answer has corrected

@@ -72,6 +72,16 @@ test("Retry-After is waited for", async (t) => {
   assert.ok(performance.now() - began >= 1000);
 });
 
+test("a pause in milliseconds comes before Retry-After", async (t) => {
+  const headers = { "Retry-After": "60", "Keelhaul-Retry-Ms": "200" };
+  const text = JSON.stringify({ status: 429, code: "overloaded", detail: "" });
+  const { actor } = await serve(t, [(response) => response.writeHead(429, headers).end(text), ok]);
+  const began = performance.now();
+  await actor.send("m", {});
+  const took = performance.now() - began;
+  assert.ok(took >= 199 && took < 20_000);
+});
+
 test("errors say whether it may be applied", async (t) => {
   const failed = problem(500, "handler_failed");
   for (const [error, ...script] of [

@@ -140,6 +140,8 @@ type Placement struct {
 type Routes struct {
 	URLs   map[string]string `json:"urls"`   // by node name
 	Shards []Route           `json:"shards"` // in order of Start
+	// Frames is [FrameType], if the node that answers takes those.
+	Frames string `json:"frames,omitempty"`
 }
 
 // Route is the placement of the slices from Start up to End.

@@ -319,8 +319,8 @@ def _failure(response: HTTPResponse) -> Exception:
     return HTTPException(f"got {response.status} {response.reason}, and not from a Keelhaul node")
 
 
-def _retry_after(response: HTTPResponse) -> int:
-    return min(_number(response, "Retry-After"), LONGEST_RETRY_AFTER)
+def _retry_after(response: HTTPResponse) -> float:
+    return min(_number(response, "Keelhaul-Retry-Ms") / 1000 or _number(response, "Retry-After"), LONGEST_RETRY_AFTER)
 
 
 def _number(response: HTTPResponse, header: str) -> int:
