@@ -34,7 +34,7 @@ func TestRefusedSendsPauseAsLongAsTheNodeAsks(t *testing.T) {
 			for i := range c.refused {
 				last = w.send(w.Context(), keyOn(0, i+1000), "a", client.InOrder)
 			}
-			w.send(w.Context(), keyOn(0, 1), "b", client.InOrder).want(nil).within(prompt)
+			w.send(w.Context(), keyOn(0, 1), "b", client.InOrder).want(nil).within(c.least)
 			if took := last.want(nil).took; took < c.least || took > c.most {
 				w.Errorf("the last of %d came back after %v", c.refused, took)
 			}
