@@ -130,7 +130,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	if err != nil {
 		x.fail(err)
 	}
-	if x.shed || x.status == http.StatusTooManyRequests {
+	if x.shed > 0 || x.status == http.StatusTooManyRequests {
 		g.accounts.Of(x.caller.Token).refused.Note()
 	}
 	if !x.streaming { // how long a stream lasted is no latency

@@ -35,6 +35,9 @@ const (
 // milliseconds. It is left out if that was less than one.
 const HeaderQueue = "Keelhaul-Queue-Ms"
 
+// HeaderRetry comes with Retry-After, and is in milliseconds. A caller that keeps a window may go by it instead.
+const HeaderRetry = "Keelhaul-Retry-Ms"
+
 // HeaderHost, on the response to a send or a read, names the node that hosted the actor,
 // if that was not the node that was asked.
 const HeaderHost = "Keelhaul-Host"
