@@ -48,7 +48,7 @@ func withHistory(t *testing.T, then func(t *testing.T, d *Disk, free *atomic.Uin
 }
 
 func expireUpTo(t *testing.T, d *Disk, prefix byte) {
-	writeOut(t, d, func(b *Batch) { b.DeleteSpan(Span{[]byte{KindPartition}, []byte{KindPartition, prefix}}) })
+	writeOut(t, d, func(b *Batch) { b.DeleteSpan(Span{Start: []byte{KindPartition}, End: []byte{KindPartition, prefix}}) })
 }
 
 func TestBugExpiredHistoryGivesNoRoomBack(t *testing.T) {

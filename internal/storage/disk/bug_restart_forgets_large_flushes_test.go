@@ -38,7 +38,7 @@ func TestBugRestartForgetsLargeFlushes(t *testing.T) {
 		defer d.Close()
 		for !waits(d) {
 			must(t, put(d, "\x20row", noise(size)))
-			must(t, d.db.Flush())
+			must(t, d.flusher.flush())
 		}
 
 		restarted := mustOpen(t, stuckCompactions{powerCut(files), freed})

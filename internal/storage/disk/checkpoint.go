@@ -1,26 +1,21 @@
 package disk
 
 import (
-	"errors"
-	"slices"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// Pebble runs without a log of its own. What it has flushed to tables is therefore a checkpoint,
-// and a start replays our log on top of that (see recover.go). Two rules make this right.
+// The tree is a checkpoint, and a start replays the log on top of it (see recover.go). Two rules make this right.
 //
-// A flush holds only what the log has fsynced: see [guard.Create]. So the tables are never
+// A flush holds only what the log has fsynced: see [flusher.flushWindow]. So the tree is never
 // ahead of the log, though a leader applies entries before its own fsync of them.
 //
-// A row in the tree says where replay begins. It is written only when the tree has all from
-// before that position, live entries included. Pebble flushes writes in their order, so the row
-// reaches the tables no sooner than they do. Only then are the segments before it recycled.
+// A row says where replay begins. It is written only when the store has all from before that
+// position, live entries included. Windows reach the tree whole and in their order, so the row
+// is there no sooner than they are. Only then are the segments before it recycled.
 //
 // The tables may well have later writes too. Replay does no harm there: each record sets or
 // deletes rows outright, so each row ends as the last record that touched it left it.
@@ -71,11 +66,11 @@ type checkpointer struct {
 
 func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
 
-// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long.
+// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long, or the memtable nearly full.
 func (c *checkpointer) pace(q *admission.Queue) func() {
 	slicer := admission.Slicer{Queue: q}
 	return func() {
-		if q != nil && c.length() < maxSegments {
+		if q != nil && c.length() < maxSegments && !c.disk.flusher.pressed() {
 			slicer.Step()
 		}
 	}
@@ -128,7 +123,7 @@ func (c *checkpointer) step() error {
 	}
 	err := c.release()
 	if err == nil && c.length() >= maxSegments {
-		d.flush(d.db)
+		err = d.flusher.flush()
 		wake.Up(c.wake)
 	}
 	return err
@@ -146,8 +141,8 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 	if err := c.advance(d.DB.log.Durable(), c.pace(nil)); err != nil {
 		return wal.Position{}, err
 	}
-	if d.flush(d.db); d.Err() != nil {
-		return wal.Position{}, d.Err()
+	if err := d.flusher.flush(); err != nil {
+		return wal.Position{}, err
 	}
 	err := c.release()
 	return c.start.from, err
@@ -164,24 +159,17 @@ func (c *checkpointer) advance(to wal.Position, pace func()) error {
 		return err
 	}
 	c.start.from = to
-	return s.tree.db.Set(replayKey, c.start.encode(), pebble.NoSync)
+	b := s.NewBatch()
+	b.Set(replayKey, c.start.encode())
+	b.commitUnlogged()
+	return b.Close()
 }
 
 // release frees the segments that no start can need any more.
 func (c *checkpointer) release() error {
 	s := c.disk.DB
-	it, err := s.tree.db.NewIter(&pebble.IterOptions{
-		LowerBound: replayKey, UpperBound: append(slices.Clone(replayKey), 0),
-		OnlyReadGuaranteedDurable: true,
-	})
-	if err != nil {
-		return err
-	}
 	var flushed replayStart
-	if it.First() {
-		err = flushed.decode(it.Value())
-	}
-	if err := errors.Join(err, it.Close()); err != nil {
+	if err := get(s.tree, replayKey, flushed.decode); err != nil {
 		return err
 	}
 	s.log.Release(flushed.from.Segment)

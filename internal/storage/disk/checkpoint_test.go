@@ -112,7 +112,7 @@ func (w *workload) step(d *Disk) {
 		rowsPath, rows, err1 := d.NewTable()
 		logPath, log, err2 := d.NewTable()
 		must(w.t, errors.Join(err1, err2,
-			rows.Set([]byte("row 0"), stamped(step, 0)), rows.DeleteSpan(Span{[]byte("row"), []byte("rox")}), rows.Close(),
+			rows.Set([]byte("row 0"), stamped(step, 0)), rows.DeleteSpan(Span{Start: []byte("row"), End: []byte("rox")}), rows.Close(),
 			log.DeleteSpan(EntrySpan(shard)), log.Close(), d.Ingest([]string{rowsPath, logPath})))
 		w.synced.Store(step)
 		return
@@ -200,14 +200,14 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 	}))
 	d := mustOpen(t, watched)
 	enrol(t, d)
-	flushes -= d.db.Metrics().Flush.Count
+	flushes -= int64(d.db.Metrics().Ingest.Count)
 	for step := 1; step <= 250; step++ {
 		w.step(d)
 		if step%100 == 0 {
-			flushes += d.db.Metrics().Flush.Count
+			flushes += int64(d.db.Metrics().Ingest.Count)
 			must(t, d.Close())
 			d = mustOpen(t, watched)
-			flushes -= d.db.Metrics().Flush.Count
+			flushes -= int64(d.db.Metrics().Ingest.Count)
 		}
 		synctest.Wait()
 		w.holds(d.DB, "running", uint64(step))
@@ -232,7 +232,7 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 			must(t, crashed.Close())
 		}
 	}
-	flushes += d.db.Metrics().Flush.Count
+	flushes += int64(d.db.Metrics().Ingest.Count)
 	must(t, d.Close())
 	if t.Logf("%d cuts, %d segments recycled", checked, recycled); recycled == 0 || flushes < 2 {
 		t.Error("the log never came round")
@@ -292,7 +292,7 @@ func TestFlushHoldsOnlyWhatTheLogHasSynced(t *testing.T) {
 		b.SetEntry(1, 1, []byte("entry"))
 		must(t, errors.Join(b.Commit(), b.Close()))
 		commit(t, d, "applied", nil)
-		must(t, d.db.Flush())
+		must(t, d.flusher.flush())
 
 		crashed := mustOpen(t, powerCut(files))
 		defer crashed.Close()
@@ -315,7 +315,7 @@ func TestDamageToALastWriteThatWasFlushedIsFound(t *testing.T) {
 		b := d.DB.NewBatch()
 		b.Set([]byte("row"), stamped(2, 0))
 		b.Set([]byte("row too"), stamped(2, 0))
-		must(t, errors.Join(d.Sync(b), b.Close(), d.db.Flush()))
+		must(t, errors.Join(d.Sync(b), b.Close(), d.flusher.flush()))
 
 		image := powerCut(files)
 		flip(t, image, newestLog(t, image), 0.99)
@@ -440,7 +440,8 @@ func TestCheckpointWaitsForACommitThatIsOnlyInTheLog(t *testing.T) {
 		var checkpointing sync.WaitGroup
 		checkpointing.Go(func() { checkpoint(t, d) })
 		time.Sleep(time.Second)
-		must(t, errors.Join(d.DB.apply(b, at), b.Close()))
+		d.DB.apply(b, at)
+		must(t, b.Close())
 		underWay.Done()
 		checkpointing.Wait()
 

@@ -1,11 +1,8 @@
 package disk
 
 import (
-	"bytes"
 	"encoding/binary"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -15,7 +12,7 @@ import (
 //
 //	count:4 (shard:4 index:8 end:8 size:4 value)* rows
 //
-// The first part is its writes of entries, and rows is the rest, as Pebble encodes a batch.
+// The first part is its writes of entries, and rows is the rest, as package memtable encodes it.
 const countSize, entryHeaderSize = 4, 24
 
 // commit logs a batch and then shows it to readers. It does not wait for an fsync.
@@ -23,9 +20,10 @@ const countSize, entryHeaderSize = 4, 24
 // Whoever has seen a batch logs later than it. So a crash, which keeps a prefix of the log,
 // never keeps a write and loses one that it followed from. Replication rests on this: applied
 // rows follow their entry, a truncation follows the applied rows, and a vote in a new shard
-// follows its split. Batches that race each other may reach the log and the tree in different
+// follows its split. Batches that race each other may reach the log and the memtable in different
 // orders, but nobody lets those write the same row.
-func (s *Store) commit(b *Batch) (wal.Position, error) {
+func (s *Store) commit(b *Batch) wal.Position {
+	s.admit()
 	if len(b.entries) > 0 {
 		if s.brake != nil {
 			s.brake()
@@ -34,33 +32,40 @@ func (s *Store) commit(b *Batch) (wal.Position, error) {
 		defer func() { <-s.entries.writing }()
 	}
 	if s.log == nil {
-		return wal.Position{}, s.apply(b, wal.Position{})
+		s.apply(b, wal.Position{})
+		return wal.Position{}
 	}
 	defer s.commits.begin().Done()
-	size := countSize + len(b.rows.Repr())
+	size := countSize + b.Len()
 	for _, w := range b.entries {
 		size += entryHeaderSize + len(w.value)
 	}
 	at := s.log.Append(size, b.encode)
-	return at, s.apply(b, at)
+	s.apply(b, at)
+	return at
 }
 
-// apply gives the tree and the index of entries a batch whose record lies at that position.
-func (s *Store) apply(b *Batch, at wal.Position) error {
+// admit waits until the memtable has room.
+func (s *Store) admit() {
+	if s.flusher != nil {
+		s.flusher.admit()
+	}
+}
+
+// apply gives the memtable and the index of entries a batch whose record lies at that position.
+func (s *Store) apply(b *Batch, at wal.Position) {
 	offset := countSize
 	for _, w := range b.entries {
 		offset += entryHeaderSize
 		s.entries.note(w, at.Add(offset), b)
 		offset += len(w.value)
 	}
-	if at.Segment != 0 {
-		_ = b.rows.Merge(reachKey, encodePosition(at), nil)
-	}
-	return b.commitToTree()
+	s.commits.reach(at)
+	b.commitUnlogged()
 }
 
-// commitToTree leaves the log out. Such a write lasts only if a flush comes before a crash.
-func (b *Batch) commitToTree() error { return b.rows.Commit(pebble.NoSync) }
+// commitUnlogged leaves the log out. Such a write lasts only if a flush comes before a crash.
+func (b *Batch) commitUnlogged() { b.store.recent.Apply(b.rows) }
 
 func (b *Batch) encode(record []byte) {
 	record = binary.BigEndian.AppendUint32(record[:0], uint32(len(b.entries)))
@@ -71,11 +76,11 @@ func (b *Batch) encode(record []byte) {
 		record = binary.BigEndian.AppendUint32(record, uint32(len(w.value)))
 		record = append(record, w.value...)
 	}
-	copy(record[len(record):cap(record)], b.rows.Repr())
+	copy(record[len(record):cap(record)], b.rows.Bytes())
 }
 
 // replay applies a record again. The log has shown that encode wrote it, so it is well formed.
-func (s *Store) replay(r wal.Record) error {
+func (s *Store) replay(r wal.Record) {
 	b := s.NewBatch()
 	defer b.Close()
 	rest := r.Data[countSize:]
@@ -88,16 +93,31 @@ func (s *Store) replay(r wal.Record) error {
 		})
 		rest = rest[end:]
 	}
-	if err := b.rows.SetRepr(bytes.Clone(rest)); err != nil {
-		return err
-	}
-	return s.apply(b, r.At)
+	b.rows.Load(rest)
+	s.apply(b, r.At)
 }
 
-// underWay counts the commits that may be in the log and not yet in the tree.
+// underWay counts the commits that may be in the log and not yet in the memtable.
 type underWay struct {
 	mu      sync.Mutex
 	current *sync.WaitGroup
+	last    wal.Position
+}
+
+// reach comes before the memtable gets the record at that position.
+func (u *underWay) reach(at wal.Position) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.last.Before(at) {
+		u.last = at
+	}
+}
+
+// reached is a record after which neither the memtable nor the tree has any.
+func (u *underWay) reached() wal.Position {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.last
 }
 
 func (u *underWay) begin() *sync.WaitGroup {

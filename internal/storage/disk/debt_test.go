@@ -6,25 +6,33 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
+
+// stickyCompactions lets none write while it is stuck, until it is freed.
+type stickyCompactions struct {
+	vfs.FS
+	stuck *atomic.Bool
+	freed <-chan struct{}
+}
+
+func (s stickyCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if s.stuck.Load() {
+		return stuckCompactions{s.FS, s.freed}.Create(name, category)
+	}
+	return s.FS.Create(name, category)
+}
 
 func TestDebtRisesWhileCompactionIsStuckAndIsThenPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stuck atomic.Bool
 		freed := make(chan struct{})
-		d := mustOpen(t, inject(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && stuck.Load() { // flushes only write
-				<-freed
-			}
-			return nil
-		})))
+		d := mustOpen(t, stickyCompactions{vfs.NewMem(), &stuck, freed})
 		defer d.Close()
 		flushesTolerated := flushesGathered(defaultMemory) + flushesMeanwhile
 		flush := func(times int) (debt int) {
 			for range times {
 				must(t, put(d, "\x20row", noise(100)))
-				must(t, d.db.Flush())
+				must(t, d.flusher.flush())
 				synctest.Wait()
 			}
 			return d.Debt()

@@ -46,7 +46,7 @@ func TestEachOpenMayFindNoDescriptor(t *testing.T) {
 				saved = append(saved, fmt.Sprint("row ", len(saved)))
 				must(t, put(d, saved[len(saved)-1], value))
 				if i%2 == 0 {
-					must(t, d.db.Flush())
+					must(t, d.flusher.flush())
 				}
 			}
 			if i := slices.IndexFunc(saved, func(key string) bool { return !has(d, key) }); i >= 0 {

@@ -1,8 +1,8 @@
 // Package disk is a node's data folder: one store that holds every Raft
 // log and every actor, and the few rows that say whose disk it is.
 //
-// The store is a write-ahead log, which is all that a commit fsyncs, and a Pebble tree,
-// which is its checkpoint. Read commit.go, entries.go, checkpoint.go and recover.go in that order.
+// The store is a write-ahead log, which is all that a commit fsyncs, a memtable, and a Pebble tree,
+// which is the checkpoint. Read commit.go, entries.go, flusher.go, checkpoint.go and recover.go in that order.
 //
 // A node's identity belongs to its disk. An empty disk draws a new one, so it
 // cannot contradict a vote that the lost disk cast. An old copy of a disk keeps
@@ -19,6 +19,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,7 @@ type Disk struct {
 
 	checkpoints checkpointer
 	compactions *scheduler
-	growing     atomic.Bool // see [Disk.growBuffers]
+	flusher     flusher
 
 	name    string
 	node    ident.Node
@@ -107,7 +108,6 @@ type Option func(*settings)
 type settings struct {
 	memory  int64
 	segment int64
-	collect func()
 	page    string
 }
 
@@ -141,7 +141,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		stop:   make(chan struct{}),
 	}
 	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
-	d.space = space{env: e, dir: folder.dir, failure: &d.failure, flush: d.beginFlush, short: make(chan struct{}, 1)}
+	d.space = space{env: e, dir: folder.dir, failure: &d.failure, flush: d.flusher.begin, short: make(chan struct{}, 1)}
 	d.debt = debt{failure: &d.failure, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
@@ -178,6 +178,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(func() { d.debt.watch(d.db, d.stop) })
 	d.watching.Go(d.checkpoints.run)
+	d.watching.Go(d.flusher.run)
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
 	return d, nil
@@ -257,7 +258,11 @@ func (d *Disk) load() error {
 // get decodes the row at key, if there is one.
 func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.DB, key, decode) }
 
-func get(r Reader, key []byte, decode func([]byte) error) error {
+type getter interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+}
+
+func get(r getter, key []byte, decode func([]byte) error) error {
 	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil

@@ -43,7 +43,7 @@ func entryKey(shard ident.Shard, index uint64) []byte {
 // EntrySpan is the rows that a shard's spilled entries are. A [Table] that deletes it deletes
 // all the shard's entries, because [Disk.Ingest] first spills them.
 func EntrySpan(shard ident.Shard) Span {
-	return Span{entryKey(shard, 0), entryKey(shard, math.MaxUint64)}
+	return Span{Start: entryKey(shard, 0), End: entryKey(shard, math.MaxUint64)}
 }
 
 // entryWrite sets the entry at index to value or, if end is not zero, deletes those from index up to end.
@@ -120,7 +120,7 @@ func (x *entryIndex) of(shard ident.Shard) *shardEntries {
 
 // load finds the last entry that the tree has of each shard.
 func (x *entryIndex) load(tree Reader) error {
-	it, err := tree.NewIter(Span{[]byte{KindLog}, []byte{KindLog + 1}})
+	it, err := tree.NewIter(Span{Start: []byte{KindLog}, End: []byte{KindLog + 1}})
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (x *entryIndex) load(tree Reader) error {
 		}
 		shard := ident.Shard(binary.BigEndian.Uint32(key[1:]))
 		x.of(shard).treeEnd = binary.BigEndian.Uint64(key[5:]) + 1
-		ok = it.raw().SeekLT(entryKey(shard, 0))
+		ok = it.SeekLT(entryKey(shard, 0))
 	}
 	return it.Close()
 }
@@ -159,7 +159,7 @@ func (x *entryIndex) note(w entryWrite, at wal.Position, b *Batch) {
 	case w.end != 0:
 		e.forget(w.index, w.end)
 		if w.index < e.treeEnd {
-			b.DeleteSpan(Span{entryKey(w.shard, w.index), entryKey(w.shard, w.end)})
+			b.DeleteSpan(Span{Start: entryKey(w.shard, w.index), End: entryKey(w.shard, w.end)})
 			if w.end >= e.treeEnd {
 				e.treeEnd = w.index
 			}
@@ -248,6 +248,7 @@ func (s *Store) spillSome(shard ident.Shard, some []loggedEntry) (err error) {
 		}
 	}
 
+	s.admit()
 	s.entries.writing <- struct{}{}
 	defer func() { <-s.entries.writing }()
 	b := s.NewBatch()
@@ -259,9 +260,7 @@ func (s *Store) spillSome(shard ident.Shard, some []loggedEntry) (err error) {
 			live = append(live, l)
 		}
 	}
-	if err := b.commitToTree(); err != nil {
-		return err
-	}
+	b.commitUnlogged()
 	s.entries.spilled(shard, live)
 	return nil
 }
@@ -327,7 +326,7 @@ func (r *EntryReader) Scan(lo uint64, visit func(value []byte) bool) error {
 			next.index = math.MaxUint64
 		}
 		if lo < next.index {
-			it, err := r.store.NewIter(Span{entryKey(r.shard, lo), entryKey(r.shard, next.index)})
+			it, err := r.store.NewIter(Span{Start: entryKey(r.shard, lo), End: entryKey(r.shard, next.index)})
 			if err != nil {
 				return err
 			}

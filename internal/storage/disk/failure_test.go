@@ -59,7 +59,7 @@ func TestEachWriteMayFail(t *testing.T) {
 					}
 					saved, announced = append(saved, key), d.Syncs()
 					if i%3 == 0 {
-						must(t, d.db.Flush())
+						must(t, d.flusher.flush())
 					}
 				}
 				return nil

@@ -32,14 +32,11 @@ func (f flushed) isIn(ts tables) bool {
 	return slices.ContainsFunc(ts, func(t pebble.SSTableInfo) bool { return t.SmallestSeqNum <= f.last && f.first <= t.LargestSeqNum })
 }
 
-func (s *flushSizes) noteFlush(output []pebble.TableInfo) {
-	if len(output) == 0 {
+func (s *flushSizes) noteFlush(info pebble.TableIngestInfo) {
+	if info.Err != nil || len(info.Tables) == 0 {
 		return
 	}
-	f := flushed{first: output[0].SmallestSeqNum}
-	for _, t := range output {
-		f.first, f.last = min(f.first, t.SmallestSeqNum), max(f.last, t.LargestSeqNum)
-	}
+	f := flushed{first: info.GlobalSeqNum, last: info.GlobalSeqNum + pebble.SeqNum(len(info.Tables)-1)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lately := int64(s.largest.Swap(0))

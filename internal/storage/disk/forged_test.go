@@ -58,7 +58,7 @@ func recycleLogs(t *testing.T, d *Disk, value func(segment uint64) []byte) strin
 	for i := 0; d.DB.log.Durable().Segment < last; i++ {
 		must(t, put(d, "old", bytes.Repeat(old, max(1, 32<<10/len(old)))))
 		if i%4 == 0 {
-			must(t, d.db.Flush())
+			must(t, d.flusher.flush())
 		}
 		synctest.Wait()
 	}
@@ -227,7 +227,7 @@ func TestLostSecretIsDamage(t *testing.T) {
 		d := mustOpen(t, files)
 		enrol(t, d)
 		must(t, d.db.Delete(replayKey, pebble.NoSync))
-		must(t, errors.Join(d.db.Flush(), d.Close()))
+		must(t, errors.Join(d.flusher.flush(), d.Close()))
 		_, err := tryOpen(files, "n1")
 		wantError(t, err, ErrCorrupt.Error())
 	})

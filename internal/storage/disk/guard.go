@@ -38,10 +38,7 @@ type guard struct {
 	reads    readWatch
 
 	tableSyncs tableSyncs
-	// flushLogged is cleared as each flush begins. Pebble runs one at a time, and creates its tables in turn.
-	flushLogged atomic.Bool
-
-	paceFlush func(*admission.Queue) func() // see [checkpointer.pace]
+	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
 
 	mu      sync.Mutex
 	writes  uint64
@@ -129,17 +126,11 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if c == "pebble-wal" {
 		return discardedFile{vfs.NewMemFile(nil)}, nil
 	}
-	// A flush begins once its write buffers are closed, and every batch in those was logged first. So after
-	// this fsync it holds nothing that a crash could take from the log. Its further tables need none: on
-	// a busy log each would wait for later writes, which are in none of them.
-	if log := g.log.Load(); log != nil && c == "pebble-memtable-flush" && !g.flushLogged.Swap(true) {
-		g.fail(log.SyncAll())
-	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
 	switch c {
 	case "pebble-compaction":
 		file = &pacedFile{file, (&admission.Slicer{Queue: g.queue.Load()}).Step}
-	case "pebble-memtable-flush":
+	case flushing:
 		file = &pacedFile{file, g.paceFlush(g.queue.Load())}
 	}
 	return file, err

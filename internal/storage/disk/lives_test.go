@@ -42,7 +42,7 @@ type replicaState struct {
 var replicaKinds = []byte{KindJournal, KindPartition, KindPartition + 1}
 
 func (r *replica) rows(kind byte) Span {
-	return Span{[]byte{kind, byte(r.shard)}, []byte{kind, byte(r.shard) + 1}}
+	return Span{Start: []byte{kind, byte(r.shard)}, End: []byte{kind, byte(r.shard) + 1}}
 }
 
 func (r *replica) step(d *Disk) error {

@@ -215,7 +215,7 @@ func (m *marks) load(db Reader) error {
 func eachPeer(db Reader, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
 	end := slices.Clone(prefix)
 	end[len(end)-1]++
-	it, err := db.NewIter(Span{prefix, end})
+	it, err := db.NewIter(Span{Start: prefix, End: end})
 	if err != nil {
 		return err
 	}

@@ -32,8 +32,8 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 
 	d = open()
 	defer d.Close()
-	if m := d.db.Metrics().MemTable; m.Size+m.ZombieSize > 1<<20 {
-		t.Errorf("the replay left %d bytes of write buffers", m.Size+m.ZombieSize)
+	if _, total := d.DB.recent.Sizes(); total > 1<<20 {
+		t.Errorf("the replay left %d bytes of write buffers", total)
 	}
 	cachedByReadingAll := func() int64 {
 		for i := range rows {

@@ -71,26 +71,31 @@ func (d *Disk) purgeLoop(ctx context.Context) {
 func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	var spans []Span
 	// These batches are not logged. A crash that loses them only has the purge repeated.
-	begin, mark, finish := d.db.NewBatch(), d.db.NewBatch(), d.db.NewBatch()
-	defer func() { _ = errors.Join(begin.Close(), mark.Close(), finish.Close()) }()
+	begin, finish, now, mark := d.DB.NewBatch(), d.DB.NewBatch(), d.db.NewBatch(), d.db.NewBatch()
+	defer func() { _ = errors.Join(begin.Close(), now.Close(), mark.Close(), finish.Close()) }()
 	err = d.purgeRequests(func(key []byte, s Span) bool {
 		spans = append(spans, s)
-		_ = begin.Delete(key, nil)
-		_ = begin.Set(purgeKey(purgeBegun, s), nil, nil)
+		begin.Delete(key)
+		begin.Set(purgeKey(purgeBegun, s), nil)
 		// No row has a range key, so this deletes nothing. But it must be merged with every file
 		// of the span on its way down, even one that holds both a row and what replaced it.
 		_ = mark.RangeKeyDelete(s.Start, s.End, nil)
-		_ = finish.Delete(purgeKey(purgeBegun, s), nil)
+		finish.Delete(purgeKey(purgeBegun, s))
 		return len(spans) < purgeSpans
 	})
 	if err != nil || len(spans) == 0 {
 		return false, err
 	}
-	if err := begin.Commit(pebble.NoSync); err != nil {
+	begin.commitUnlogged()
+	if err := d.flusher.flush(); err != nil {
+		return false, err
+	}
+	_ = now.Delete([]byte{kindNothing}, nil) // only to learn the tree's sequence number
+	if err := now.Commit(pebble.NoSync); err != nil {
 		return false, err
 	}
 	// Compaction keeps whatever an open snapshot can see.
-	for m := d.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= begin.SeqNum(); m = d.db.Metrics().Snapshots {
+	for m := d.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= now.SeqNum(); m = d.db.Metrics().Snapshots {
 		if !wake.After(ctx, time.Second) {
 			return false, ctx.Err()
 		}
@@ -110,7 +115,8 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	if _, err := d.checkpoints.checkpoint(); err != nil {
 		return false, err
 	}
-	return len(spans) == purgeSpans, finish.Commit(pebble.NoSync)
+	finish.commitUnlogged()
+	return len(spans) == purgeSpans, nil
 }
 
 // compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.

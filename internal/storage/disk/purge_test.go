@@ -41,7 +41,7 @@ func writeOut(t *testing.T, d *Disk, write func(*Batch)) {
 	write(b)
 	must(t, b.Commit())
 	must(t, b.Close())
-	must(t, d.db.Flush())
+	must(t, d.flusher.flush())
 }
 
 func bury(t *testing.T, d *Disk) {

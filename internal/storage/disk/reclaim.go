@@ -52,7 +52,7 @@ func (d *Disk) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SS
 	// To compact one key of a pile is to merge all of the pile with the next level that has tables. Below
 	// that, each step takes only the table over that key, and those that lie under it.
 	key := dead[0].Smallest.UserKey
-	part := Span{key, append(bytes.Clone(key), 0)}
+	part := Span{Start: key, End: append(bytes.Clone(key), 0)}
 	written, taken := live.size(), pile.widen(part)
 	narrow := part
 	for _, level := range lower {
@@ -105,8 +105,8 @@ func pilesOf(level tables) (piles []tables) {
 	slices.SortFunc(level, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	var last Span
 	for _, t := range level {
-		if s := spanOf(t); len(piles) > 0 && s.overlaps(last) {
-			piles[len(piles)-1], last = append(piles[len(piles)-1], t), last.cover(s)
+		if s := spanOf(t); len(piles) > 0 && overlap(s, last) {
+			piles[len(piles)-1], last = append(piles[len(piles)-1], t), cover(last, s)
 		} else {
 			piles, last = append(piles, tables{t}), s
 		}
@@ -124,27 +124,27 @@ func (ts tables) size() (bytes uint64) {
 // widen returns the least span that has s and all the tables.
 func (ts tables) widen(s Span) Span {
 	for _, t := range ts {
-		s = s.cover(spanOf(t))
+		s = cover(s, spanOf(t))
 	}
 	return s
 }
 
 func (ts tables) overlapping(s Span) tables {
-	return slices.DeleteFunc(slices.Clone(ts), func(t pebble.SSTableInfo) bool { return !spanOf(t).overlaps(s) })
+	return slices.DeleteFunc(slices.Clone(ts), func(t pebble.SSTableInfo) bool { return !overlap(spanOf(t), s) })
 }
 
 func spanOf(t pebble.SSTableInfo) Span {
 	if t.Largest.IsExclusiveSentinel() {
-		return Span{t.Smallest.UserKey, t.Largest.UserKey}
+		return Span{Start: t.Smallest.UserKey, End: t.Largest.UserKey}
 	}
-	return Span{t.Smallest.UserKey, append(bytes.Clone(t.Largest.UserKey), 0)}
+	return Span{Start: t.Smallest.UserKey, End: append(bytes.Clone(t.Largest.UserKey), 0)}
 }
 
-// overlaps and cover are for spans that have an End.
-func (s Span) overlaps(o Span) bool {
+// overlap and cover are for spans that have an End.
+func overlap(s, o Span) bool {
 	return bytes.Compare(s.Start, o.End) < 0 && bytes.Compare(o.Start, s.End) < 0
 }
 
-func (s Span) cover(o Span) Span {
-	return Span{slices.MinFunc([][]byte{s.Start, o.Start}, bytes.Compare), slices.MaxFunc([][]byte{s.End, o.End}, bytes.Compare)}
+func cover(s, o Span) Span {
+	return Span{Start: slices.MinFunc([][]byte{s.Start, o.Start}, bytes.Compare), End: slices.MaxFunc([][]byte{s.End, o.End}, bytes.Compare)}
 }

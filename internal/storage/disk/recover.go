@@ -15,7 +15,6 @@ import (
 type recovery struct {
 	store *Store
 	start replayStart // zero if the store is new
-	bytes int         // replayed
 }
 
 // newRecovery finds where replay begins, and gives the store its log's secret.
@@ -34,8 +33,10 @@ func (r *recovery) run() error {
 	}
 	var failure error
 	err := wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
-		r.bytes += len(record.Data)
-		failure = r.store.replay(record)
+		r.store.replay(record)
+		if f := r.store.flusher; f != nil && f.measure() >= 2*f.window {
+			failure = f.flush()
+		}
 		return failure == nil
 	})
 	return errors.Join(failure, err)
@@ -49,7 +50,7 @@ func (r *recovery) checkReach() error {
 		reach, err = decodePosition(row)
 		return err
 	})
-	if err != nil || !r.start.from.Before(reach) {
+	if r.store.commits.reach(reach); err != nil || !r.start.from.Before(reach) {
 		return err
 	}
 	reached := false
@@ -75,8 +76,8 @@ func checkIngested(r Reader) error {
 	return err
 }
 
-// keepGreatest is the store's only merge operator. Its name is part of the format. Every batch
-// merges its position into the row at [reachKey], since batches reach the tree in any order.
+// keepGreatest is the store's only merge operator. Its name is part of the format. In stores of
+// folder formats 2 and 3, every batch has merged its position into the row at [reachKey].
 var keepGreatest = &pebble.Merger{
 	Name: "keelhaul.greatest",
 	Merge: func(_, value []byte) (pebble.ValueMerger, error) {

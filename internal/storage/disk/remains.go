@@ -46,7 +46,7 @@ func openRemains(files vfs.FS, store string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{rows: newStore(t, wal.Folder{FS: files, Dir: store}), files: files, store: store}
+	r := &Remains{rows: newStore(t, wal.Folder{FS: files, Dir: store}, 0), files: files, store: store}
 	if err := r.load(); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}

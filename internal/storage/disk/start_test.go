@@ -24,7 +24,7 @@ func TestStartCompactsALevelThatWouldStallIt(t *testing.T) {
 		d.compactions.held.Store(true)
 		enrol(t, d)
 		for range stallDepth - 2 {
-			must(t, errors.Join(put(d, "row", nil), d.db.Flush()))
+			must(t, errors.Join(put(d, "row", nil), d.flusher.flush()))
 		}
 		must(t, errors.Join(put(d, "row", nil), d.Close()))
 

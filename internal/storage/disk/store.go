@@ -23,8 +23,10 @@ const (
 	// Raising it calls for a new disk format.
 	storeFormat = pebble.FormatTableFormatV6
 
-	// memTables is how many write buffers may fill before writes wait for a flush.
-	memTables = 4
+	// A store's memory is so many write buffers, which are the unit of the sizes of its files.
+	buffersInMemory = 8
+	// The memtable is flushed when its window has so many, and writes wait at twice that.
+	buffersInWindow = 2
 
 	// compactionMemory is how much the store must have for each compaction that runs at once.
 	// One holds about six copies of the largest row that it meets, outside the cache.
@@ -32,20 +34,17 @@ const (
 
 	// stallDepth is how many flushes may lie on top of each other before writes wait for a compaction.
 	stallDepth = 1000
-
-	// longLog is the size from which a replay leaves much memory behind.
-	longLog = 8 << 20
 )
 
 // openStore sets d.db, or fails the disk.
 func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory)
 	defer d.cache.Unref() // an open store holds it too
+	d.buffer = uint64(max(1<<20, min(s.memory/buffersInMemory, 256<<20)))
 	options := d.storeOptions(s.memory)
-	d.buffer = options.MemTableSize
 	d.scratch = scratch{files: d.guard, dir: d.folder.scratch, options: options.MakeWriterOptions(0, storeFormat.MaxTableFormat())}
 
-	segment := cmp.Or(s.segment, int64(options.MemTableSize)/segmentsPerBuffer)
+	segment := cmp.Or(s.segment, int64(d.buffer)/segmentsPerBuffer)
 
 	// Pebble may panic on damaged files, or call Fatalf, which never returns.
 	opened := make(chan struct{})
@@ -56,9 +55,7 @@ func (d *Disk) openStore(s settings) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
-		if d.failStore(d.startStore(options, segment)); s.collect != nil && options.MemTableSize > smallBuffer {
-			d.growBuffers(d.db, options.MemTableSize, s.collect)
-		}
+		d.failStore(d.startStore(options, segment))
 	}()
 	select {
 	case <-opened:
@@ -76,14 +73,22 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	if err != nil {
 		return err
 	}
-	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store})
+	window := int64(buffersInWindow * d.buffer)
+	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
+	_, writers := options.CompactionConcurrencyRange()
+	d.flusher = flusher{
+		drain: drain{tree: t, scratch: &d.scratch, tableBytes: uint64(options.TargetFileSizes[0]), writers: writers},
+		store: d.DB, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
+		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
+	}
+	d.flusher.freed.Store(new(make(chan struct{})))
+	d.DB.flusher = &d.flusher
 	if levels, err := db.SSTables(); err != nil {
 		return err
 	} else if len(levels[0]) >= stallDepth/2 {
 		compactions.start() // or a flush could wait for them for ever
 	}
-	replayed, err := d.replayLog()
-	if err != nil {
+	if err := d.replayLog(); err != nil {
 		return err
 	}
 	if err := d.checkName(); err != nil {
@@ -101,19 +106,6 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 		return err
 	}
 	d.awaitShallow(compactions)
-
-	// Pebble's write buffers grow during a replay, and never shrink. This way the tree
-	// that stays open starts with unused ones, however busy its last life was.
-	if replayed >= longLog {
-		d.db = nil
-		if err := db.Close(); err != nil {
-			return err
-		}
-		if db, compactions, err = openPebble(d.folder.store, options); err != nil {
-			return err
-		}
-		d.db, t.db, t.rows = db, db, db
-	}
 	d.compactions = compactions
 	compactions.start()
 	return d.flushes.inherit(db)
@@ -131,30 +123,30 @@ func (d *Disk) awaitShallow(compactions *scheduler) {
 	}
 }
 
-// replayLog returns how many bytes it replayed. A new store has no log, and draws the secret for one.
-func (d *Disk) replayLog() (int, error) {
+// replayLog brings the store up to date. A new store has no log, and draws the secret for one.
+func (d *Disk) replayLog() error {
 	s := d.DB
 	r, err := newRecovery(s)
 	switch {
 	case err != nil:
-		return 0, err
+		return err
 	case r.start.from.Segment == 0:
 		if err := d.folder.checkNeverEnrolled(); err != nil {
-			return 0, err // before a flush could overwrite a table that the manifest has forgotten
+			return err // before a flush could overwrite a table that the manifest has forgotten
 		}
 		binary.BigEndian.PutUint64(s.segments.Secret[:], d.env.Rand.Uint64())
 		binary.BigEndian.PutUint64(s.segments.Secret[8:], d.env.Rand.Uint64())
 		d.checkpoints.start.secret = s.segments.Secret
-		return 0, nil
+		return nil
 	}
 	d.checkpoints.start = r.start
 	if err := errors.Join(s.entries.load(s), wal.SyncFiles(s.segments, r.start.from)); err != nil {
-		return 0, err
+		return err
 	}
 	if err := r.run(); err != nil {
-		return 0, err
+		return err
 	}
-	return r.bytes, checkIngested(s)
+	return checkIngested(s)
 }
 
 // classify says which errors of the store mean corruption. Pebble labels only some
@@ -172,7 +164,7 @@ func classify(err error) error {
 
 func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory/compactionMemory), 4))
-	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
+	buffer := int64(d.buffer)
 	o := &pebble.Options{
 		FS:                  withoutUsageErrors{d.guard},
 		FormatMajorVersion:  storeFormat,
@@ -181,25 +173,21 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		Merger:              keepGreatest,
 		DisableWAL:          true,
 		Logger:              storeLogger{d},
-		// Write buffers are charged to the cache, and start small.
-		Cache:                       d.cache,
-		MemTableSize:                uint64(memTable),
-		MemTableStopWritesThreshold: memTables,
+		Cache:               d.cache,
+		MemTableSize:        256 << 10, // only a purge writes there
 		// New rows fall evenly among the old, so to add to a level is to rewrite all of
 		// it. Each level, the first too, is therefore only a few times what arrives
 		// at once. Reads can afford the deeper tree: the journal seldom has to ask it.
 		L0CompactionThreshold: 2 * flushesGathered(memory), // Pebble halves it
-		LBaseMaxBytes:         4 * memTable,
+		LBaseMaxBytes:         4 * buffer,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
 		L0StopWritesThreshold:      stallDepth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
-			FlushBegin:      func(pebble.FlushInfo) { d.guard.flushLogged.Store(false) },
-			FlushEnd: func(info pebble.FlushInfo) {
-				d.flushes.noteFlush(info.Output)
+			TableIngested: func(info pebble.TableIngestInfo) {
+				d.flushes.noteFlush(info)
 				wake.Up(d.reshaped)
-				wake.Up(d.checkpoints.wake)
 			},
 			CompactionEnd: func(pebble.CompactionInfo) { wake.Up(d.reshaped) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -213,7 +201,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	}
 	o.Experimental.LevelMultiplier = 3
 	// Pebble would rather queue ingested tables like a write buffer, but only its own log makes that durable.
-	o.Experimental.DisableIngestAsFlushable = func() bool { return !d.growing.Load() }
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.SpanPolicyFunc = endAtPartitions
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -223,7 +211,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.Levels[0].BlockSize = 8 << 10
 	// A large row begins a block, however empty the last. Or to read its small neighbours would be to read it too.
 	o.Levels[0].BlockSizeThreshold = 1
-	o.TargetFileSizes[0] = memTable / 8
+	o.TargetFileSizes[0] = buffer / 8
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o

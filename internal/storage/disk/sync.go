@@ -53,11 +53,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
 		d.stamps.stamp(b, d.numbered, d.env.Now)
 	}
-	at, err := d.DB.commit(b)
-	if err != nil {
-		d.Fail(err)
-		return nil, d.Err()
-	}
+	at := d.DB.commit(b)
 	return &Pending{d, at, d.numbered}, nil
 }
 

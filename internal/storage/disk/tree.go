@@ -6,9 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 )
 
-// tree is the rows that a store has in its files.
+// tree is the rows that a store has in its files. It changes only by whole tables: see [drain].
 type tree struct {
 	treeReader
 	db *pebble.DB
@@ -30,8 +32,19 @@ type treeReader struct{ rows pebble.Reader }
 
 func (r treeReader) Get(key []byte) ([]byte, io.Closer, error) { return r.rows.Get(key) }
 
-func (r treeReader) NewIter(s Span) (*pebble.Iterator, error) {
-	return r.rows.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
+func (r treeReader) NewIter(s Span) (memtable.Base, error) {
+	return asBase(r.rows.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}))
 }
 
 func (r treeReader) Close() error { return r.rows.Close() }
+
+type pebbleIter struct{ *pebble.Iterator }
+
+func asBase(it *pebble.Iterator, err error) (memtable.Base, error) {
+	if err != nil {
+		return nil, err
+	}
+	return pebbleIter{it}, nil
+}
+
+func (it pebbleIter) Steps() int { return it.Stats().ForwardStepCount[pebble.InternalIterCall] }

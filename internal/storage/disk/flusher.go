@@ -1,0 +1,190 @@
+package disk
+
+import (
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
+)
+
+// flusher keeps a store's memtable within two windows' worth of memory: one that fills, and one that
+// is being drained or that snapshots hold. What the memtable does not use is the cache's.
+type flusher struct {
+	drain
+	store   *Store
+	failure *failure
+	window  int64 // the size at which one is flushed
+	cache   cacheLoan
+
+	stop   <-chan struct{}
+	wake   chan struct{}
+	wanted atomic.Bool                   // a flush, however little there is
+	busy   chan struct{}                 // held for a flush or an eviction
+	freed  atomic.Pointer[chan struct{}] // closed at the end of the next
+	ended  chan<- struct{}               // offered a value after each flush
+}
+
+// crowded reports whether windows that are only kept for snapshots should go.
+func (f *flusher) crowded(total int64) bool { return total >= f.window+f.window/4 }
+
+// pressed reports whether writes will soon have to wait for the flush.
+func (f *flusher) pressed() bool {
+	_, total := f.store.recent.Sizes()
+	return f.crowded(total)
+}
+
+// admit comes before each write, and waits while the memtable is full. That of a failed disk is never
+// flushed, but nothing is synced there either, and its node is about to stop.
+func (f *flusher) admit() {
+	for f.failure.Err() == nil {
+		freed := *f.freed.Load()
+		if f.measure() < 2*f.window {
+			return
+		}
+		select {
+		case <-freed:
+		case <-f.failure.failed:
+		case <-f.stop:
+			return
+		}
+	}
+}
+
+func (f *flusher) measure() (total int64) {
+	active, total := f.store.recent.Sizes()
+	if f.cache.cover(total); active >= f.window || f.crowded(total) {
+		wake.Up(f.wake)
+	}
+	return total
+}
+
+// begin asks for a flush, and does not wait.
+func (f *flusher) begin() {
+	f.wanted.Store(true)
+	wake.Up(f.wake)
+}
+
+func (f *flusher) run() {
+	for {
+		select {
+		case <-f.wake:
+		case <-f.stop:
+			return
+		}
+		f.alone(func() error {
+			active, total := f.store.recent.Sizes()
+			if f.crowded(total) {
+				if err := f.store.recent.Evict(f.scratch.keep); err != nil {
+					return err
+				}
+			}
+			if !f.wanted.Swap(false) && active < f.window {
+				return nil
+			}
+			return f.flushWindow()
+		})
+	}
+}
+
+// flush returns once the tree has all that was committed before the call.
+func (f *flusher) flush() error {
+	f.alone(f.flushWindow)
+	return f.failure.Err()
+}
+
+func (f *flusher) alone(work func() error) {
+	f.busy <- struct{}{}
+	defer func() { <-f.busy }()
+	if f.failure.Err() != nil {
+		return
+	}
+	f.failure.failStore(work())
+	f.measure()
+	close(*f.freed.Swap(new(make(chan struct{}))))
+}
+
+func (f *flusher) flushWindow() error {
+	s := f.store
+	w := s.recent.Freeze(func(b *memtable.Batch) {
+		if reach := s.commits.reached(); reach.Segment != 0 {
+			b.Add(memtable.Set, reachKey, encodePosition(reach))
+		}
+	})
+	err := f.absorb(w, func() error {
+		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
+		if s.log != nil {
+			f.failure.Fail(s.log.SyncAll())
+		}
+		return f.failure.Err()
+	})
+	if err == nil && f.failure.Err() == nil { // or the guard may have dropped its tables
+		s.recent.Retire()
+		wake.Up(f.ended)
+	}
+	return err
+}
+
+// A cacheLoan is memory that the cache of blocks does without.
+type cacheLoan struct {
+	cache *pebble.Cache
+	step  int64
+
+	steps atomic.Int64
+	mu    sync.Mutex
+	repay []func() // one for each step
+}
+
+// cover makes the loan about so large.
+func (l *cacheLoan) cover(bytes int64) {
+	steps := int(bytes / l.step)
+	if l.steps.Load() == int64(steps) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.steps.Store(int64(steps)); len(l.repay) < steps; {
+		l.repay = append(l.repay, l.cache.Reserve(int(l.step)))
+	}
+	for _, repay := range l.repay[steps:] {
+		repay()
+	}
+	l.repay = l.repay[:steps]
+}
+
+// keep writes a [memtable.File]. It is no part of the store, and a crash ends the snapshots that need it.
+func (s *scratch) keep(rows iter.Seq2[[]byte, []byte]) (memtable.File, error) {
+	path, w, err := s.create(flushing)
+	if err != nil {
+		return nil, err
+	}
+	for key, value := range rows {
+		if err = w.Set(key, value); err != nil {
+			break
+		}
+	}
+	return keptWindow{s, path}, errors.Join(err, w.Close())
+}
+
+type keptWindow struct {
+	scratch *scratch
+	path    string
+}
+
+func (k keptWindow) NewIter(s Span) (memtable.Base, error) {
+	f, err := withCheckedBlocks{k.scratch.files}.Open(k.path)
+	if err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{Merger: keepGreatest, Logger: quietLogger{}, FS: k.scratch.files}
+	options.Experimental.CompactionScheduler = newScheduler() // Pebble's own would start a ticker
+	options.EnsureDefaults()
+	return asBase(pebble.NewExternalIter(options, &pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}, [][]sstable.ReadableFile{{f}}))
+}
+
+func (k keptWindow) Remove() { _ = k.scratch.files.Remove(k.path) } // it is only litter
