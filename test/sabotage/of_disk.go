@@ -137,16 +137,21 @@ var _ = guard([]safeguard{
 	{
 		name: "checkpoint: only what the log has synced",
 		file: "internal/storage/disk",
-		find: "log != nil && c ==", put: "log != nil && !BROKEN && c ==",
+		find: "f.failure.Fail(s.log.SyncAll())", put: "if !BROKEN { f.failure.Fail(s.log.SyncAll()) }",
 		test:   "TestFlushHoldsOnlyWhatTheLogHasSynced",
 		unseen: "another sync nearly always comes before the flush ends",
 	},
 	{
-		name: "checkpoint: each flush syncs the log anew",
+		name: "memtable: a view keeps the versions that it sees",
+		file: "internal/storage/memtable",
+		find: "if seenBetween(views, v.seq(), until) {", put: "if !BROKEN && seenBetween(views, v.seq(), until) {",
+		pkg: "internal/storage/disk", test: "TestRowsAreThoseOfAPlainMap",
+	},
+	{
+		name: "flush: a deletion is dropped only if the tree lacks the row",
 		file: "internal/storage/disk",
-		find: "flushLogged.Store(false)", put: "flushLogged.Store(BROKEN)",
-		test:   "TestFlushHoldsOnlyWhatTheLogHasSynced",
-		unseen: "another sync nearly always comes before the flush ends",
+		find: "!older.mayHave(row.Key)", put: "(BROKEN || !older.mayHave(row.Key))",
+		test: "TestRowThatComesAndGoesWithinAWindowIsNotFlushed",
 	},
 	{
 		name: "tables: the manifest waits for their syncs",
@@ -158,7 +163,7 @@ var _ = guard([]safeguard{
 	{
 		name: "checkpoint: recycling waits for the flush",
 		file: "internal/storage/disk",
-		find: "OnlyReadGuaranteedDurable: true,", put: "OnlyReadGuaranteedDurable: !BROKEN,",
+		find: "get(s.tree, replayKey,", put: "get(map[bool]getter{false: s.tree, true: s}[BROKEN], replayKey,",
 		test: "TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas", seed: 1,
 	},
 	{

@@ -203,6 +203,9 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 	flushes -= int64(d.db.Metrics().Ingest.Count)
 	for step := 1; step <= 250; step++ {
 		w.step(d)
+		if step%100 == 50 {
+			d.flusher.begin() // so few rows never fill a window
+		}
 		if step%100 == 0 {
 			flushes += int64(d.db.Metrics().Ingest.Count)
 			must(t, d.Close())

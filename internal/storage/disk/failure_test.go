@@ -59,7 +59,7 @@ func TestEachWriteMayFail(t *testing.T) {
 					}
 					saved, announced = append(saved, key), d.Syncs()
 					if i%3 == 0 {
-						must(t, d.flusher.flush())
+						_ = d.flusher.flush() // if it fails, so must the next write
 					}
 				}
 				return nil

@@ -165,13 +165,19 @@ func (g *guard) Rename(old, path string) error {
 
 // Link and Remove show their errors, which Pebble copes with: it copies what it
 // cannot link, and a file that it cannot remove is only litter.
+//
+// Pebble links only a table that it ingests, and then removes the original. To move it
+// does the same, also on a file system without links, where each flush would be written twice.
 func (g *guard) Link(old, path string) (err error) {
-	g.change("link", path, func() error { err = g.FS.Link(old, path); return nil })
+	g.change("link", path, func() error { err = g.FS.Rename(old, path); return nil })
 	return err
 }
 
 func (g *guard) Remove(path string) (err error) {
 	g.change("remove", path, func() error { err = g.FS.Remove(path); return nil })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,13 @@ func (r *retainer) survey(store string) (err error) {
 func (r *retainer) undo(f *folder) error {
 	if !r.surveyed {
 		return nil // the start has added nothing, and every file would look new
+	}
+	unfinished, err := r.List(f.scratch)
+	for _, name := range unfinished {
+		err = errors.Join(err, r.FS.Remove(r.PathJoin(f.scratch, name)))
+	}
+	if err != nil {
+		return err
 	}
 	names, err := r.List(f.store)
 	if err != nil {
