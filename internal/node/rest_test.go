@@ -84,16 +84,3 @@ func (n *lone) stopToCountCollections() *atomic.Int64 {
 	n.config.Env.Metrics = prometheus.NewRegistry()
 	return collections
 }
-
-func TestLargeNodeAllocatesItsWriteBuffersAsItStarts(t *testing.T) {
-	runLone(t, false, func(n *lone) {
-		collections := n.stopToCountCollections()
-		n.config.Memory = 2 << 30
-		n.start()
-		n.found()
-		n.pay(200, "")
-		if collections.Load() == 0 {
-			t.Error("it served without a collection, so its buffers will grow under load")
-		}
-	})
-}

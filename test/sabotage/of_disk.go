@@ -137,7 +137,7 @@ var _ = guard([]safeguard{
 	{
 		name: "checkpoint: only what the log has synced",
 		file: "internal/storage/disk",
-		find: "f.failure.Fail(s.log.SyncAll())", put: "if !BROKEN { f.failure.Fail(s.log.SyncAll()) }",
+		find: "f.failure.Fail(log.SyncAll())", put: "if !BROKEN { f.failure.Fail(log.SyncAll()) }",
 		test:   "TestFlushHoldsOnlyWhatTheLogHasSynced",
 		unseen: "another sync nearly always comes before the flush ends",
 	},

@@ -178,7 +178,6 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(func() { d.debt.watch(d.db, d.stop) })
 	d.watching.Go(d.checkpoints.run)
-	d.watching.Go(d.flusher.run)
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
 	return d, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/memtable"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 // flusher keeps a store's memtable within two windows' worth of memory: one that fills, and one that
@@ -18,6 +19,7 @@ import (
 type flusher struct {
 	drain
 	store   *Store
+	log     *atomic.Pointer[wal.Log] // nil during replay, whose files are synced
 	failure *failure
 	window  int64 // the size at which one is flushed
 	cache   cacheLoan
@@ -118,8 +120,8 @@ func (f *flusher) flushWindow() error {
 	})
 	err := f.absorb(w, func() error {
 		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
-		if s.log != nil {
-			f.failure.Fail(s.log.SyncAll())
+		if log := f.log.Load(); log != nil {
+			f.failure.Fail(log.SyncAll())
 		}
 		return f.failure.Err()
 	})

@@ -31,15 +31,11 @@ func (r *recovery) run() error {
 	if err := r.checkReach(); err != nil {
 		return err
 	}
-	var failure error
-	err := wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
+	return wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
+		r.store.admit()
 		r.store.replay(record)
-		if f := r.store.flusher; f != nil && f.measure() >= 2*f.window {
-			failure = f.flush()
-		}
-		return failure == nil
+		return true
 	})
-	return errors.Join(failure, err)
 }
 
 // checkReach fails unless the log can be read at least as far as the tables reach. To replay

@@ -302,3 +302,21 @@ func TestOldSnapshotsKeepNoMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestStartSpillsMoreEntriesThanTheMemtableHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files, WithSegments(8<<20))
+		for index := range uint64(60) {
+			b := d.DB.NewBatch()
+			b.SetEntry(1, index, stampedEntry(1, index, 100<<10))
+			must(t, errors.Join(d.Sync(b), b.Close()))
+		}
+		must(t, d.Close())
+		d = mustOpen(t, files)
+		defer d.Close()
+		if got := stateOf(t, d.DB); len(got) != 60 {
+			t.Errorf("it has %d entries", len(got))
+		}
+	})
+}

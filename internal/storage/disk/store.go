@@ -25,8 +25,8 @@ const (
 
 	// A store's memory is so many write buffers, which are the unit of the sizes of its files.
 	buffersInMemory = 8
-	// The memtable is flushed when its window has so many, and writes wait at twice that.
-	buffersInWindow = 2
+	// And it is so many of the memtable's windows. A start may have to replay two, which is why they grow no larger.
+	windowsInMemory, maxWindow = 4, 512 << 20
 
 	// compactionMemory is how much the store must have for each compaction that runs at once.
 	// One holds about six copies of the largest row that it meets, outside the cache.
@@ -73,16 +73,17 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	if err != nil {
 		return err
 	}
-	window := int64(buffersInWindow * d.buffer)
+	window := max(1<<20, min(d.cache.MaxSize()/windowsInMemory, maxWindow))
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
 	_, writers := options.CompactionConcurrencyRange()
 	d.flusher = flusher{
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: uint64(options.TargetFileSizes[0]), writers: writers},
-		store: d.DB, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
+		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher
+	d.watching.Go(d.flusher.run)
 	if levels, err := db.SSTables(); err != nil {
 		return err
 	} else if len(levels[0]) >= stallDepth/2 {
