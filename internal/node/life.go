@@ -72,7 +72,7 @@ func begin(cfg Config) (*life, error) {
 	cfg.Env.Pulse = new(env.Pulse)
 	e, peers, memory := cfg.Env, cfg.peerEnv(), Memory(cfg.Memory)
 	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(memory.Store()), disk.WithSegments(cfg.SegmentBytes),
-		disk.WithCollector(cfg.Resting), disk.WithPage(cfg.Page))
+		disk.WithPage(cfg.Page))
 	if err != nil {
 		return nil, err
 	}
