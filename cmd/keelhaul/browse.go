@@ -17,7 +17,7 @@ import (
 )
 
 func (c *cli) listCommand() *cobra.Command {
-	var after string
+	var after, prefix string
 	var limit int
 	cmd := &cobra.Command{
 		Use:     "list TYPE",
@@ -31,7 +31,7 @@ func (c *cli) listCommand() *cobra.Command {
 			list := api.ActorList{Actors: []api.ListedActor{}, Next: after}
 			for more := true; more; more = list.Next != "" && len(list.Actors) < limit {
 				var page api.ActorList
-				path := fmt.Sprintf("/v1/actors/%s?after=%s&limit=%d", url.PathEscape(args[0]), url.QueryEscape(list.Next), limit-len(list.Actors))
+				path := fmt.Sprintf("/v1/actors/%s?prefix=%s&after=%s&limit=%d", url.PathEscape(args[0]), url.QueryEscape(prefix), url.QueryEscape(list.Next), limit-len(list.Actors))
 				if err := c.get(cmd.Context(), path, &page); err != nil {
 					return err
 				}
@@ -48,6 +48,7 @@ func (c *cli) listCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().StringVar(&prefix, "prefix", "", "only those whose keys begin with this")
 	cmd.Flags().StringVar(&after, "after", "", "where an earlier list stopped")
 	cmd.Flags().IntVar(&limit, "limit", 1000, "the most actors to show")
 	return cmd

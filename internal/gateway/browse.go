@@ -15,7 +15,7 @@ type Browser interface {
 	// Await returns the actor's position once it has reached want, or a lower one
 	// before ctx ends. For want 0 it reflects every committed turn.
 	Await(ctx context.Context, a ident.Actor, want ident.Position) (ident.Position, error)
-	ListActors(ctx context.Context, typ, after string, limit int) (api.ActorList, error)
+	ListActors(ctx context.Context, typ, prefix, after string, limit int) (api.ActorList, error)
 	Pending(ctx context.Context, a ident.Actor) (api.Pending, error)
 	Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error)
 }
@@ -31,8 +31,12 @@ func (g *Gateway) listActors(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	prefix := x.r.URL.Query().Get("prefix")
+	if prefix != "" && !ident.ValidKey(prefix) {
+		return invalid("prefix must be the start of a key: up to %d bytes of UTF-8", ident.MaxKeyBytes)
+	}
 	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
-		return g.Browser.ListActors(ctx, x.actor.Type, after, limit)
+		return g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)
 	})
 }
 

@@ -33,8 +33,8 @@ func newIndexRoutes(g *Gateway, get func(string, func(*exchange) error) *route) 
 // indexPath has a type's name, and perhaps an index's. Neither ever needs an escape.
 func indexPath(x *exchange) (typ, index string, ok bool) {
 	path, ok := strings.CutPrefix(x.r.URL.Path, "/v1/indexes/")
-	typ, index, _ = strings.Cut(path, "/")
-	return typ, index, ok
+	typ, index, more := strings.Cut(path, "/")
+	return typ, index, ok && more == (index != "")
 }
 
 // find returns nil for any other path.

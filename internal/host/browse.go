@@ -13,11 +13,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
-// Actors returns a page of a type's actors, which ends no later than the shard
+// Actors returns a page of the actors whose addresses begin like one. It ends no later than the shard
 // that it begins in.
-func (h *Host) Actors(ctx context.Context, typ string, from journal.Cursor, limit int) (page []api.ListedActor, next journal.Cursor, err error) {
+func (h *Host) Actors(ctx context.Context, like ident.Actor, from journal.Cursor, limit int) (page []api.ListedActor, next journal.Cursor, err error) {
 	page, err = readFrom(ctx, h, from.Slice(), func(s *journal.Session) (page []api.ListedActor, size int, err error) {
-		page, next, err = s.Actors(ctx, typ, from, limit)
+		page, next, err = s.Actors(ctx, like, from, limit)
 		for _, a := range page {
 			size += len(a.Key)
 		}

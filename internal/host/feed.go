@@ -115,7 +115,7 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 // Actors returns the states of a type's actors, from a place in their list up to the end of its shard at most.
 func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedActors, err error) {
 	page.FeedRecords, _, err = f.makePage(ctx, journal.Cursor(q.From).Slice(), 0, func(p *feedPage) error {
-		listed, next, err := p.session.Actors(ctx, q.Type, q.From, min(q.Limit, api.MaxListed))
+		listed, next, err := p.session.Actors(ctx, ident.Actor{Type: q.Type}, q.From, min(q.Limit, api.MaxListed))
 		if page.Next = next; err != nil {
 			return feedError(err)
 		}

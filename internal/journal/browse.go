@@ -25,14 +25,14 @@ func (s *Session) Reached(a ident.Actor) (ident.Position, error) {
 	return ident.Position(head.Position), s.checked(err)
 }
 
-// Actors reads a page of the shard's actors of one type that have state, and says
+// Actors reads a page of the shard's actors that have state, and whose addresses begin like one. It says
 // where the next begins.
 //
 // There is no index by type, which every new actor would have to pay for. But a
 // slice's heads sort by the length of the address and then by the address, so a
 // type has one run of them for each length, and seeks skip the rest.
-func (s *Session) Actors(ctx context.Context, typ string, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
-	next, prefix := CursorAt(s.desc.Range.End), []byte(typ+"/")
+func (s *Session) Actors(ctx context.Context, like ident.Actor, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
+	next, prefix := CursorAt(s.desc.Range.End), []byte(like.String())
 	list := func(it *disk.Iterator) error {
 		for ok, steps := it.SeekGE(append([]byte{byte(kindHead)}, from...)), 0; ok; steps++ {
 			key := it.Key()
@@ -57,7 +57,7 @@ func (s *Session) Actors(ctx context.Context, typ string, from Cursor, limit int
 					return err
 				}
 				if head.StateVersion != 0 {
-					page = append(page, api.ListedActor{Key: string(address[len(prefix):]), Position: ident.Position(head.Position)})
+					page = append(page, api.ListedActor{Key: string(address[len(like.Type)+1:]), Position: ident.Position(head.Position)})
 				}
 				ok = it.NextPrefix() // past a busy head's old versions in one step
 			default:

@@ -39,6 +39,7 @@ const (
 	Watches      Name = "watches"
 	Feed         Name = "feed"
 	Erasure      Name = "erasure"
+	Indexes      Name = "indexes"
 	Parking      Name = "parking"
 
 	// These are of the hostile workload.
@@ -71,6 +72,7 @@ var checks = []struct {
 	{Asks, 1, "A question is applied once, and either its answer or its time-out resumes the asker", "questions", checkAsks},
 	{Watches, 2, "A watcher gets each committed turn once, in order and soon", "turns", checkWatches},
 	{Feed, 2, "A reader of the feed gets each committed turn of its part once, and each actor's in order", "records", checkFeed},
+	{Indexes, 2, "A query finds each actor that keeps a value once, and none that lacks it", "queries", checkIndexes},
 	{Parking, 1, "A parked message is applied or skipped once, in its place, and operators are told the truth", "messages", checkParking},
 	{Erasure, 2, "No answer shows an erased turn's data, and no later turn loses its own", "answers", checkErasure},
 	{Statuses, 7, "A hostile request gets the answer that the documents give", "answers", checkStatuses},

@@ -19,6 +19,7 @@ type line struct {
 	Debit        *Debit        `json:"debit,omitempty"`
 	Watch        *Watch        `json:"watch,omitempty"`
 	Reading      *Reading      `json:"reading,omitempty"`
+	Search       *Search       `json:"search,omitempty"`
 	Intervention *Intervention `json:"intervention,omitempty"`
 	Glimpse      *Glimpse      `json:"glimpse,omitempty"`
 	Trial        *Trial        `json:"trial,omitempty"`
@@ -51,6 +52,9 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Readings); i++ {
 		err = encoder.Encode(line{Reading: &h.Readings[i]})
+	}
+	for i := 0; err == nil && i < len(h.Searches); i++ {
+		err = encoder.Encode(line{Search: &h.Searches[i]})
 	}
 	for i := 0; err == nil && i < len(h.Interventions); i++ {
 		err = encoder.Encode(line{Intervention: &h.Interventions[i]})
@@ -100,6 +104,8 @@ func Load(r io.Reader) (*History, error) {
 			h.Watches = append(h.Watches, *l.Watch)
 		case l.Reading != nil:
 			h.Readings = append(h.Readings, *l.Reading)
+		case l.Search != nil:
+			h.Searches = append(h.Searches, *l.Search)
 		case l.Intervention != nil:
 			h.Interventions = append(h.Interventions, *l.Intervention)
 		case l.Glimpse != nil:

@@ -22,6 +22,7 @@ type History struct {
 	Debits        []Debit
 	Watches       []Watch
 	Readings      []Reading
+	Searches      []Search
 	Interventions []Intervention
 	Glimpses      []Glimpse
 	Trials        []Trial
@@ -42,6 +43,8 @@ type Setting struct {
 	Desks  bool `json:"desks,omitzero"`
 	// Feed says that readers followed the feed.
 	Feed bool `json:"feed,omitzero"`
+	// Indexes says that they queried indexes.
+	Indexes bool `json:"indexes,omitzero"`
 	// Hostile says that the hostile workload ran too.
 	Hostile bool `json:"hostile,omitzero"`
 	// Erasing says that actors were erased.
@@ -57,6 +60,8 @@ func (s Setting) exercises(check Name) bool {
 		return s.Probes
 	case Feed:
 		return s.Feed
+	case Indexes:
+		return s.Indexes
 	case Parking:
 		return s.Desks
 	case Erasure:

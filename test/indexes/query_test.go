@@ -104,3 +104,19 @@ func TestQueryFailsRatherThanLeaveAShardOut(t *testing.T) {
 		y.want("port?eq=NLRTM", at("NLRTM"))
 	})
 }
+
+func TestListFindsActorsByTheStartOfTheirKeys(t *testing.T) {
+	inYard(t, nil, func(y *yard) {
+		y.fill(130, 0)
+		var keys []string
+		for page, more := (api.ActorList{}), true; more; more = page.Next != "" {
+			page = get[api.ActorList](y, "/v1/actors/box?prefix=12&limit=4&after="+page.Next)
+			for _, a := range page.Actors {
+				keys = append(keys, a.Key)
+			}
+		}
+		if slices.Sort(keys); fmt.Sprint(keys) != "[12 120 121 122 123 124 125 126 127 128 129]" {
+			t.Errorf("it lists %q", keys)
+		}
+	})
+}

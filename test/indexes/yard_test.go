@@ -127,6 +127,8 @@ func (y *yard) find(query string, between ...func()) (found []api.IndexedActor) 
 		page := get[api.IndexPage](y, "/v1/indexes/box/"+query+"&cursor="+cursor)
 		if found, cursor = append(found, page.Actors...), page.Cursor; cursor == "" {
 			return found
+		} else if len(found) > len(y.boxes) {
+			y.t.Fatalf("%s has found more boxes than there are", query)
 		} else if len(between) > 0 {
 			between[0]()
 		}

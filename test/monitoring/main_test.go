@@ -29,7 +29,7 @@ const patience = 90 * time.Second
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
 		keelhaul.Main(actor.Define("note", actor.Holds(lines), actor.On[write]("write"), actor.On[mend]("mend"), actor.On[file]("file", actor.Internal),
-			actor.On[doom]("doom")))
+			actor.On[doom]("doom"), actor.Index("words", 1, func(n note) (string, bool) { return markup, n.Mended })))
 	}
 	os.Exit(m.Run())
 }

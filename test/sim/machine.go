@@ -39,6 +39,7 @@ type machine struct {
 	skew     time.Duration // of its wall clock, always
 	offset   atomic.Int64  // the skew and any step
 	process  *process      // the latest
+	starts   uint64
 	newer    atomic.Bool   // that runs the newer program
 	busy     chan struct{} // held by the fault that has its process and disk
 	trap     atomic.Pointer[trap]
@@ -90,6 +91,9 @@ func (m *machine) start() {
 	upgraded := s.upgrading.Load()
 	m.newer.Store(upgraded)
 	m.process = p
+	// In every other life the first node lacks an index. So each shard that comes to it voids that, and each that leaves it rebuilds it.
+	m.starts++
+	lacksIndex := m.name == nodeName(0) && (s.Seed+m.starts)%2 == 0
 	cfg := node.Config{
 		Env: env.Env{
 			Now:     func() time.Time { return time.Now().Add(time.Duration(m.offset.Load())) },
@@ -112,7 +116,7 @@ func (m *machine) start() {
 	s.running.Go(func() {
 		defer close(p.exited)
 		p.gate.Enter()
-		err := s.runTestbed(ctx, cfg, upgraded, func() { m.die(p) })
+		err := s.runTestbed(ctx, cfg, upgraded, lacksIndex, func() { m.die(p) })
 		cfg.Env.Log.Info("EXIT", "err", err)
 		if errors.Is(err, store.ErrCorrupt) && !p.killed.Load() {
 			s.recorder.Condemnation(checker.Condemnation{Node: m.name, At: s.recorder.Now(), Why: err.Error()})

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/rogue"
+	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 const providerIP = "10.0.1.9"
@@ -30,8 +31,12 @@ func (s *simulation) servePayments() (stop func()) {
 }
 
 // runTestbed runs a node as command testbed does, on the node's own network.
-func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
-	types := append(rogue.Types(upgraded), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers)
+func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, lacksIndex bool, die func()) (err error) {
+	shipments := actor.With(freight.Shipments.WithFeed(), freight.ByStatus)
+	if !lacksIndex {
+		shipments = actor.With(shipments, workload.ByDigit)
+	}
+	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}

@@ -15,13 +15,14 @@ import (
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/rogue"
+	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`")
 	keelhaul.App{
-		Types: append(rogue.Types(os.Getenv(rogue.UpgradedVar) != ""), freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks),
+		Types: append(rogue.Types(os.Getenv(rogue.UpgradedVar) != ""), actor.With(freight.Shipments.WithFeed(), freight.ByStatus, workload.ByDigit), freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks),
 		Flags: flags,
 		Setup: func(n *keelhaul.Node) error {
 			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport), rogue.Provider()}

@@ -28,6 +28,7 @@ type Readers struct {
 }
 
 // StartReaders begins two that share all turns, one that falls behind, and a series of new ones that begin with a copy or at the present.
+// One more queries the indexes.
 func (w *Workload) StartReaders() *Readers {
 	rs := &Readers{w: w}
 	rs.ctx, rs.abandon = context.WithCancel(context.Background())
@@ -47,6 +48,7 @@ func (w *Workload) StartReaders() *Readers {
 			rs.read(r, "1/1", checker.Reading{Types: fedTypes, Part: all, Start: start, States: r.IntN(2) == 0}, time.Second, 10)
 		}
 	})
+	rs.running.Go(func() { rs.keepSearching(random(4)) })
 	return rs
 }
 
@@ -56,7 +58,7 @@ func (rs *Readers) Finish() error {
 	late := time.AfterFunc(settleWithin, rs.abandon)
 	defer rs.abandon()
 	if rs.running.Wait(); !late.Stop() {
-		return fmt.Errorf("some readers of the feed had not caught up %v after the heal", settleWithin)
+		return fmt.Errorf("some readers of the feed or the indexes had not caught up %v after the heal", settleWithin)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-import { Actor } from "./actor.js";
+import { Actor, type CallOptions } from "./actor.js";
 import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
@@ -6,6 +6,7 @@ import { type FeedOptions, type FeedPage, pages } from "./feed.js";
 import { Identity } from "./identity.js";
 import { Lines } from "./lines.js";
 import { Nodes } from "./nodes.js";
+import { Query, type Where } from "./query.js";
 import { Routes } from "./routes.js";
 
 export interface ClientOptions {
@@ -49,6 +50,16 @@ export class Client {
   /** Addresses an actor. There is no need to create one. */
   actor<T extends ActorType = ActorType>(type: string, key: string): Actor<T> {
     return new Actor(this.#nodes, this.#lines, this.#timeoutMs, type, key);
+  }
+
+  /**
+   * Finds the actors whose values in an index meet all the conditions, in the order of those values.
+   *
+   * An actor that keeps such a value throughout comes exactly once. One whose value changes meanwhile may be missed, or
+   * come under each. The time-out is for each page, and covers the wait while the index is being built.
+   */
+  find(type: string, index: string, where: Where = {}, options: CallOptions = {}): Query {
+    return new Query(this.#nodes, type, index, where, { ...options, timeoutMs: options.timeoutMs ?? this.#timeoutMs });
   }
 
   /**

@@ -6,3 +6,4 @@ export type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 export { Blocked, type FirstAnswer, KeelhaulError, Problem, Refused, Unavailable, Unknown } from "./errors.js";
 export type { Fetch } from "./exchange.js";
 export type { Change, FeedOptions, FeedPage } from "./feed.js";
+export type { Found, Query, Where } from "./query.js";

@@ -79,7 +79,11 @@ func requiredMembers(document any) []string {
 		return []string{"position", "state"}
 	case *History:
 		return []string{"turns"}
-	case *ActorList:
+	case *IndexCount:
+		return []string{"count"}
+	case *IndexList:
+		return []string{"indexes"}
+	case *ActorList, *IndexPage:
 		return []string{"actors"}
 	case *Items:
 		return []string{"position", "length", "items"}

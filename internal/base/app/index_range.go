@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"reflect"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
@@ -72,4 +75,39 @@ func (x Index) condition(name string, texts []string) (from, to IndexValue, _ er
 		return nil, next, nil
 	}
 	return v, append(slices.Clip(v), bytes.Repeat([]byte{0xff}, longestValue+1-len(v))...), nil
+}
+
+// Where is a query's conditions as a Go program gives them. One that is nil does not count.
+type Where struct {
+	Eq, Gt, Gte, Lt, Lte any
+	Prefix               string
+}
+
+// Conditions spells them as [Index.Range] takes them. A value's own methods have no say, as they have none in the index.
+func (w Where) Conditions() (url.Values, error) {
+	conditions := url.Values{}
+	if w.Prefix != "" {
+		conditions.Set("prefix", w.Prefix)
+	}
+	for name, value := range map[string]any{"eq": w.Eq, "gt": w.Gt, "gte": w.Gte, "lt": w.Lt, "lte": w.Lte} {
+		t, isTime := value.(time.Time)
+		switch v := reflect.ValueOf(value); {
+		case value == nil:
+		case isTime:
+			conditions.Set(name, t.UTC().Format(time.RFC3339Nano))
+		case v.Kind() == reflect.String:
+			conditions.Set(name, v.String())
+		case v.Kind() == reflect.Bool:
+			conditions.Set(name, strconv.FormatBool(v.Bool()))
+		case v.CanInt():
+			conditions.Set(name, strconv.FormatInt(v.Int(), 10))
+		case v.CanUint():
+			conditions.Set(name, strconv.FormatUint(v.Uint(), 10))
+		case v.CanFloat():
+			conditions.Set(name, strconv.FormatFloat(v.Float(), 'g', -1, v.Type().Bits()))
+		default:
+			return nil, fmt.Errorf("the condition %s is a %T: give it a string, a number, a bool or a time.Time", name, value)
+		}
+	}
+	return conditions, nil
 }

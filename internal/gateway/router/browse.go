@@ -27,12 +27,12 @@ func (r *Router) serveAwait(request *pb.Request, deadline time.Time, done func(*
 	})
 }
 
-// ListActors returns a page of a type's actors.
+// ListActors returns a page of a type's actors whose keys have a prefix.
 //
 // The cursor is a place in the key space, not in a shard, and each host says for
 // itself where its range ends. So shards may split and move between two pages, or
 // within one, and no actor is missed or listed twice.
-func (r *Router) ListActors(ctx context.Context, typ, after string, limit int) (api.ActorList, error) {
+func (r *Router) ListActors(ctx context.Context, typ, prefix, after string, limit int) (api.ActorList, error) {
 	at, err := parseCursor(after)
 	if err != nil {
 		return api.ActorList{}, err
@@ -40,7 +40,7 @@ func (r *Router) ListActors(ctx context.Context, typ, after string, limit int) (
 	list := api.ActorList{Actors: []api.ListedActor{}}
 	for progress := false; at.Slice() < ident.Slices && len(list.Actors) < limit; progress = true {
 		request := atSlice(at.Slice())
-		request.Type = typ
+		request.Type, request.Key = typ, prefix
 		request.Work = &pb.Request_ListActors{ListActors: &pb.ListActors{From: at, Limit: uint32(limit - len(list.Actors))}}
 		var page []api.ListedActor
 		answer, err := r.fetch(ctx, request, &page)
@@ -56,9 +56,9 @@ func (r *Router) ListActors(ctx context.Context, typ, after string, limit int) (
 }
 
 func (r *Router) serveActors(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
-	typ, work := request.Type, request.GetListActors()
+	like, work := actorOf(request), request.GetListActors()
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-		page, next, err := r.Host.Actors(ctx, typ, work.From, int(min(work.Limit, api.MaxListed)))
+		page, next, err := r.Host.Actors(ctx, like, work.From, int(min(work.Limit, api.MaxListed)))
 		answer := document(page, err)
 		answer.Next = next
 		return answer

@@ -11,6 +11,7 @@ from ._client import Client
 from ._documents import Ack, Snapshot, Turn
 from ._errors import Blocked, Error, FirstAnswer, Problem, Refused, Unavailable, Unknown
 from ._feed import Change, FeedPage
+from ._index import Found, Query
 
 __all__ = [
     "Ack",
@@ -21,7 +22,9 @@ __all__ = [
     "Error",
     "FeedPage",
     "FirstAnswer",
+    "Found",
     "Problem",
+    "Query",
     "Refused",
     "Snapshot",
     "Turn",

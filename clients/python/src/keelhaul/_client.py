@@ -7,6 +7,7 @@ from ._distance import Distance
 from ._exchange import Node
 from ._feed import FeedPage, pages
 from ._identity import Identity
+from ._index import Query, Value
 from ._nodes import Nodes
 from ._process import PerProcess
 from ._routes import Routes
@@ -81,6 +82,15 @@ class Client:
         """
         query = dict(types=types, cursor=cursor or "", start=start, part=part, states=states, limit=limit)
         return pages(self._process, query, until_caught_up, self._timeout if timeout is None else timeout)
+
+    def find(self, type: str, index: str, *, timeout: float | None = None, **conditions: Value) -> Query:
+        """Find the actors whose values in an index meet all the conditions: eq, gt, gte, lt, lte and prefix.
+
+        They come in the order of their values.
+        An actor that keeps such a value throughout comes exactly once. One whose value changes meanwhile may be
+        missed, or come under each. The time-out is for each page, and covers the wait while the index is being built.
+        """
+        return Query(self._process, self._timeout if timeout is None else timeout, type, index, conditions)
 
     def close(self) -> None:
         """Close the connections that are kept open between calls."""

@@ -1,6 +1,6 @@
-// One actor, followed live, and the list that leads to it.
+// One actor, followed live.
 
-import {actorPath, call, every, pages} from './api.js';
+import {actorPath, call, every} from './api.js';
 import {actorLink, count, duration, empty, fill, h, json, moment, number, panel, plain, refill, table} from './dom.js';
 
 const pageSize = 25;
@@ -91,31 +91,4 @@ function drawOutbox({outbox, more_outbox}) {
   if (!outbox.length) return empty('All its mail is delivered.');
   return [table(['To', 'Message', '#Number'], outbox.map(m => h('tr', h('td.clip', actorLink(m.to)), h('td', m.message ?? 'an answer'), h('td.num', m.number)))),
     more_outbox && empty('There is more.')];
-}
-
-export function actorsView(type) {
-  const tabs = h('span.tabs'), list = h('.listing'), foot = h('p.empty');
-  let begun;
-
-  async function load(after) {
-    try {
-      fill(foot, 'Loading…');
-      const {items, next} = await pages(`/v1/actors/${encodeURIComponent(type)}?limit=120`, 'actors', 120, after);
-      list.append(...items.map(a => h('div', h('span.clip', actorLink(`${type}/${a.key}`)), h('span.muted', count(a.position, 'turn')))));
-      fill(foot, next ? h('button', {click: () => load(next)}, 'More') : `${count(list.childElementCount, 'actor')} in all.`);
-    } catch (error) {
-      fill(foot, h('span.bad', plain(error.message)));
-    }
-  }
-
-  return {
-    element: panel('Actors with state', tabs, list, foot),
-    update({now: {types}}) {
-      if (begun) return;
-      begun = true;
-      type ||= Object.keys(types)[0];
-      fill(tabs, Object.keys(types).map(t => h(t === type ? 'a.current' : 'a', {href: `#/actors/${encodeURIComponent(t)}`}, t)));
-      load();
-    },
-  };
 }

@@ -1,7 +1,8 @@
 // The page: it follows the cluster, and shows the view that the address names.
 
 import {call, every, signIn} from './api.js';
-import {actorView, actorsView} from './actor.js';
+import {actorView} from './actor.js';
+import {actorsView} from './actors.js';
 import {callsView, failingCount} from './calls.js';
 import {clusterView} from './cluster.js';
 import {actorHref, fill, h, plain, short} from './dom.js';
