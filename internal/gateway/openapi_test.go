@@ -17,15 +17,16 @@ func (stock) Apply(*actor.Turn[shelf]) error { return nil }
 
 func TestOpenAPIHasEveryRouteAndNoOther(t *testing.T) {
 	const books actor.Collection[shelf, string, int] = "books"
+	full := actor.Index("full", 1, func(shelf) (bool, bool) { return false, true })
 	cfg := config(t, new(fake))
 	var err error
-	if cfg.Types, err = actor.Registry(actor.Define("shelf", actor.On[stock]("stock"), actor.Holds(books))); err != nil {
+	if cfg.Types, err = actor.Registry(actor.Define("shelf", actor.On[stock]("stock"), actor.Holds(books), full)); err != nil {
 		t.Fatal(err)
 	}
 	g := gateway.New(cfg)
 	document := decode[struct{ Paths map[string]map[string]any }](t, call(g, "GET /openapi.json", "").Body)
 
-	served := g.Routes("shelf", "stock", string(books))
+	served := g.Routes("shelf", "stock", string(books), "full")
 	for path, methods := range document.Paths {
 		for method := range methods {
 			route := strings.ToUpper(method) + " " + path

@@ -9,7 +9,6 @@ from datetime import datetime, timezone
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._documents import decode
 from ._exchange import Request
 from ._process import PerProcess
 
@@ -39,7 +38,7 @@ class Query:
         cursor = ""
         while True:
             page = self._ask(f"cursor={quote(cursor)}", "actors")
-            yield from (decode(Found, actor) for actor in page["actors"])
+            yield from (Found(actor["key"], actor["position"], actor.get("value")) for actor in page["actors"])
             if not (cursor := page.get("cursor", "")):
                 return
 
