@@ -270,6 +270,7 @@ func (w *World) cancellations(owner ident.Actor) (timers []app.Timer) {
 func (w *World) commit(d alarm, out app.Output, refusal error) {
 	a := w.actors[d.to]
 	if refusal == nil {
+		w.checkIndexes(d.to, a.state, out)
 		w.keep(d.to, &a, out)
 	}
 	var body bytes.Buffer

@@ -71,6 +71,8 @@ func (c *cli) commands() []*cobra.Command {
 		c.feedCommand(),
 		c.eraseCommand(),
 		c.listCommand(),
+		c.findCommand(),
+		c.indexesCommand(),
 		c.placementCommand(),
 		c.parkedCommand(),
 		c.mailCommand(),

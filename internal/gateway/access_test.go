@@ -86,6 +86,8 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 		"GET /v1/actors/shipm%65nt/a%2F":      "11..3333.",
 		"GET /v1/actors/shipment/a/history":   "11..3333.",
 		"GET /v1/actors/shipment/a/placement": "11..3333.",
+		"GET /v1/indexes/shipment":            "11..3333.",
+		"GET /v1/indexes/shipm%65nt/status":   "11..3333.",
 		"POST /v1/actors/shipment/a/payment":  "11333..3.",
 		"POST /v1/actors/account/a/charge":    internalMessage,
 		"POST /v1/batch":                      "11333....",

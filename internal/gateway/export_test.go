@@ -4,7 +4,7 @@ import "github.com/keelhaul/keelhaul/internal/gateway/console"
 
 // Routes lists what the gateway serves, as "METHOD path", for one actor type that
 // has the given message and collection. It leaves out the console's files.
-func (g *Gateway) Routes(actorType, message, collection string) []string {
+func (g *Gateway) Routes(actorType, message, collection, index string) []string {
 	rs, actors := &g.routes, "/v1/actors/"+actorType
 	all := []string{
 		rs.list.method + " " + actors,
@@ -12,6 +12,8 @@ func (g *Gateway) Routes(actorType, message, collection string) []string {
 		rs.erase.method + " " + actors + "/{key}",
 		rs.send.method + " " + actors + "/{key}/" + message,
 		rs.items.method + " " + actors + "/{key}/collections/" + collection,
+		rs.indexes.list.method + " /v1/indexes/" + actorType,
+		rs.indexes.query.method + " /v1/indexes/" + actorType + "/" + index,
 	}
 	for name, r := range rs.views {
 		all = append(all, r.method+" "+actors+"/{key}/"+name)

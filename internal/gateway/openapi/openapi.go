@@ -37,7 +37,7 @@ func Describe(types app.Registry) ([]byte, error) {
 	if err := json.Unmarshal(base, &d); err != nil {
 		return nil, fmt.Errorf("reading the OpenAPI base: %w", err)
 	}
-	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}} {
+	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.IndexCount{}, api.IndexList{}, api.IndexPage{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}} {
 		t := reflect.TypeOf(v)
 		d.define(t.Name(), schemaOf(t))
 	}
@@ -65,9 +65,9 @@ func (d *document) addActor(t *app.Type) {
 	watch := operation(t, "Watch", "Stream the turns as they are committed", nil, "WatchFrom", "LastEventID", "LastToken", "Recoveries", "Timeout")
 	watch["responses"].(object)["200"] = object{"$ref": "#/components/responses/Turns"}
 	d.add("get", path+"/watch", watch)
-	list := operation(t, "List", "List the actors that have state", ref("ActorList"), "Cursor", "PageLimit", "Timeout")
-	list["parameters"] = list["parameters"].([]object)[1:] // it has no key
-	d.add("get", "/v1/actors/"+t.Name, list)
+	d.add("get", "/v1/actors/"+t.Name, keyless(operation(t, "List", "List the actors that have state", ref("ActorList"), "Cursor", "PageLimit", "Timeout"),
+		inQuery("prefix", "Only those whose keys begin with this.", text)))
+	d.addIndexes(t)
 	for name, value := range t.Collections {
 		page := carrying[api.Items]("items", &jsonschema.Schema{Type: "array", Items: carrying[api.Item]("value", d.define(t.Name+".Value."+name, schemaOf(value)))})
 		d.add("get", path+"/collections/"+name, operation(t, "Items."+name, "Read a page of "+name+", in the order of the keys", page, "Cursor", "PageLimit", "Timeout"))
