@@ -75,6 +75,7 @@ type Disk struct {
 
 	checkpoints checkpointer
 	compactions *scheduler
+	manifest    atomic.Uint64 // the number of the latest that is in force
 	flusher     flusher
 
 	name    string

@@ -28,7 +28,7 @@ const (
 	pieceHeaderSize = sha256.Size + 8
 
 	// manifestBytes is the size from which Pebble may begin a new manifest. Both files are read whole.
-	manifestBytes = 4 << 20
+	manifestBytes = 256 << 10
 )
 
 // withManifestCopy keeps and reads the copy, out of Pebble's sight.

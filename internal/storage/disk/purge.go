@@ -108,6 +108,9 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 			return false, err
 		}
 	}
+	if err := d.renewManifest(ctx); err != nil {
+		return false, err
+	}
 	// The log has the rows too, as they were written.
 	if err := d.DB.log.Renew(); err != nil {
 		return false, err

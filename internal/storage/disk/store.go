@@ -190,6 +190,11 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 				d.flushes.noteFlush(info)
 				wake.Up(d.reshaped)
 			},
+			ManifestCreated: func(info pebble.ManifestCreateInfo) {
+				if info.Err == nil {
+					d.manifest.Store(uint64(info.FileNum))
+				}
+			},
 			CompactionEnd: func(pebble.CompactionInfo) { wake.Up(d.reshaped) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.Fail(fmt.Errorf("%w: %s: %w", ErrCorrupt, d.env.FS.PathBase(info.Path), info.Details))
