@@ -22,26 +22,39 @@ type Actor struct {
 	activation uint64
 	follows    uint64
 	position   ident.Position
+	readAt     uint64 // for Turn.read_at, until the first draft is staged
 	state      app.State
 	parted     bool // if that has a schema, its row has it parted
 	names      names
 	erased     *pb.Erasure // nil until it is needed
 	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
 
+	unsaved      unsavedRows
 	unsavedItems unsavedItems
 }
 
 // Activate reads an actor's head. That is all there is to recover.
 func (s *Session) Activate(a ident.Actor) (*Actor, error) {
-	o := ownerOf(a)
+	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
 	head, err := s.head(o)
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
-		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation,
+		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
 		parted: parted, names: namesOf(head),
 	}, s.checked(err)
+}
+
+// advance has the actor go on from a draft.
+func (a *Actor) advance(d *Draft) {
+	a.position, a.state, a.readAt = ident.Position(d.turn.Position), d.state, 0
+	if !d.turn.KeepsState {
+		a.parted = len(d.state.Data) <= maxParted
+	}
+	if !d.turn.Headless {
+		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false
+	}
 }
 
 // head is empty for an actor that has never been written. Its state is still parted.
@@ -62,8 +75,7 @@ func (a *Actor) Bytes() int {
 	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes()
 }
 
-// lookup reads one of the actor's rows. Only this Actor adds them to unsaved,
-// and they leave it after they reach the disk, so there is no gap between the two.
+// lookup reads one of the actor's rows.
 func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err error) {
 	if !a.names.mayHave(k, name) {
 		return false, nil
@@ -74,11 +86,11 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 // search is lookup for a row that need not be among the actor's [names].
 func (a *Actor) search(k kind, name string, m codec.Message) (found bool, err error) {
 	s, key := a.s, a.key(k, nil, []byte(name))
-	switch w := s.unsavedWrite(key); {
-	case w == nil:
+	switch row, unsaved := a.unsaved.find(k, name); {
+	case !unsaved:
 		found, err = s.get(key, m)
-	case !w.Delete:
-		found, err = true, decode(key, w.Value, m)
+	case !row.deleted:
+		found, err = true, decode(key, row.value, m)
 	}
 	return found, s.checked(cmp.Or(err, s.join(a.slice, m)))
 }

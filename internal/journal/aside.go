@@ -1,11 +1,5 @@
 package journal
 
-import (
-	"slices"
-
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
-)
-
 // Aside is a change to an actor's rows that is no turn. It takes no position and
 // leaves no history, because no handler has run: a message is parked, say, or a
 // call must be tried again. It is fenced and ordered just as a turn is.
@@ -16,10 +10,8 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 	// If this is lost, the next turn must be rejected too. Its position cannot show
 	// that, since an aside takes none. So the aside takes a new activation number,
 	// which the next turn says that it follows.
-	d := &Draft{actor: a, state: a.state, turn: &pb.Turn{
-		Actor: a.address, Position: uint64(a.position), Activation: a.s.activations.Add(1), Follows: a.follows,
-		Aside: true, KeepsState: true,
-	}}
+	d := a.draft(a.position, a.s.activations.Add(1))
+	d.state, d.turn.Aside, d.turn.KeepsState = a.state, true, true
 	err := change(d)
 	// That number is in the head, with the state, which an aside that comes again and again would write each time.
 	// So with a large state the shard counts the entry instead, and rejects all later ones if it is lost.
@@ -27,11 +19,6 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 		d.turn.Headless, d.turn.Activation = true, a.follows
 	}
 	return d.finish(err)
-}
-
-// hasHeadless reports whether an entry counts towards Meta.Headless.
-func hasHeadless(e *pb.Entry) bool {
-	return slices.ContainsFunc(e.Turns, func(t *pb.Turn) bool { return t.Headless })
 }
 
 // Drop consumes mail without a turn. It is for an answer that came too late, and for mail that was found to be a repeat.

@@ -3,7 +3,7 @@ package journal
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -21,14 +21,16 @@ var ErrTooLarge = errors.New("it is too large to save")
 // Draft is a turn or an aside as the log will have it. It is the only way to write
 // an actor's rows, and so the one place where their size is judged.
 //
-// A draft may be dropped. Until it is appended it has changed nothing but the actor's
-// filters, and a name too many in those costs only a read. But it must be appended,
+// A draft may be dropped. Until it is staged it has changed nothing but the actor's
+// filters, and a name too many in those costs only a read. But it must be staged,
 // if at all, before the actor's next is prepared.
 type Draft struct {
-	actor  *Actor
-	turn   *pb.Turn
-	size   int
-	waiver uint64 // for its entry, or 0
+	actor   *Actor
+	turn    *pb.Turn
+	size    int
+	encoded int    // the size of turn
+	written int    // how many rows it has been given
+	waiver  uint64 // for its entry, or 0
 
 	schemas  []*schema // of its values
 	keepsOld bool      // it writes a value that [OldValuesJob] must see
@@ -37,44 +39,87 @@ type Draft struct {
 
 	// What later turns must see, before this one is saved.
 	state app.State
-	rows  []unsavedRow
+	rows  []*pb.Write
 	items []*app.Row
+
+	*draftRoom
 }
 
-type unsavedRow struct {
-	key   string
-	write *pb.Write
+// draftRoom is the memory of an ordinary draft, which the next one uses again. Staging
+// copies all that outlasts a draft, so nothing else may keep its turn or a value of its rows.
+type draftRoom struct {
+	ownTurn   pb.Turn
+	ownWrites [8]pb.Write
+	ownBytes  []byte
 }
 
-// appended is a draft that waits for its entry.
-type appended struct {
-	rows []unsavedRow
-	done func(error)
+var spareDrafts = sync.Pool{New: func() any { return &Draft{draftRoom: &draftRoom{ownBytes: make([]byte, 0, 8<<10)}} }}
+
+// draft begins the actor's next turn or aside.
+func (a *Actor) draft(position ident.Position, activation uint64) *Draft {
+	d := spareDrafts.Get().(*Draft)
+	t := &d.ownTurn
+	t.Actor, t.Position, t.Activation, t.Follows, t.ReadAt = a.address, uint64(position), activation, a.follows, a.readAt
+	d.actor, d.turn = a, t
+	return d
+}
+
+func (d *Draft) recycle() {
+	writes := d.turn.Writes
+	if len(writes) > len(d.ownWrites) {
+		writes, d.rows = nil, nil
+	}
+	clear(d.ownWrites[:min(d.written, len(d.ownWrites))])
+	d.ownTurn, d.ownBytes = pb.Turn{Writes: writes[:0]}, d.ownBytes[:0]
+	*d = Draft{draftRoom: d.draftRoom, schemas: d.schemas[:0], rows: d.rows[:0]}
+	spareDrafts.Put(d)
+}
+
+// room returns an empty slice for so many bytes, which lasts as long as the draft.
+func (d *Draft) room(size int) []byte {
+	used := len(d.ownBytes)
+	if used+size > cap(d.ownBytes) {
+		return make([]byte, 0, size)
+	}
+	d.ownBytes = d.ownBytes[:used+size]
+	return d.ownBytes[used : used : used+size]
+}
+
+// encode is [codec.Encode] into the draft's room.
+func (d *Draft) encode(m codec.Sized) []byte {
+	size := m.SizeVT()
+	data := d.room(size)[:size]
+	_, _ = m.MarshalToSizedBufferVT(data)
+	return data
 }
 
 // write adds a row that later turns never read.
 func (d *Draft) write(k kind, order, name, value []byte, del bool) *pb.Write {
-	w := &pb.Write{Kind: uint32(k), Order: order, Name: name, Value: value, Delete: del}
+	var w *pb.Write
+	if d.written++; d.written <= len(d.ownWrites) {
+		w = &d.ownWrites[d.written-1]
+	} else {
+		w = new(pb.Write)
+	}
+	w.Kind, w.Order, w.Name, w.Value, w.Delete = uint32(k), order, name, value, del
 	d.turn.Writes = append(d.turn.Writes, w)
 	return w
 }
 
 // put adds a row that later turns must see at once; nil deletes it.
-func (d *Draft) put(k kind, name string, m codec.Message) *pb.Write {
+func (d *Draft) put(k kind, name string, m codec.Sized) *pb.Write {
 	var value []byte
 	if m != nil {
-		value = codec.Encode(m)
+		value = d.encode(m)
 		d.actor.names.add(k, name)
 	}
-	w := d.write(k, nil, []byte(name), value, m == nil)
+	w := d.write(k, nil, append(d.room(len(name)), name...), value, m == nil)
 	d.show(w)
 	return w
 }
 
 // show lets later turns see a row before it is saved.
-func (d *Draft) show(w *pb.Write) {
-	d.rows = append(d.rows, unsavedRow{string(d.actor.key(kind(w.Kind), nil, w.Name)), w})
-}
+func (d *Draft) show(w *pb.Write) { d.rows = append(d.rows, w) }
 
 // finish measures a draft that has all its rows, unless reading for them failed.
 func (d *Draft) finish(readErr error) (*Draft, error) {
@@ -84,7 +129,8 @@ func (d *Draft) finish(readErr error) (*Draft, error) {
 	d.turn.Names = d.actor.names.hashes
 	d.partWrites()
 	schemas := d.schemasSize()
-	if d.size += sizeInEntry(d.turn.SizeVT()) + schemas; d.size > limits.Change {
+	d.encoded = d.turn.SizeVT()
+	if d.size += sizeInEntry(d.encoded) + schemas; d.size > limits.Change {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, d.size, limits.Change)
 	}
 	d.size -= schemas // few entries carry them
@@ -105,30 +151,9 @@ func (d *Draft) Weight() int {
 	return d.size
 }
 
-// Append adds the draft to its actor's journal. It calls done, on another goroutine,
-// once that is on a majority of disks, or with an error.
+// Append is [Group.Append] for this draft alone.
 func (d *Draft) Append(done func(error)) {
-	a, s := d.actor, d.actor.s
-	a.position, a.state = ident.Position(d.turn.Position), d.state
-	if !d.turn.KeepsState {
-		a.parted = len(d.state.Data) <= maxParted
-	}
-	if !d.turn.Headless {
-		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false
-	}
-	done = a.unsavedItems.remember(d.items, d.turn.DropsItems, done)
-	if d.erases {
-		done = s.afterErasure(done)
-	}
-	s.enqueue(func(b *batch) (size int) {
-		for _, r := range d.rows {
-			s.unsaved[r.key] = r.write
-		}
-		b.entry.Turns = append(b.entry.Turns, d.turn)
-		if d.waiver != 0 && !slices.Contains(b.entry.Waivers, d.waiver) {
-			b.entry.Waivers = append(b.entry.Waivers, d.waiver)
-		}
-		b.appends = append(b.appends, appended{d.rows, done})
-		return d.Weight() + d.carrySchemas(b) + d.reopenIfOld(b)
-	})
+	var g Group
+	g.Stage(d)
+	g.Append(done)
 }

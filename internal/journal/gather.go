@@ -28,11 +28,11 @@ type tempo struct {
 	ahead time.Duration // of one turn every quietGap, by then
 }
 
-// note counts a turn.
-func (t *tempo) note() {
+// note counts turns that come together.
+func (t *tempo) note(turns int) {
 	now := time.Now()
 	t.last, t.gap = now, now.Sub(t.last)
-	t.ahead = min(max(t.ahead-t.gap, 0)+quietGap, 2*burst)
+	t.ahead = min(max(t.ahead-t.gap, 0)+time.Duration(turns)*quietGap, 2*burst)
 }
 
 // window is how many turns may be under way before the rest gather.

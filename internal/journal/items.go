@@ -177,10 +177,7 @@ func (d *Draft) changeItems(out *app.Output) error {
 
 // remember shows a turn's changes to later turns. It returns done, with whatever
 // must be forgotten once the turn is settled.
-func (u *unsavedItems) remember(changes []*app.Row, drop bool, done func(error)) func(error) {
-	if len(changes) == 0 && !drop {
-		return done // before anything is allocated
-	}
+func (u *unsavedItems) remember(changes []*app.Row, drop bool) (settled func(error)) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if drop {
@@ -190,10 +187,7 @@ func (u *unsavedItems) remember(changes []*app.Row, drop bool, done func(error))
 	for _, r := range changes {
 		u.changes.Set(r)
 	}
-	return func(err error) {
-		u.forget(changes, drop)
-		done(err)
-	}
+	return func(error) { u.forget(changes, drop) }
 }
 
 func (u *unsavedItems) forget(changes []*app.Row, drop bool) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -51,7 +52,14 @@ func (Machine) Spans(d replication.Descriptor) []replication.Span {
 func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	var e pb.Entry
 	v := &Verdict{Meta: new(pb.Meta)}
-	if err := errors.Join(e.UnmarshalVTUnsafe(command), v.Meta.UnmarshalVT(tx.Meta)); err != nil {
+	a, _ := tx.Cache.(*appender)
+	if a == nil {
+		a = &appender{tips: newTips()}
+		tx.Cache = a
+	}
+	a.Tx, a.meta, a.workspace = tx, v.Meta, workspaces.Get().(*workspace)
+	defer a.finish()
+	if err := errors.Join(a.reader.open(command, &e), v.Meta.UnmarshalVT(tx.Meta)); err != nil {
 		return nil, fmt.Errorf("%w: journal entry: %v", disk.ErrCorrupt, err)
 	}
 	switch {
@@ -76,13 +84,6 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		if e.BackupEpoch > v.Meta.BackupEpoch && m.Cuts != nil && scanned(v.Meta, tx.Descriptor.Epoch) {
 			m.Cuts.take(tx.Descriptor, v.Meta, &e)
 		}
-		a, _ := tx.Cache.(*appender)
-		if a == nil {
-			a = &appender{tips: newTips(), headAt: map[tipKey]int{}}
-			tx.Cache = a
-		}
-		a.Tx, a.meta = tx, v.Meta
-		defer a.finish()
 		if err := a.entry(&e, v); err != nil {
 			return nil, err
 		}
@@ -98,10 +99,18 @@ type appender struct {
 
 	// For one entry.
 	*replication.Tx
-	meta   *pb.Meta
-	heads  []*changedHead // as of the turns so far, which Tx.Read does not see
+	meta *pb.Meta
+	*workspace
+}
+
+// workspace grows with an entry's turns. A node needs only as many as it applies entries at once.
+type workspace struct {
+	reader entryReader
+	heads  []changedHead // as of the turns so far, which Tx.Read does not see
 	headAt map[tipKey]int
 }
+
+var workspaces = sync.Pool{New: func() any { return &workspace{headAt: map[tipKey]int{}} }}
 
 // maxScratch keeps each of a node's replicas from holding on to room for its largest state.
 const maxScratch = 16 << 10
@@ -115,7 +124,10 @@ func (a *appender) finish() {
 	a.tips.fit(a.CacheBytes)
 	clear(a.heads)
 	clear(a.headAt)
-	a.Tx, a.meta, a.heads = nil, nil, a.heads[:0]
+	a.heads = a.heads[:0]
+	a.reader.close()
+	workspaces.Put(a.workspace)
+	a.Tx, a.meta, a.workspace = nil, nil, nil
 }
 
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
@@ -123,9 +135,7 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)
 	v.Meta.Padding = max(v.Meta.Padding, e.Padding)
-	if hasHeadless(e) {
-		v.Meta.Headless++
-	}
+	a.tips.enter(e.Token, e.Serial)
 	// These two read what was there before the entry, so they must write first. And a
 	// redaction must come before the expiry, or it could bring an expired row back.
 	if e.Redaction != nil {
@@ -141,7 +151,14 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 			return err
 		}
 	}
-	for i, t := range e.Turns {
+	for i := range a.reader.turns {
+		t, err := a.reader.read(i)
+		if err != nil {
+			return fmt.Errorf("%w: a turn of a journal entry: %v", disk.ErrCorrupt, err)
+		}
+		if t.Headless {
+			v.Meta.Headless = e.Headless + 1
+		}
 		rejection, err := a.turn(t)
 		if err != nil {
 			return err
@@ -153,9 +170,11 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 			v.Turns[i] = rejection
 		}
 	}
-	for _, h := range a.heads { // once, however many turns the actor took
-		a.value = slices.Grow(a.value[:0], h.SizeVT())
-		size, _ := h.MarshalToVT(a.value[:h.SizeVT()])
+	for i := range a.heads { // once, however many turns the actor took
+		h := &a.heads[i]
+		size := h.SizeVT()
+		a.value = slices.Grow(a.value[:0], size)
+		_, _ = h.MarshalToSizedBufferVT(a.value[:size]) // see [codec.Encode]
 		a.set(h.owner, kindHead, nil, nil, a.value[:size])
 	}
 	if cap(a.value) > maxScratch {
@@ -189,6 +208,11 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	key := a.tips.key(o.address)
 	last, known := a.tips.get(key)
+	if !known && a.tips.reachesBackTo(t.ReadAt) { // nothing has changed the head since the host read it
+		if last, known = (tip{t.Position, t.Follows}), true; !t.Aside {
+			last.position--
+		}
+	}
 	at, changed := a.headAt[key]
 	var stored *pb.Head
 	if !changed && (!known || needsOldState(t) && !t.Headless) {
@@ -210,7 +234,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	if !changed {
 		at, a.headAt[key] = len(a.heads), len(a.heads)
-		a.heads = append(a.heads, &changedHead{owner: o})
+		a.heads = append(a.heads, changedHead{owner: o})
 		a.heads[at].StateVersion, a.heads[at].State = stored.GetStateVersion(), stored.GetState()
 	}
 	head := a.heads[at]

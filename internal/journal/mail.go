@@ -43,6 +43,9 @@ type Sent struct {
 
 // send numbers the turn's messages and puts them in the outbox.
 func (d *Draft) send(t *Turn) error {
+	if len(t.Output.Sends) == 0 {
+		return nil
+	}
 	counts := map[ident.Actor]*pb.Count{}
 	from, _ := ident.ParseActor(d.actor.address)
 	causes := mailCauses(t)
@@ -79,7 +82,7 @@ func (d *Draft) send(t *Turn) error {
 func (d *Draft) chooseTopic(count *pb.Count, to string, topic Topic) error {
 	a, old := d.actor, Topic(count.Topic)
 	if old != 0 && old != topic {
-		if a.s.unsavedWrite(a.key(kindSent, nil, []byte(to))) != nil {
+		if _, unsaved := a.unsaved.find(kindSent, to); unsaved {
 			return nil
 		} else if waits, err := a.s.get(a.key(kindOutbox, old.order(), mailName(to, count.Last)), new(pb.Mail)); waits || err != nil {
 			return a.s.checked(err)

@@ -155,14 +155,6 @@ func (r sweptRow) describe(m valueRow, s slot) string {
 	return "the state"
 }
 
-// reopenIfOld has the sweep come back for an old value that a draft writes. It runs under the session's lock.
-func (d *Draft) reopenIfOld(b *batch) (size int) {
-	if !d.keepsOld || d.sweeps { // what the sweep leaves, it has listed
-		return 0
-	}
-	return d.actor.s.progressOf(sweepOldValues).reopen(b, d.actor.slice)
-}
-
 // Leftover is an old value that the sweep has not rewritten.
 type Leftover = pb.Leftover
 

@@ -50,7 +50,7 @@ func (a *Actor) readParked(name string, into *pb.Stuck) (bool, error) {
 }
 
 // putParked replaces a parked message's row under the name that it has, or with nil deletes it.
-func (d *Draft) putParked(id string, p codec.Message) error {
+func (d *Draft) putParked(id string, p codec.Sized) error {
 	_, name, err := findParked(id, d.actor.readParked)
 	d.put(kindParked, cmp.Or(name, id), p)
 	return err

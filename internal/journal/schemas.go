@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -30,8 +31,8 @@ import (
 // schema is one that a session has met.
 type schema struct {
 	ref, bytes []byte
-	// saved has a bit for each of the shard's slices in which the session has committed the row. It is guarded by the session's lock.
-	saved []uint64
+	// saved has a bit for each of the shard's slices in which the session has committed the row.
+	saved []atomic.Uint64
 }
 
 // schemas only grows: the values of unsaved turns have no other place to find theirs. A program has few.
@@ -55,7 +56,7 @@ func (s *Session) internSchema(whole []byte) *schema {
 	}
 	if known = all.byBytes[string(whole)]; known == nil {
 		width := int(s.desc.Range.End - s.desc.Range.Start)
-		known = &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]uint64, width/64+1)}
+		known = &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]atomic.Uint64, width/64+1)}
 		all.byBytes[string(whole)], all.byRef[string(known.ref)] = known, known
 	}
 	return known
@@ -139,7 +140,7 @@ func (d *Draft) parted(data []byte) (_ []byte, changed bool) {
 	if len(data) > maxParted {
 		return data, false // its slice has the schema all the same, since a census finds values by that
 	}
-	return app.Part(data, known.ref), true
+	return app.AppendParted(d.room(len(data)-len(whole)+len(known.ref)), data, known.ref), true
 }
 
 // partWrites parts the values of all of a draft's rows, whoever wrote them, and notes if any is old.
@@ -173,28 +174,26 @@ func (d *Draft) schemasSize() (size int) {
 	return size
 }
 
-// carrySchemas puts into an entry the rows that a draft's values need, and that are not known to be committed.
-// It runs under the session's lock.
-func (d *Draft) carrySchemas(b *batch) (size int) {
-	slice := d.actor.slice
-	at := int(slice - d.actor.s.desc.Range.Start)
-	for _, known := range d.schemas {
-		if !d.actor.s.desc.Range.Contains(slice) || known.saved[at/64]&(1<<(at%64)) != 0 {
-			continue
-		}
-		i := slices.IndexFunc(b.entry.SliceRows, func(r *pb.SliceRow) bool { return kind(r.Kind) == kindSchema && bytes.Equal(r.Name, known.ref) })
-		if i < 0 {
-			row := &pb.SliceRow{Kind: uint32(kindSchema), Name: known.ref, Value: known.bytes}
-			i, b.entry.SliceRows, size = len(b.entry.SliceRows), append(b.entry.SliceRows, row), size+sizeInEntry(row.SizeVT())
-		}
-		if row := b.entry.SliceRows[i]; !slices.Contains(row.Slices, uint32(slice)) {
-			row.Slices, size = append(row.Slices, uint32(slice)), size+sliceBytes
-		}
+// hasSaved reports whether a slice's row of a schema is known to be committed, or is not this session's to write.
+func (s *Session) hasSaved(known *schema, slice ident.Slice) bool {
+	at := int(slice - s.desc.Range.Start)
+	return !s.desc.Range.Contains(slice) || known.saved[at/64].Load()&(1<<(at%64)) != 0
+}
+
+// carry puts a slice's row of the schema into an entry.
+func (known *schema) carry(b *batch, slice ident.Slice) (size int) {
+	i := slices.IndexFunc(b.entry.SliceRows, func(r *pb.SliceRow) bool { return kind(r.Kind) == kindSchema && bytes.Equal(r.Name, known.ref) })
+	if i < 0 {
+		row := &pb.SliceRow{Kind: uint32(kindSchema), Name: known.ref, Value: known.bytes}
+		i, b.entry.SliceRows, size = len(b.entry.SliceRows), append(b.entry.SliceRows, row), sizeInEntry(row.SizeVT())
+	}
+	if row := b.entry.SliceRows[i]; !slices.Contains(row.Slices, uint32(slice)) {
+		row.Slices, size = append(row.Slices, uint32(slice)), size+sliceBytes
 	}
 	return size
 }
 
-// noteSchemasSaved is for an entry that has been applied. It runs under the session's lock.
+// noteSchemasSaved is for an entry that has been applied.
 func (s *Session) noteSchemasSaved(e *pb.Entry) {
 	for _, row := range e.SliceRows {
 		if kind(row.Kind) != kindSchema {
@@ -203,7 +202,7 @@ func (s *Session) noteSchemasSaved(e *pb.Entry) {
 		known := s.schemas.find(row.Name)
 		for _, slice := range row.Slices {
 			at := int(slice) - int(s.desc.Range.Start)
-			known.saved[at/64] |= 1 << (at % 64)
+			known.saved[at/64].Or(1 << (at % 64))
 		}
 	}
 }

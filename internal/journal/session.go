@@ -79,6 +79,9 @@ type Session struct {
 
 	activations atomic.Uint64
 	backlog     atomic.Int64
+	applied     atomic.Uint64        // the serial of the last entry that was accepted
+	eras        atomic.Pointer[eras] // of the last entry proposed
+	answers     answers
 	meta        atomic.Pointer[pb.Meta] // after the last entry that was settled
 	erased      chan struct{}           // wakes Maintain
 	ids         *idFilter
@@ -89,24 +92,29 @@ type Session struct {
 
 	mu          sync.Mutex
 	backupEpoch uint64
-	eras        eras        // of the last entry proposed
+	serial      uint64      // of the last entry proposed
 	waiting     []*batch    // not yet proposed
 	opened      []time.Time // when each batch that is not settled was begun
 	inFlight    int
 	headless    uint64 // that of Meta, after the entries proposed
 	tempo       tempo
-	unsaved     map[string]*pb.Write // rows that appended turns will write, by key
 }
 
 // batch is an entry and those who wait for it.
 type batch struct {
-	entry   pb.Entry
-	appends []appended // beside entry.Turns
-	bytes   int
+	// command has the turns, and once it is proposed the rest. The log takes a copy.
+	command    codec.Buffer
+	entry      pb.Entry // but for the turns
+	turns, fed int
+	headless   bool // it counts towards Meta.Headless
+	bytes      int
+
+	parts   []part
 	awaited []chan<- *pb.Meta
+	verdict *Verdict
 }
 
-func (b *batch) weight() int { return max(len(b.appends), 1) }
+func (b *batch) weight() int { return max(b.turns, 1) }
 
 // Fence takes a shard over. Once it returns, no earlier host can append, and the
 // disk holds all that they did.
@@ -121,10 +129,11 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 	s := &Session{
 		Config: c, desc: desc, token: ident.Token(meta.Token),
 		born: time.Now(), bornAge: time.Duration(meta.AgeMs) * time.Millisecond,
-		restored: meta.Restored, backupEpoch: meta.BackupEpoch, unsaved: map[string]*pb.Write{},
-		eras: eras{meta.OldestEra, meta.Era}, erased: make(chan struct{}, 1), ids: newIDFilter(),
+		restored: meta.Restored, backupEpoch: meta.BackupEpoch,
+		erased: make(chan struct{}, 1), ids: newIDFilter(),
 	}
 	s.meta.Store(meta)
+	s.eras.Store(&eras{meta.OldestEra, meta.Era})
 	s.ctx, s.end = context.WithCancelCause(c.Log.Context())
 	if s.inherited, err = s.inheritedKinds(); err != nil {
 		return nil, s.checked(err)
@@ -199,13 +208,6 @@ func (s *Session) get(key []byte, m codec.Message) (found bool, err error) {
 	return found, err
 }
 
-// unsavedWrite is what the last appended turn that wrote a row did to it, or nil if the disk has that.
-func (s *Session) unsavedWrite(key []byte) *pb.Write {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.unsaved[string(key)]
-}
-
 // walk is a bounded read of a span.
 func (s *Session) walk(rows replication.Span, f func(*disk.Iterator) error) error {
 	return s.bounded(func() error { return walk(s.DB, rows, f) })
@@ -224,18 +226,23 @@ func (s *Session) checked(err error) error {
 	return nil
 }
 
+// openBatch returns the entry that has room. It needs the lock.
+func (s *Session) openBatch() *batch {
+	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= limits.EntryFull {
+		s.waiting, s.opened = append(s.waiting, new(batch)), append(s.opened, time.Now())
+	}
+	return s.waiting[len(s.waiting)-1]
+}
+
 // enqueue lets add put something in the next entry, and say how large that is.
 func (s *Session) enqueue(add func(*batch) (size int)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= limits.EntryFull {
-		s.waiting, s.opened = append(s.waiting, new(batch)), append(s.opened, time.Now())
-	}
-	b := s.waiting[len(s.waiting)-1]
+	b := s.openBatch()
 	size := add(b)
 	b.bytes += size
 	s.backlog.Add(int64(size))
-	s.tempo.note()
+	s.tempo.note(1)
 	s.propose()
 }
 
@@ -270,14 +277,17 @@ func (s *Session) propose() {
 		age := s.age()
 		s.proposedAge.Store(int64(age))
 		e := &b.entry
-		s.eras = s.eras.advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
+		eras := s.proposedEras().advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
+		s.eras.Store(&eras)
+		s.serial++
 		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
-		e.OldestEra, e.Era = s.eras.oldest, s.eras.current
+		e.Serial, e.OldestEra, e.Era = s.serial, eras.oldest, eras.current
 		s.stampWaivers(e)
-		if e.Headless = s.headless; hasHeadless(e) {
+		if e.Headless = s.headless; b.headless {
 			s.headless++
 		}
-		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
+		b.command.Encode(e)
+		s.Log.Propose(b.command.Bytes(), func(result any, err error) { s.settle(b, result, err) })
 	}
 }
 
@@ -292,7 +302,9 @@ func (s *Session) settle(b *batch, result any, err error) {
 		v.Meta = nil
 	} else {
 		s.meta.Store(v.Meta)
-		s.tail.settle(&b.entry, v, s.FeedBudget)
+		s.applied.Store(b.entry.Serial)
+		s.tail.settle(b, v, s.FeedBudget)
+		s.noteSchemasSaved(&b.entry)
 	}
 	for _, rejection := range v.Turns {
 		s.end(rejection)
@@ -300,28 +312,11 @@ func (s *Session) settle(b *batch, result any, err error) {
 
 	s.mu.Lock()
 	s.inFlight, s.opened = s.inFlight-b.weight(), s.opened[1:]
-	if v.Rejected == nil {
-		s.noteSchemasSaved(&b.entry)
-	}
-	for _, a := range b.appends {
-		for _, r := range a.rows {
-			if s.unsaved[r.key] == r.write {
-				delete(s.unsaved, r.key)
-			}
-		}
-	}
+	b.command.Release() // under the lock, so Propose has returned
 	s.propose()
 	s.mu.Unlock()
 
 	s.backlog.Add(-int64(b.bytes))
-	for i, a := range b.appends {
-		if v.Rejected != nil {
-			a.done(v.Rejected)
-		} else {
-			a.done(v.Turns[i])
-		}
-	}
-	for _, done := range b.awaited {
-		done <- v.Meta
-	}
+	b.verdict = v
+	s.answers.add(b)
 }

@@ -35,7 +35,7 @@ func (s *Session) Timer(a ident.Actor, name string) (*pb.Timer, error) {
 func (a *Actor) TimerNames() (names []string, err error) {
 	timers := a.all(kindTimer)
 	timers.End = a.key(kindTimer, nil, []byte(app.SequelTimer("")))
-	names = slices.DeleteFunc(a.s.unsavedNames(timers.Start), func(name string) bool { return app.ExchangeOf(name) != "" })
+	names = slices.DeleteFunc(a.unsaved.names(kindTimer), func(name string) bool { return app.ExchangeOf(name) != "" })
 	err = walk(a.s.DB, timers, func(it *disk.Iterator) error {
 		for ok, n := it.First(), 0; ok && n < app.MaxTurnRows; ok, n = it.Next(), n+1 {
 			names = append(names, string(it.Key()[len(timers.Start):]))
@@ -107,7 +107,7 @@ func (d *Draft) parkTimer(p *pb.Stuck) error {
 
 func (d *Draft) setTimers(t *Turn) error {
 	calls := turnCalls{d: d, t: t}
-	if err := calls.noteEnding(); err != nil {
+	if err := calls.noteEnding(); err != nil || len(t.Output.Timers) == 0 {
 		return err
 	}
 	scope := d.outgoingOf(t).stays()

@@ -53,10 +53,8 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	if t.Record.Outcome != pb.Outcome_APPLIED {
 		t.Output, t.Record.Reason = app.Output{State: a.state}, limits.Cut(t.Record.Reason, limits.Reason)
 	}
-	d := &Draft{actor: a, turn: &pb.Turn{
-		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Feed: s.feeds(a.owner),
-	}}
+	d := a.draft(t.Position, a.activation)
+	d.turn.Feed = s.feeds(a.owner)
 	d.setState(t.Output.State)
 	t.Output.State = d.state
 	err := errors.Join(d.erase(t), d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t), d.index(&t.Output))

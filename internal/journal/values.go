@@ -142,14 +142,14 @@ func receiverOf(name []byte) ident.Actor {
 }
 
 // forHistory returns a turn's record as the history keeps it.
-func forHistory(r *pb.Record) []byte {
+func (d *Draft) forHistory(r *pb.Record) []byte {
 	if r.Id != "" { // a client's message is JSON already
-		return codec.Encode(r)
+		return d.encode(r)
 	}
 	body, result := r.Body, r.Result
 	defer func() { r.Body, r.Result = body, result }()
 	if r.Body = app.Unstamped(body); app.Ending(result.GetEnding()) == app.Replied {
 		r.Result = &pb.Result{Ending: result.Ending, Data: app.Unstamped(result.Data)}
 	}
-	return codec.Encode(r)
+	return d.encode(r)
 }
