@@ -73,7 +73,7 @@ func (l *memoryLead) Propose(command []byte, done func(any, error)) {
 	if l.ctx.Err() != nil {
 		go done(nil, replication.ErrLeadOver)
 	} else {
-		l.proposals <- proposal{command, done}
+		l.proposals <- proposal{slices.Clone(command), done}
 	}
 }
 

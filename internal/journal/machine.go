@@ -237,7 +237,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 		a.heads = append(a.heads, changedHead{owner: o})
 		a.heads[at].StateVersion, a.heads[at].State = stored.GetStateVersion(), stored.GetState()
 	}
-	head := a.heads[at]
+	head := &a.heads[at]
 	head.Position, head.Activation, head.Names = t.Position, t.Activation, t.Names
 	if len(t.StateDelta) > 0 {
 		a.Hold(stateCopies * max(delta.Length(t.StateDelta, limits.Change)-len(head.State), 0))

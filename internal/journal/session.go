@@ -26,6 +26,7 @@ type Log interface {
 	Descriptor() replication.Descriptor
 	Context() context.Context
 	Commit(ctx context.Context, command []byte) (any, error)
+	// Propose may use the command's bytes only until it calls done.
 	Propose(command []byte, done func(any, error))
 	Barrier(context.Context) error
 	AfterBarrier(deadline time.Time, done func(error))

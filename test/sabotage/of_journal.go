@@ -131,10 +131,17 @@ var _ = guard([]safeguard{
 		unseen: "it takes a thousand large refusals by one actor",
 	},
 	{
+		name: "read of a cold head that may have changed",
+		file: "internal/journal",
+		find: "return serial > t.allAfter", put: "return serial > t.allAfter || BROKEN && serial > 0",
+		test:   "TestColdHeadIsReadOnlyIfItMayHaveChanged",
+		unseen: "a host has one activation of an actor",
+	},
+	{
 		name: "reply after the commit",
 		file: "internal/journal",
-		find: "a, s := d.actor, d.actor.s",
-		put:  "a, s := d.actor, d.actor.s; if BROKEN { defer done(nil); done = func(error) {} }",
+		find: "all, s := g.staged, g.s",
+		put:  "all, s := g.staged, g.s; if BROKEN { defer done(nil); done = func(error) {} }",
 		pkg:  "internal/host", test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{

@@ -6,7 +6,7 @@ var _ = guard([]safeguard{
 	{
 		name: "schema's row with its first use",
 		file: "internal/journal",
-		find: "known.saved[at/64]&(1<<(at%64)) != 0 {", put: "known.saved[at/64]&(1<<(at%64)) != 0 || BROKEN {",
+		find: "if !a.s.hasSaved(", put: "if !BROKEN && !a.s.hasSaved(",
 		test:   "TestBackupHasEachValuesSchema",
 		unseen: "the checker would see only a value that waits",
 	},
@@ -48,7 +48,7 @@ var _ = guard([]safeguard{
 	{
 		name: "old value reopens its slice",
 		file: "internal/journal",
-		find: "!d.keepsOld || d.sweeps", put: "!d.keepsOld || d.sweeps || BROKEN",
+		find: "d.keepsOld && !d.sweeps", put: "d.keepsOld && !d.sweeps && !BROKEN",
 		test:   "TestOldMailThatIsParkedAfterTheSweepIsRewritten",
 		unseen: noOldValues,
 	},
