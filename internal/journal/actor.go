@@ -24,10 +24,10 @@ type Actor struct {
 	position   ident.Position
 	readAt     uint64 // for Turn.read_at, until the first draft is staged
 	state      app.State
-	parted     bool // if that has a schema, its row has it parted
 	names      names
 	erased     *pb.Erasure // nil until it is needed
-	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
+	parted     bool        // if the state has a schema, its row has it parted
+	misses     int32       // new ids that the session's filter did not cover, since it last learned from this actor
 
 	unsaved      unsavedRows
 	unsavedItems unsavedItems

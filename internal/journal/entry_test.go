@@ -67,7 +67,7 @@ func TestUnsavedRowsShowTheLastWriteOfEach(t *testing.T) {
 	var (
 		u     unsavedRows
 		model []*pb.Write
-		ends  []int
+		ends  []unsavedEnd
 	)
 	random := rand.New(rand.NewPCG(1, 2))
 	pick := func() (kind, string) { return kindReceipt + kind(random.IntN(2)), fmt.Sprint(random.IntN(150)) }
@@ -77,7 +77,7 @@ func TestUnsavedRowsShowTheLastWriteOfEach(t *testing.T) {
 		model, ends = append(model, w), append(ends, u.add([]*pb.Write{w}))
 		if random.IntN(60) == 0 {
 			saved := min(1+random.IntN(len(ends)+20), len(ends))
-			u.forget(ends[saved-1])
+			ends[saved-1].forget()
 			model, ends = model[saved:], ends[saved:]
 		}
 		k, name = pick()

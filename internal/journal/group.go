@@ -29,8 +29,7 @@ type staged struct {
 
 // stagedTurn is what is left of a draft once it is encoded.
 type stagedTurn struct {
-	unsaved      *unsavedRows // nil if it put none
-	unsavedEnd   int
+	unsaved      unsavedEnd // zero if it put no row
 	size, weight int
 	fed          bool
 	headless     bool
@@ -63,7 +62,7 @@ func (g *Group) Stage(d *Draft) {
 	a.advance(d)
 	turn := stagedTurn{size: appendTurn(&g.bytes, t, d.encoded), weight: d.Weight(), fed: t.Feed, headless: t.Headless}
 	if len(d.rows) > 0 {
-		turn.unsaved, turn.unsavedEnd = &a.unsaved, a.unsaved.add(d.rows)
+		turn.unsaved = a.unsaved.add(d.rows)
 	}
 	if len(d.items) > 0 || t.DropsItems {
 		g.after = append(g.after, a.unsavedItems.remember(d.items, t.DropsItems))
@@ -136,8 +135,8 @@ type part struct {
 // settle answers the group, if this was its last part.
 func (p part) settle(err error) {
 	for _, t := range p.turns {
-		if t.unsaved != nil {
-			t.unsaved.forget(t.unsavedEnd)
+		if t.unsaved.rows != nil {
+			t.unsaved.forget()
 		}
 	}
 	g := p.of

@@ -11,16 +11,28 @@ import (
 
 // unsavedRows is what an actor's staged turns have put, and the disk may not have yet. A row is added before
 // the actor's next turn begins, and leaves only once a read of the disk would find it, so there is no gap between the two.
-//
-// The rows lie end to end, oldest first. Bytes are added and cut off but never changed, so a value stays valid.
 type unsavedRows struct {
-	mu    sync.Mutex
+	mu        sync.Mutex
+	*rowQueue // nil if there are none, so an idle actor pays next to nothing
+}
+
+// rowQueue has rows end to end, oldest first. Bytes are added and cut off but never changed, so a value stays valid.
+type rowQueue struct {
 	queue []byte
 	cut   int // bytes so far, so that an offset holds as the queue moves
 
 	// A queue that is too long to search has the offset of the newest row for each hash, of those before indexed.
 	newest  map[uint64]int
 	indexed int
+
+	first [176]byte // room for an ordinary receipt
+}
+
+// unsavedEnd is where one turn's rows end.
+type unsavedEnd struct {
+	rows   *unsavedRows
+	in     *rowQueue
+	offset int
 }
 
 const (
@@ -40,22 +52,26 @@ type unsavedRow struct {
 func (r unsavedRow) size() int    { return unsavedHeader + len(r.name) + len(r.value) }
 func (r unsavedRow) hash() uint64 { return maphash.Bytes(unsavedSeed, r.name) + uint64(r.kind) }
 
-func (u *unsavedRows) end() int { return u.cut + len(u.queue) }
+func (u *rowQueue) end() int { return u.cut + len(u.queue) }
 
-func (u *unsavedRows) at(offset int) unsavedRow {
+func (u *rowQueue) at(offset int) unsavedRow {
 	b := u.queue[offset-u.cut:]
 	name, value := binary.LittleEndian.Uint32(b[2:]), binary.LittleEndian.Uint32(b[6:])
 	return unsavedRow{kind(b[0]), b[1] != 0, b[unsavedHeader:][:name], b[unsavedHeader+name:][:value]}
 }
 
 // add copies a turn's rows, and returns where they end.
-func (u *unsavedRows) add(rows []*pb.Write) (end int) {
+func (u *unsavedRows) add(rows []*pb.Write) unsavedEnd {
 	size := 0
 	for _, w := range rows {
 		size += unsavedHeader + len(w.Name) + len(w.Value)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.rowQueue == nil {
+		u.rowQueue = new(rowQueue)
+		u.queue = u.first[:0]
+	}
 	q := slices.Grow(u.queue, size)
 	for _, w := range rows {
 		if q = append(q, byte(w.Kind), 0); w.Delete {
@@ -66,15 +82,18 @@ func (u *unsavedRows) add(rows []*pb.Write) (end int) {
 		q = append(append(q, w.Name...), w.Value...)
 	}
 	u.queue = q
-	return u.end()
+	return unsavedEnd{u, u.rowQueue, u.end()}
 }
 
-// forget drops the rows up to an end that add returned.
-func (u *unsavedRows) forget(end int) {
+// forget drops the rows up to there.
+func (e unsavedEnd) forget() {
+	u, end := e.rows, e.offset
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if end == u.end() {
-		u.queue, u.newest, u.cut = nil, nil, end
+	if u.rowQueue != e.in || end <= u.cut { // appends that fail are settled in any order
+		return
+	} else if end == u.end() {
+		u.rowQueue = nil
 		return
 	}
 	for offset := u.cut; offset < min(end, u.indexed); {
@@ -84,16 +103,14 @@ func (u *unsavedRows) forget(end int) {
 		}
 		offset += r.size()
 	}
-	if end > u.cut { // appends that fail are settled in any order
-		u.queue, u.cut = u.queue[end-u.cut:], end
-	}
+	u.queue, u.cut = u.queue[end-u.cut:], end
 }
 
 // find returns what the last turn that put a row did to it, unless the disk has that.
 func (u *unsavedRows) find(k kind, name string) (last unsavedRow, found bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.queue) > maxSearched {
+	if u.rowQueue != nil && len(u.queue) > maxSearched {
 		u.index()
 		offset, ok := u.newest[maphash.String(unsavedSeed, name)+uint64(k)]
 		if !ok {
@@ -110,7 +127,7 @@ func (u *unsavedRows) find(k kind, name string) (last unsavedRow, found bool) {
 	return last, found
 }
 
-func (u *unsavedRows) index() {
+func (u *rowQueue) index() {
 	if u.newest == nil {
 		u.newest = map[uint64]int{}
 	}
@@ -121,7 +138,10 @@ func (u *unsavedRows) index() {
 	}
 }
 
-func (u *unsavedRows) all(yield func(unsavedRow) bool) {
+func (u *rowQueue) all(yield func(unsavedRow) bool) {
+	if u == nil {
+		return
+	}
 	for offset := u.cut; offset < u.end(); {
 		r := u.at(offset)
 		if offset += r.size(); !yield(r) {

@@ -186,7 +186,7 @@ var _ = guard([]safeguard{
 	{
 		name: "forks: no acknowledgement counts for an entry that the leader has not",
 		file: "internal/replication",
-		find: "|| term == w.LogTerm && !forked {", put: "|| term == w.LogTerm && !forked || BROKEN {",
+		find: "|| term == w.LogTerm && !forked {", put: "|| term == w.LogTerm && !forked || BROKEN && !vouchedBetween(w.LogTerm, w.Term) {",
 		test:   "TestForkedLogCommitsNothing",
 		unseen: onlyTrueVouches,
 	},

@@ -11,9 +11,10 @@ var _ = guard([]safeguard{
 		unseen: "the checker would see only a value that waits",
 	},
 	{
-		name: "schema's row is counted on only once committed",
-		file: "internal/journal",
-		find: "if row := b.entry.SliceRows[i];", put: "if BROKEN { known.saved[at/64] |= 1 << (at % 64) }; if row := b.entry.SliceRows[i];",
+		name:   "schema's row is counted on only once committed",
+		file:   "internal/journal",
+		find:   "g.turns = append(g.turns, turn)",
+		put:    "if at := int(a.slice - a.s.desc.Range.Start); BROKEN { for _, known := range d.schemas { known.saved[at/64].Or(1 << (at % 64)) } }; g.turns = append(g.turns, turn)",
 		test:   "TestSchemaOfADroppedOrLostTurnIsNotCountedOn",
 		unseen: "one host's entries reach the log in order",
 	},
