@@ -1,7 +1,7 @@
 package host
 
 // activationOverhead is what an idle activation takes in parts of a fixed size.
-const activationOverhead = 592
+const activationOverhead = 624
 
 // idlers is the activations that have nothing to do. They are a cache, since all that they know is on the disk.
 // The shard's lock guards it.

@@ -57,7 +57,7 @@ func (d *Draft) history(t *Turn) []byte {
 		redactRecord(r)
 		r.Erases = t.Output.Erases
 	}
-	return forHistory(r)
+	return d.forHistory(r)
 }
 
 // afterErasure returns done, with what an erasure's commit must first set off.
@@ -103,7 +103,7 @@ func (d *Draft) dropPending() (all bool, err error) {
 // namesOf lists the rows of a kind that the actor may have.
 func (a *Actor) namesOf(k kind) ([]string, error) {
 	rows := a.all(k)
-	names := a.s.unsavedNames(rows.Start) // first, since they leave it only for the disk
+	names := a.unsaved.names(k) // first, since they leave it only for the disk
 	err := a.s.walk(rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
 			names = append(names, string(it.Key()[len(rows.Start):]))

@@ -57,38 +57,21 @@ func (t *feedTail) want() <-chan struct{} {
 }
 
 // settle takes an entry that the shard has accepted, before any of its turns is acknowledged.
-func (t *feedTail) settle(e *pb.Entry, v *Verdict, budget func() int64) {
+func (t *feedTail) settle(b *batch, v *Verdict, budget func() int64) {
 	if len(v.Meta.Feeds) == 0 {
 		return
 	}
-	fed := 0
-	for _, turn := range e.Turns {
-		if turn.Feed {
-			fed++
-		}
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if fed > 0 && t.grown != nil {
+	if b.fed > 0 && t.grown != nil {
 		close(t.grown)
 		t.grown = nil
 	}
 	if len(v.Turns) > 0 || budget == nil || time.Since(t.wanted) > tailLife {
 		t.drop(len(t.runs))
-	} else if fed > 0 {
-		t.add(newFeedRun(e, v.Meta.Fed+1-uint64(fed), fed), budget())
+	} else if b.fed > 0 {
+		t.add(newFeedRun(b.command.Bytes(), v.Meta.Fed+1-uint64(b.fed), b.fed), budget())
 	}
-}
-
-func newFeedRun(e *pb.Entry, first uint64, fed int) *feedRun {
-	run := &feedRun{first: first, at: time.Now(), turns: make([]tailTurn, 0, fed), bytes: tailTurnOverhead}
-	for _, turn := range e.Turns {
-		if turn.Feed {
-			run.turns = append(run.turns, tailTurn{turn.Actor, turn.Position, turn.Record})
-			run.bytes += int64(tailTurnOverhead + len(turn.Actor) + cap(turn.Record))
-		}
-	}
-	return run
 }
 
 func (t *feedTail) add(run *feedRun, budget int64) {

@@ -1,7 +1,5 @@
 package journal
 
-import "strings"
-
 const (
 	// A range is read after so many of an activation's new ids that were in none. Most
 	// activations never get that far, and the rest spend on it about what those searches cost.
@@ -30,7 +28,7 @@ func (a *Actor) missed(id string) error {
 	if a.s.ids.bytes.Load()+learnedBytes > budget {
 		every = learnEveryWhenFull
 	}
-	if a.misses++; a.misses < every {
+	if a.misses++; int(a.misses) < every {
 		return nil
 	}
 	a.misses = 0
@@ -47,7 +45,7 @@ func (a *Actor) learn(id string) error {
 	s := a.s
 	gap := s.ids.gap(a.address, id)
 	// These first: a row leaves unsaved only once a read of the store would find it.
-	unsaved := s.unsavedNames(a.all(kindReceipt).Start)
+	unsaved := a.unsaved.names(kindReceipt)
 
 	lower, upper := gap, gap
 	var below, above idSet
@@ -94,16 +92,4 @@ func (s *idSet) read(ids *idIterator) (beyond string) {
 		size += ids.receiptSize()
 	}
 	return ""
-}
-
-// unsavedNames lists what follows prefix in the keys of the rows that are on their way to the disk.
-func (s *Session) unsavedNames(prefix []byte) (names []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for key := range s.unsaved {
-		if name, ok := strings.CutPrefix(key, string(prefix)); ok {
-			names = append(names, name)
-		}
-	}
-	return names
 }

@@ -49,8 +49,8 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	}
 	r, key := new(pb.Receipt), a.key(kindReceipt, nil, []byte(id))
 	found := false
-	if w := a.s.unsavedWrite(key); w != nil {
-		found, err = true, decode(key, w.Value, r)
+	if row, unsaved := a.unsaved.find(kindReceipt, id); unsaved {
+		found, err = true, decode(key, row.value, r)
 	} else {
 		for _, k := range a.s.receiptKinds() {
 			key[0] = byte(k)

@@ -119,11 +119,7 @@ func (e eras) advance(oldest, current uint32) eras {
 }
 
 // proposedEras is as of the last entry proposed, so the disk has no later era, and has let no more go.
-func (s *Session) proposedEras() eras {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.eras
-}
+func (s *Session) proposedEras() eras { return *s.eras.Load() }
 
 // SaveAge commits an empty entry if the shard has had none for a second. The next host goes on from the saved age,
 // so whatever waits for an age must call this, or each failover of an idle shard would begin the wait again.

@@ -395,11 +395,12 @@ func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
 type Entry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
-	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	AgeMs uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	Era   uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history and ids are filed under
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fence  *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Token  uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Serial uint64                 `protobuf:"varint,130,opt,name=serial,proto3" json:"serial,omitempty"` // counts the entries under that token, from 1
+	AgeMs  uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Era    uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history and ids are filed under
 	// A shard takes its part of a backup before it applies a later epoch.
 	BackupEpoch   uint64      `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	Turns         []*Turn     `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
@@ -457,6 +458,13 @@ func (x *Entry) GetFence() *Fence {
 func (x *Entry) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *Entry) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
 	}
 	return 0
 }
@@ -835,22 +843,25 @@ func (x *Fence) GetSweeps() bool {
 }
 
 type Turn struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"` // type/key
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Activation    uint64                 `protobuf:"varint,3,opt,name=activation,proto3" json:"activation,omitempty"`
-	Follows       uint64                 `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"` // the activation that took the turn before
-	KeepsState    bool                   `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
-	StateVersion  uint32                 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	State         []byte                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	StateDelta    []byte                 `protobuf:"bytes,30,opt,name=state_delta,json=stateDelta,proto3" json:"state_delta,omitempty"` // from the state before, in place of state
-	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"`                            // a Record
-	Writes        []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
-	Names         []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
-	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
-	DropsItems    bool                   `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
-	Feed          bool                   `protobuf:"varint,14,opt,name=feed,proto3" json:"feed,omitempty"`                               // it takes a number in the shard's feed
-	Headless      bool                   `protobuf:"varint,15,opt,name=headless,proto3" json:"headless,omitempty"`                       // an aside that leaves the actor's head as it is
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Actor      string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"` // type/key
+	Position   uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Activation uint64                 `protobuf:"varint,3,opt,name=activation,proto3" json:"activation,omitempty"`
+	Follows    uint64                 `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"` // the activation that took the turn before
+	// Unless 0, position and follows come straight from the head, as the host read it
+	// once all entries before the one of this serial were applied.
+	ReadAt        uint64   `protobuf:"varint,130,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	KeepsState    bool     `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	StateVersion  uint32   `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	State         []byte   `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	StateDelta    []byte   `protobuf:"bytes,30,opt,name=state_delta,json=stateDelta,proto3" json:"state_delta,omitempty"` // from the state before, in place of state
+	Record        []byte   `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"`                            // a Record
+	Writes        []*Write `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
+	Names         []byte   `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
+	Aside         bool     `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
+	DropsItems    bool     `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
+	Feed          bool     `protobuf:"varint,14,opt,name=feed,proto3" json:"feed,omitempty"`                               // it takes a number in the shard's feed
+	Headless      bool     `protobuf:"varint,15,opt,name=headless,proto3" json:"headless,omitempty"`                       // an aside that leaves the actor's head as it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +920,13 @@ func (x *Turn) GetActivation() uint64 {
 func (x *Turn) GetFollows() uint64 {
 	if x != nil {
 		return x.Follows
+	}
+	return 0
+}
+
+func (x *Turn) GetReadAt() uint64 {
+	if x != nil {
+		return x.ReadAt
 	}
 	return 0
 }
@@ -3884,10 +3902,11 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x80\x05\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x99\x05\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x17\n" +
+	"\x06serial\x18\x82\x01 \x01(\x04R\x06serial\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12!\n" +
 	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpoch\x12,\n" +
@@ -3926,14 +3945,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x19\n" +
 	"\x05epoch\x18i \x01(\rH\x00R\x05epoch\x88\x01\x01\x12\x16\n" +
 	"\x06sweeps\x18A \x01(\bR\x06sweepsB\b\n" +
-	"\x06_epoch\"\xb5\x03\n" +
+	"\x06_epoch\"\xcf\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
 	"\n" +
 	"activation\x18\x03 \x01(\x04R\n" +
 	"activation\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\x04R\afollows\x12\x1f\n" +
+	"\afollows\x18\x04 \x01(\x04R\afollows\x12\x18\n" +
+	"\aread_at\x18\x82\x01 \x01(\x04R\x06readAt\x12\x1f\n" +
 	"\vkeeps_state\x18\x05 \x01(\bR\n" +
 	"keepsState\x12#\n" +
 	"\rstate_version\x18\x06 \x01(\rR\fstateVersion\x12\x14\n" +
