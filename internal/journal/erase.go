@@ -29,8 +29,9 @@ import (
 // A pending call goes on, since its service may have acted. But its sequel was written for a state that is gone, and would bring
 // some of that back. So the sequel becomes [api.EraseMessage], whose turn is skipped, and has the call's request purged.
 
-// erase adds the first stage to a turn, if it is due. It comes before all else that the turn writes, which may replace its rows.
+// erase adds to a turn the note of an end and the first stage, where they are due. It comes before all else that the turn writes, which may replace its rows.
 func (d *Draft) erase(t *Turn) error {
+	d.noteEnd(t)
 	upTo := uint64(t.Position)
 	var err error
 	switch {

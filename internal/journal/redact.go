@@ -33,7 +33,12 @@ func (a *Actor) erasedUpTo() (uint64, error) {
 func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
 	found := map[string]ident.Position{}
 	return found, walk(s.DB, span(kindErasure, r), func(it *disk.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
+		for ok := it.First(); ok; {
+			if ends := append(appendSlice(nil, kindErasure, sliceOf(it.Key())), endsMark); bytes.HasPrefix(it.Key(), ends) {
+				ends[sliceKeyLen]++
+				ok = it.SeekGE(ends)
+				continue
+			}
 			var e pb.Erasure
 			if err := current(it, &e); err != nil {
 				return err
@@ -43,6 +48,7 @@ func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
 				return malformed(it.Key())
 			}
 			found[actor.String()] = ident.Position(e.Position)
+			ok = it.Next()
 		}
 		return nil
 	})
@@ -98,15 +104,7 @@ func (s *Session) finishErasures() error {
 func (s *Session) finishErasure(o owner, upTo uint64) error {
 	commit := func(r *pb.Redaction) error {
 		r.Actor, r.Position = o.address, upTo
-		saved := make(chan *pb.Meta, 1)
-		s.enqueue(func(b *batch) (size int) {
-			b.entry.Redaction, b.awaited = r, append(b.awaited, saved)
-			return sizeInEntry(r.SizeVT())
-		})
-		if s.await(s.ctx, saved) == nil {
-			return ErrEnded
-		}
-		return nil
+		return s.commitRedaction(r)
 	}
 	step := redactionStep{owner: o, upTo: upTo}
 	for _, rest := range o.redactedSpans() {
@@ -127,6 +125,19 @@ func (s *Session) finishErasure(o owner, upTo uint64) error {
 	}
 	s.Queue.Yield()
 	return commit(&pb.Redaction{Keys: step.keys, Last: true})
+}
+
+// commitRedaction is only for [Session.Maintain], since an entry has room for one.
+func (s *Session) commitRedaction(r *pb.Redaction) error {
+	saved := make(chan *pb.Meta, 1)
+	s.enqueue(func(b *batch) (size int) {
+		b.entry.Redaction, b.awaited = r, append(b.awaited, saved)
+		return sizeInEntry(r.SizeVT())
+	})
+	if s.await(s.ctx, saved) == nil {
+		return ErrEnded
+	}
+	return nil
 }
 
 // redactedSpans have the rows that the second stage changes. The last has other actors' too.
@@ -174,6 +185,9 @@ func (r *redactionStep) gather(it *disk.Iterator) (next []byte, err error) {
 
 // redaction applies a step of the second stage, unless a later erasure has taken that one's place.
 func (a *appender) redaction(r *pb.Redaction) error {
+	if r.Expires != nil {
+		return a.expireBodies(r)
+	}
 	o, ok := a.owner(r.Actor)
 	if !ok {
 		return nil

@@ -129,15 +129,29 @@ func (s *Session) SaveAge() {
 	}
 }
 
-// Maintain does a shard's background work until the session ends. It finishes erasures, and
+// Maintain does a shard's background work until the session ends. It finishes erasures, expires bodies, and
 // commits an entry now and then, since it takes one to save the shard's age and let rows expire.
 func (s *Session) Maintain() {
 	var survey sync.WaitGroup
 	survey.Go(s.surveyPadding)
 	defer survey.Wait()
+	var bodies *bodyExpiry
 	for erased := true; ; {
 		if erased && s.finishErasures() != nil {
 			return
+		}
+		if bodies == nil {
+			bodies = s.dueBodyExpiry()
+		}
+		for bodies != nil {
+			if done, err := bodies.step(s); err != nil {
+				return
+			} else if done {
+				bodies = s.dueBodyExpiry()
+			}
+			if len(s.erased) > 0 { // which must not wait for a whole era's rows
+				break
+			}
 		}
 		select {
 		case <-s.erased:

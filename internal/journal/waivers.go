@@ -48,5 +48,5 @@ func (s *Session) MayHaveForgotten(actorType, message string, sentAgo time.Durat
 		from = meta.AgeMs + 1
 	}
 	unnoted := from > 1 && s.AgeMs()-int64(from) < sentAgo.Milliseconds()
-	return unnoted || slices.Contains(meta.Waivers, waiverOf(actorType, message))
+	return unnoted || slices.Contains(meta.Waivers, waiverOf(actorType, message)) || slices.Contains(meta.Waivers, waiverOf(actorType, anyMessage))
 }

@@ -175,3 +175,17 @@ func TestErasureInDoubtForLongerThanTheRetentionIsStillKnown(t *testing.T) {
 		r.wantState(2, person{Name: "Ann"})
 	})
 }
+
+func TestRestoreShowsNothingThatWasErasedBeforeItsBackup(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.confide()
+		r.closed.Store(false)
+		time.Sleep(time.Minute)
+		r.erase("gdpr")
+		r.replaceByBackup()
+		time.Sleep(10 * time.Second)
+		if found := r.secretsInAnswers(); len(found) > 0 {
+			r.t.Errorf("the answers show %q", found)
+		}
+	})
+}

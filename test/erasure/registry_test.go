@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -28,7 +30,7 @@ func secret(place string) string {
 	return base32.StdEncoding.EncodeToString(sum[:25])
 }
 
-var places = []string{"state", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "receipt"}
+var places = []string{"state", "index", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "receipt"}
 
 func secretsIn(text string) []string {
 	return slices.DeleteFunc(slices.Clone(places), func(place string) bool {
@@ -55,6 +57,7 @@ type tell struct {
 	Pester  string `json:"pester,omitempty"`  // that person, with mail that is refused, then parked, and then sound
 	Timers  int    `json:"timers,omitempty"`
 	Call    bool   `json:"call,omitempty"`
+	End     bool   `json:"end,omitempty"`
 	Erase   bool   `json:"erase,omitempty"`
 	Refuse  bool   `json:"refuse,omitempty"`
 	Panic   bool   `json:"panic,omitempty"`
@@ -82,6 +85,8 @@ func (m tell) Answer(t *actor.Turn[person]) (string, error) {
 	}
 	if m.Erase {
 		t.Erase()
+	} else if m.End {
+		t.End()
 	}
 	if m.Panic {
 		panic("as told")
@@ -107,8 +112,11 @@ func (m filed) Resume(t *actor.Turn[person], _ string, _ error) error {
 	return nil
 }
 
-var people = actor.Define("person", actor.Feed[person](), actor.Holds(notes),
-	actor.OnQuestion[tell]("tell"), actor.On[mail]("mail", actor.Internal), actor.OnAnswer[filed]("filed"))
+func people(more ...actor.Part[person]) actor.Definition {
+	return actor.Define("person", append(more, actor.Feed[person](), actor.Holds(notes),
+		actor.Index("confided", 1, func(p person) (string, bool) { return secret("index"), p.Name == secret("state") }),
+		actor.OnQuestion[tell]("tell"), actor.On[mail]("mail", actor.Internal), actor.OnAnswer[filed]("filed"))...)
+}
 
 // registry is three nodes and the office that they call.
 type registry struct {
@@ -119,8 +127,11 @@ type registry struct {
 	doubt  time.Duration // that each request says it has been in
 }
 
-func inRegistry(t *testing.T, story func(*registry)) {
-	memcluster.Run(t, []actor.Definition{people}, func(t *testing.T, c *memcluster.Cluster) {
+// shortRetention is that of a cluster whose people have more to their definition.
+const shortRetention = 140 * time.Second
+
+func inRegistry(t *testing.T, story func(*registry), more ...actor.Part[person]) {
+	memcluster.Run(t, []actor.Definition{people(more...), freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		r := &registry{Cluster: c, t: t}
 		services, err := actor.Services(office.Provide(func(_ context.Context, key, request string) (string, error) {
 			if r.closed.Load() {
@@ -133,7 +144,11 @@ func inRegistry(t *testing.T, story func(*registry)) {
 		for range 3 {
 			c.Add().Config.Services = services
 		}
-		c.Found(3, `"shards": 1`)
+		settings := []string{`"shards": 1`}
+		if len(more) > 0 {
+			settings = append(settings, fmt.Sprint(`"retention_ms": `, shortRetention.Milliseconds()))
+		}
+		c.Found(3, settings...)
 		story(r)
 	})
 }
@@ -217,6 +232,9 @@ func (r *registry) secretsInAnswers() []string {
 	}
 	for _, parked := range get[api.StuckList](r, "/v1/parked").Messages {
 		all += r.want(http.StatusOK, http.MethodGet, "/v1/parked/message?actor=person/ann&id="+parked.ID, "", nil)
+	}
+	if strings.Contains(r.want(http.StatusOK, http.MethodGet, "/v1/indexes/person/confided?eq="+secret("index"), "", nil), `"ann"`) {
+		all += secret("index")
 	}
 	for _, start := range []string{"oldest", "copy"} {
 		all += r.want(http.StatusOK, http.MethodPost, "/v1/feed", "", map[string]any{"types": []string{"person"}, "states": true, "start": start})

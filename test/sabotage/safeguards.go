@@ -36,7 +36,7 @@ const onlyTrueVouches = "its operator vouches for no old disk"
 
 const noStatus = "the checker does not compare the status with the replicas"
 
-const noRoute = "the API has no route to it yet"
+const noAnswerShows = "no answer shows it"
 
 // safeguards has those of every package. Each package's are in a file of_PACKAGE.go.
 var safeguards []safeguard

@@ -1,0 +1,158 @@
+package erasure_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+func (r *registry) restartAll() {
+	for _, n := range r.Nodes {
+		n.PowerOff()
+	}
+	for _, n := range r.Nodes {
+		n.Start()
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func (r *registry) replaceByBackup() {
+	store, err := backup.OpenStore(r.t.TempDir())
+	r.Must(err)
+	r.ReplaceByBackup(store)
+}
+
+func TestTypeKeepsBodiesForItsOwnRetention(t *testing.T) {
+	const turns, kept = 300, 30 * time.Second // more than one step takes
+	inRegistry(t, func(r *registry) {
+		erased := func(of string) (n int) {
+			for _, turn := range get[api.History](r, of+"/history").Turns {
+				if turn.Erased {
+					n++
+				}
+			}
+			return n
+		}
+		for i := range turns {
+			r.tell(fmt.Sprint(i), tell{Name: "Ann", Note: secret("body")})
+			r.want(http.StatusOK, http.MethodPost, fmt.Sprint("/v1/actors/person/", i, "/tell"), "1", tell{Note: secret("body")})
+			r.want(http.StatusOK, http.MethodPost, fmt.Sprint("/v1/actors/shipment/", i, "/payment"), "1", map[string]int{"cents": 1})
+		}
+		r.want(http.StatusOK, http.MethodPost, "/v1/actors/person/bob/tell", "1", tell{Pester: "ann"})
+		if time.Sleep(kept - time.Second); erased(ann) > 0 || len(get[api.StuckList](r, "/v1/refused").Messages) != 1 {
+			r.t.Fatal("bodies or refusals have gone early")
+		}
+		r.tell("later", tell{Note: "later"})
+		if time.Sleep(kept - time.Second); erased(ann) != turns+1 || erased("/v1/actors/shipment/7") > 0 {
+			r.t.Fatalf("%d of Ann's %d old turns are erased, and %d of a shipment's", erased(ann), turns+1, erased("/v1/actors/shipment/7"))
+		}
+		if again := r.tell("0", tell{Name: "Ann", Note: secret("body")}); !strings.Contains(again, `"reply":"ok"`) {
+			r.t.Errorf("a repeat gets %s", again)
+		}
+		r.wantState(turns+2, person{Name: "Ann"})
+		feed := r.want(http.StatusOK, http.MethodPost, "/v1/feed", "", map[string]any{"types": []string{"person"}})
+		if found := secretsIn(feed + r.want(http.StatusOK, http.MethodGet, "/v1/refused", "", nil)); len(found) > 0 {
+			r.t.Errorf("the answers show %q", found)
+		}
+		r.restartAll() // for a purge before the partition expires
+		time.Sleep(55 * time.Second)
+		for _, n := range r.Nodes {
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); found["body"]+found["reason"] != "" {
+				r.t.Errorf("%s still has %v", n.Config.Name, found)
+			}
+		}
+	}, actor.ShortenRetention[person](kept))
+}
+
+// wantRepeat sends a plain message again, and checks whether it is known for a repeat.
+func (r *registry) wantRepeat(id string, known bool) {
+	r.t.Helper()
+	if answer := r.tell(id, tell{}); strings.Contains(answer, `"duplicate":true`) != known {
+		r.t.Fatalf("id %s gets %s", id, answer)
+	}
+}
+
+func TestIDsAreForgottenOnlyOnceAnActorHasStayedEnded(t *testing.T) {
+	const ids, kept, late = 300, 3 * time.Minute, 10 * time.Second // more than one visit takes
+	for name, story := range map[string]func(*registry){
+		"in time": func(r *registry) {
+			time.Sleep(kept - time.Second)
+			r.wantRepeat("0", true)
+			r.restartAll()
+			time.Sleep(late)
+			for i := range ids {
+				r.wantRepeat(fmt.Sprint(i), false)
+			}
+			r.wantState(2*ids+1, person{})
+		},
+		"a later turn cancels it": func(r *registry) {
+			r.tell("later", tell{})
+			time.Sleep(kept + late)
+			r.wantRepeat("0", true)
+		},
+		"a second end counts anew": func(r *registry) {
+			time.Sleep(time.Minute)
+			r.erase("gdpr")
+			time.Sleep(kept - time.Second)
+			r.wantRepeat("0", true)
+			time.Sleep(late)
+			r.wantRepeat("0", false)
+			r.erase("gdpr") // whose own id stays
+			r.wantState(ids+3, person{})
+		},
+		"a restore counts anew": func(r *registry) {
+			time.Sleep(time.Minute)
+			r.replaceByBackup()
+			time.Sleep(kept - time.Minute + late)
+			r.wantRepeat("0", true)
+			time.Sleep(time.Minute)
+			r.wantRepeat("0", false)
+		},
+		"a message in doubt is not applied again": func(r *registry) {
+			time.Sleep(kept + late)
+			r.doubt = kept + late
+			r.want(http.StatusGone, http.MethodPost, ann+"/tell", "0", tell{})
+		},
+		"a release without the line forgets nothing": func(r *registry) {
+			types, err := actor.Registry(people())
+			r.Must(err)
+			for _, n := range r.Nodes {
+				n.PowerOff()
+				n.Config.Types = maps.Clone(n.Config.Types)
+				maps.Copy(n.Config.Types, types)
+				n.Start()
+			}
+			time.Sleep(kept + 2*late)
+			r.wantRepeat("0", true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegistry(t, func(r *registry) {
+				for i := range ids {
+					r.tell(fmt.Sprint(i), tell{})
+				}
+				r.tell("end", tell{End: true})
+				story(r)
+			}, actor.KeepIDsAfterEnd[person](kept))
+		})
+	}
+}
+
+func TestIDsOutlastTheClustersRetentionWhateverATypeSays(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.tell("0", tell{})
+		r.tell("end", tell{End: true})
+		time.Sleep(shortRetention - time.Second)
+		r.wantRepeat("0", true)
+		time.Sleep(10 * time.Second)
+		r.wantRepeat("0", false)
+	}, actor.KeepIDsAfterEnd[person](time.Second))
+}
