@@ -45,6 +45,7 @@ type kind[S any] struct {
 	places      []app.Place
 	program     *program
 	feed        bool
+	keeping     app.Keeping
 	indexes     indexes[S]
 }
 
@@ -70,7 +71,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 			}
 		}
 		t := &app.Type{
-			Name: name, Feed: k.feed, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
+			Name: name, Feed: k.feed, Keeping: k.keeping, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
 		}
 		k.describeIndexes(t)

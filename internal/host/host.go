@@ -234,7 +234,7 @@ func (h *Host) Lead(log journal.Log) {
 	for {
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads, FilterBudget: h.filterBudget,
-			Indexes: h.Types.Indexes(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
+			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
 		})

@@ -31,6 +31,7 @@ func (s *sweeper) run() {
 	for _, sweep := range s.sweeps {
 		all.Go(sweep.Run)
 	}
+	all.Go(journal.NewIDExpiry(s.session, s.step).Run)
 	all.Wait()
 }
 

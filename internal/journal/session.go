@@ -38,7 +38,8 @@ type Config struct {
 	DB        disk.Reader // where the log is applied
 	Node      string      // this node's name, for history
 	Retention time.Duration
-	Queue     *admission.Queue // paces erasures
+	Keeping   map[string]app.Keeping // by type
+	Queue     *admission.Queue       // paces erasures
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row

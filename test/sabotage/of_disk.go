@@ -104,14 +104,14 @@ var _ = guard([]safeguard{
 		file: "internal/storage/disk",
 		find: `m.Count > 0 &&`, put: `!BROKEN && m.Count > 0 &&`,
 		test:   "TestPurgeOutwaitsASnapshot",
-		unseen: noRoute,
+		unseen: noAnswerShows,
 	},
 	{
 		name: "purge rewrites every file",
 		file: "internal/storage/disk",
 		find: `_ = mark.RangeKeyDelete(s.Start, s.End, nil)`, put: `if !BROKEN { _ = mark.RangeKeyDelete(s.Start, s.End, nil) }`,
 		test:   "TestPurgeOutwaitsASnapshot",
-		unseen: noRoute,
+		unseen: noAnswerShows,
 	},
 	{
 		name: "purge stops the scheduler before it cancels",

@@ -22,6 +22,8 @@ type Type struct {
 	Handlers map[string]*Handler // by message name
 	// Feed says that the program declares a feed of its turns.
 	Feed bool
+	// Keeping shortens the time for which its data is kept.
+	Keeping Keeping
 	// Indexes are those that it declares, and IndexState gives a stored state's entries in them.
 	Indexes    []Index
 	IndexState func(State) ([]IndexEntry, error)

@@ -222,7 +222,7 @@ func (x Catalog_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Stage.Descriptor instead.
 func (Catalog_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Scan_Stage int32
@@ -274,7 +274,7 @@ func (x Scan_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Stage.Descriptor instead.
 func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Forgotten_Kind int32
@@ -323,7 +323,7 @@ func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Forgotten_Kind.Descriptor instead.
 func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type ScanQuestion_For int32
@@ -390,7 +390,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -704,6 +704,7 @@ type Redaction struct {
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // of the Erasure
 	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Expires       *TypeEra               `protobuf:"bytes,175,opt,name=expires,proto3" json:"expires,omitempty"` // in place of actor and position, for a type with a retention of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +767,65 @@ func (x *Redaction) GetLast() bool {
 	return false
 }
 
+func (x *Redaction) GetExpires() *TypeEra {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+type TypeEra struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Era           uint32                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TypeEra) Reset() {
+	*x = TypeEra{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TypeEra) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TypeEra) ProtoMessage() {}
+
+func (x *TypeEra) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TypeEra.ProtoReflect.Descriptor instead.
+func (*TypeEra) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TypeEra) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *TypeEra) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Feeds         []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                      // join those of Meta
@@ -779,7 +839,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +851,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +864,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetFeeds() []string {
@@ -868,7 +928,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +940,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +953,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Turn) GetActor() string {
@@ -1024,7 +1084,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1096,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1109,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKind() uint32 {
@@ -1115,7 +1175,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1187,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1200,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Trim) GetFrom() string {
@@ -1180,15 +1240,16 @@ func (x *Trim) GetTopic() uint32 {
 
 // Meta belongs to a shard as a whole.
 type Meta struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Token       uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
-	AgeMs       uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	BackupEpoch uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	OldestEra   uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
-	Era         uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	Feeds       []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                     // the types whose turns every host must feed, sorted
-	Fed         uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                          // the last number in the feed
-	FeedEras    []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Token        uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	AgeMs        uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	BackupEpoch  uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	OldestEra    uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
+	Era          uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	RedactedEras []*TypeEra             `protobuf:"bytes,175,rep,name=redacted_eras,json=redactedEras,proto3" json:"redacted_eras,omitempty"` // the last in which a type's bodies have expired
+	Feeds        []string               `protobuf:"bytes,115,rep,name=feeds,proto3" json:"feeds,omitempty"`                                   // the types whose turns every host must feed, sorted
+	Fed          uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                                        // the last number in the feed
+	FeedEras     []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"`               // oldest first
 	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
 	// those that do expire have partitions of their own.
 	KeepsIds  bool    `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
@@ -1207,7 +1268,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1280,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1293,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Meta) GetToken() uint64 {
@@ -1268,6 +1329,13 @@ func (x *Meta) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Meta) GetRedactedEras() []*TypeEra {
+	if x != nil {
+		return x.RedactedEras
+	}
+	return nil
 }
 
 func (x *Meta) GetFeeds() []string {
@@ -1358,7 +1426,7 @@ type FeedEra struct {
 
 func (x *FeedEra) Reset() {
 	*x = FeedEra{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1438,7 @@ func (x *FeedEra) String() string {
 func (*FeedEra) ProtoMessage() {}
 
 func (x *FeedEra) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1451,7 @@ func (x *FeedEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEra.ProtoReflect.Descriptor instead.
 func (*FeedEra) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedEra) GetEra() uint32 {
@@ -1410,7 +1478,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1490,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1503,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restored) GetAgeMs() uint64 {
@@ -1458,7 +1526,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1538,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1551,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Head) GetPosition() uint64 {
@@ -1536,7 +1604,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1616,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1629,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Swept) GetPassed() bool {
@@ -1609,7 +1677,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1689,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1702,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Catalog) GetIndexes() []*Catalog_Index {
@@ -1654,7 +1722,7 @@ type Indexed struct {
 
 func (x *Indexed) Reset() {
 	*x = Indexed{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1734,7 @@ func (x *Indexed) String() string {
 func (*Indexed) ProtoMessage() {}
 
 func (x *Indexed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1747,7 @@ func (x *Indexed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed.ProtoReflect.Descriptor instead.
 func (*Indexed) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Indexed) GetEntries() []*Indexed_Entry {
@@ -1701,7 +1769,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1781,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1794,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leftover) GetActor() string {
@@ -1767,7 +1835,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1847,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1860,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Erasure) GetPosition() uint64 {
@@ -1834,7 +1902,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1914,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1927,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -2020,7 +2088,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2100,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2113,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -2081,7 +2149,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2161,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2174,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -2204,7 +2272,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2284,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2297,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -2351,7 +2419,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2431,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2444,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -2479,7 +2547,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2559,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2572,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Scope) GetId() []byte {
@@ -2562,7 +2630,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2642,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2655,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -2636,7 +2704,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2716,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2729,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -2701,7 +2769,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2781,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2794,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tally) GetGap() uint64 {
@@ -2805,7 +2873,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2885,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2898,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -2977,7 +3045,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3057,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3070,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Call) GetName() string {
@@ -3116,7 +3184,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3196,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3209,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -3231,7 +3299,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3311,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3324,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Scan) GetEpoch() uint32 {
@@ -3327,7 +3395,7 @@ type ScanStep struct {
 
 func (x *ScanStep) Reset() {
 	*x = ScanStep{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3407,7 @@ func (x *ScanStep) String() string {
 func (*ScanStep) ProtoMessage() {}
 
 func (x *ScanStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3420,7 @@ func (x *ScanStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
 func (*ScanStep) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScanStep) GetRows() []*Row {
@@ -3386,7 +3454,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3466,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3479,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3446,7 +3514,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3526,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3539,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Forgotten) GetFrom() string {
@@ -3546,7 +3614,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3626,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3639,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pair) GetFrom() string {
@@ -3641,7 +3709,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3721,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3734,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -3730,7 +3798,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3810,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3823,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -3797,7 +3865,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3877,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3890,7 @@ func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog_Index.ProtoReflect.Descriptor instead.
 func (*Catalog_Index) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Catalog_Index) GetId() uint64 {
@@ -3856,7 +3924,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3936,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3949,7 @@ func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed_Entry.ProtoReflect.Descriptor instead.
 func (*Indexed_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Indexed_Entry) GetIndex() uint64 {
@@ -3933,12 +4001,16 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06slices\x18\x02 \x03(\rR\x06slices\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"e\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\x9b\x01\n" +
 	"\tRedaction\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"\x92\x01\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x124\n" +
+	"\aexpires\x18\xaf\x01 \x01(\v2\x19.keelhaul.journal.TypeEraR\aexpires\"/\n" +
+	"\aTypeEra\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\"\x92\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
@@ -3982,14 +4054,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x9a\x04\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdb\x04\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
 	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x04 \x01(\rR\toldestEra\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\rR\x03era\x12\x14\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\x12?\n" +
+	"\rredacted_eras\x18\xaf\x01 \x03(\v2\x19.keelhaul.journal.TypeEraR\fredactedEras\x12\x14\n" +
 	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x10\n" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
@@ -4292,7 +4365,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4305,88 +4378,91 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Load)(nil),          // 8: keelhaul.journal.Load
 	(*SliceRow)(nil),      // 9: keelhaul.journal.SliceRow
 	(*Redaction)(nil),     // 10: keelhaul.journal.Redaction
-	(*Fence)(nil),         // 11: keelhaul.journal.Fence
-	(*Turn)(nil),          // 12: keelhaul.journal.Turn
-	(*Write)(nil),         // 13: keelhaul.journal.Write
-	(*Trim)(nil),          // 14: keelhaul.journal.Trim
-	(*Meta)(nil),          // 15: keelhaul.journal.Meta
-	(*FeedEra)(nil),       // 16: keelhaul.journal.FeedEra
-	(*Restored)(nil),      // 17: keelhaul.journal.Restored
-	(*Head)(nil),          // 18: keelhaul.journal.Head
-	(*Swept)(nil),         // 19: keelhaul.journal.Swept
-	(*Catalog)(nil),       // 20: keelhaul.journal.Catalog
-	(*Indexed)(nil),       // 21: keelhaul.journal.Indexed
-	(*Leftover)(nil),      // 22: keelhaul.journal.Leftover
-	(*Erasure)(nil),       // 23: keelhaul.journal.Erasure
-	(*Record)(nil),        // 24: keelhaul.journal.Record
-	(*Result)(nil),        // 25: keelhaul.journal.Result
-	(*Receipt)(nil),       // 26: keelhaul.journal.Receipt
-	(*Count)(nil),         // 27: keelhaul.journal.Count
-	(*Mail)(nil),          // 28: keelhaul.journal.Mail
-	(*Scope)(nil),         // 29: keelhaul.journal.Scope
-	(*Hop)(nil),           // 30: keelhaul.journal.Hop
-	(*HopsSeen)(nil),      // 31: keelhaul.journal.HopsSeen
-	(*Tally)(nil),         // 32: keelhaul.journal.Tally
-	(*Timer)(nil),         // 33: keelhaul.journal.Timer
-	(*Call)(nil),          // 34: keelhaul.journal.Call
-	(*Stuck)(nil),         // 35: keelhaul.journal.Stuck
-	(*Scan)(nil),          // 36: keelhaul.journal.Scan
-	(*ScanStep)(nil),      // 37: keelhaul.journal.ScanStep
-	(*Row)(nil),           // 38: keelhaul.journal.Row
-	(*Forgotten)(nil),     // 39: keelhaul.journal.Forgotten
-	(*Pair)(nil),          // 40: keelhaul.journal.Pair
-	(*ScanQuestion)(nil),  // 41: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 42: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 43: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 44: keelhaul.journal.Indexed.Entry
+	(*TypeEra)(nil),       // 11: keelhaul.journal.TypeEra
+	(*Fence)(nil),         // 12: keelhaul.journal.Fence
+	(*Turn)(nil),          // 13: keelhaul.journal.Turn
+	(*Write)(nil),         // 14: keelhaul.journal.Write
+	(*Trim)(nil),          // 15: keelhaul.journal.Trim
+	(*Meta)(nil),          // 16: keelhaul.journal.Meta
+	(*FeedEra)(nil),       // 17: keelhaul.journal.FeedEra
+	(*Restored)(nil),      // 18: keelhaul.journal.Restored
+	(*Head)(nil),          // 19: keelhaul.journal.Head
+	(*Swept)(nil),         // 20: keelhaul.journal.Swept
+	(*Catalog)(nil),       // 21: keelhaul.journal.Catalog
+	(*Indexed)(nil),       // 22: keelhaul.journal.Indexed
+	(*Leftover)(nil),      // 23: keelhaul.journal.Leftover
+	(*Erasure)(nil),       // 24: keelhaul.journal.Erasure
+	(*Record)(nil),        // 25: keelhaul.journal.Record
+	(*Result)(nil),        // 26: keelhaul.journal.Result
+	(*Receipt)(nil),       // 27: keelhaul.journal.Receipt
+	(*Count)(nil),         // 28: keelhaul.journal.Count
+	(*Mail)(nil),          // 29: keelhaul.journal.Mail
+	(*Scope)(nil),         // 30: keelhaul.journal.Scope
+	(*Hop)(nil),           // 31: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 32: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 33: keelhaul.journal.Tally
+	(*Timer)(nil),         // 34: keelhaul.journal.Timer
+	(*Call)(nil),          // 35: keelhaul.journal.Call
+	(*Stuck)(nil),         // 36: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 37: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 38: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 39: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 40: keelhaul.journal.Forgotten
+	(*Pair)(nil),          // 41: keelhaul.journal.Pair
+	(*ScanQuestion)(nil),  // 42: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 43: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 44: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 45: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	11, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	12, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	14, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	37, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	13, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	15, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	38, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
 	10, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
 	9,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
 	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
 	8,  // 7: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	36, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
-	13, // 9: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	16, // 10: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	0,  // 11: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	36, // 12: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
-	17, // 13: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	22, // 14: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	43, // 15: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	44, // 16: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
-	1,  // 17: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	25, // 18: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	2,  // 19: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	29, // 20: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 21: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	30, // 22: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	31, // 23: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	29, // 24: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	25, // 25: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	34, // 26: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	25, // 27: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	24, // 28: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 29: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	29, // 30: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 31: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	38, // 32: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	36, // 33: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 34: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	39, // 35: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	6,  // 36: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	40, // 37: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	40, // 38: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	39, // 39: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 40: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	37, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	11, // 9: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
+	14, // 10: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	11, // 11: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
+	17, // 12: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 13: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	37, // 14: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	18, // 15: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	23, // 16: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	44, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	45, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	1,  // 19: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	26, // 20: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	2,  // 21: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	30, // 22: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 23: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	31, // 24: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	32, // 25: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	30, // 26: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	26, // 27: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	35, // 28: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	26, // 29: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	25, // 30: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 31: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	30, // 32: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 33: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	39, // 34: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	37, // 35: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 36: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	40, // 37: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	6,  // 38: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	41, // 39: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	41, // 40: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	40, // 41: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 42: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4394,15 +4470,15 @@ func file_internal_journal_journalpb_journal_proto_init() {
 	if File_internal_journal_journalpb_journal_proto != nil {
 		return
 	}
-	file_internal_journal_journalpb_journal_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_journal_journalpb_journal_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
