@@ -24,7 +24,7 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // post makes one attempt at each call, in one request, and also returns how long that waited
 // in the node's queues. It needs no lock: what it reads of a call does not change while
 // that is in flight. It counts in connecting until it has a connection.
-func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
+func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
 	var counted atomic.Int32
 	var over atomic.Bool
 	var connected atomic.Pointer[time.Time]
@@ -35,11 +35,11 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		}
 	}
 	wanted := &need{handshake: handshake}
-	ctx := httptrace.WithClientTrace(context.WithValue(c.ctx, needKey{}, wanted), &httptrace.ClientTrace{
+	ctx := httptrace.WithClientTrace(context.WithValue(q.ctx, needKey{}, wanted), &httptrace.ClientTrace{
 		GetConn: func(string) { count(1); wanted.begin() },
 		GotConn: func(httptrace.GotConnInfo) { count(0); wanted.end(); connected.Store(new(time.Now())) },
 	})
-	cutOffs, attempt := 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
+	cutOffs, attempt := 0, api.Attempt{Sender: q.name, Number: q.requests.Add(1)}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
 	}
@@ -54,7 +54,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	if k := calls[0]; k.goesBare() {
 		header.Set(api.HeaderID, k.ID)
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
-	} else if framed = c.frames.Load() && !n.onlyJSON.Load(); framed {
+	} else if framed = q.frames.Load() && !n.onlyJSON.Load(); framed {
 		header.Set("Content-Type", api.FrameType)
 		body, decode = encodeFrame(calls), decodeFrame
 	} else {
@@ -63,9 +63,9 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	upload := uploadTime(len(body), cutOffs)
 	outcomes := make([]outcome, len(calls))
 	var advice advice
-	err := c.hail(n, upload, cutOffs)
+	err := q.hail(n, upload, cutOffs)
 	if err == nil {
-		advice, err = c.exchange(ctx, n, http.MethodPost, path, body, upload, header, func(answer []byte) error {
+		advice, err = q.exchange(ctx, n, http.MethodPost, path, body, upload, header, func(answer []byte) error {
 			return decode(answer, outcomes)
 		})
 	}
@@ -80,7 +80,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.
 	if since := connected.Load(); err == nil {
 		cutOffs = 0
-	} else if since != nil && time.Since(*since) >= (c.attemptTimeout+upload)/2 {
+	} else if since != nil && time.Since(*since) >= (q.attemptTimeout+upload)/2 {
 		cutOffs++
 	}
 	for i := range outcomes {
@@ -110,11 +110,11 @@ var errNoFrames = api.Errorf(api.CodeOverloaded, "the node takes batches only as
 
 // hail fails if an attempt has been made long, and its node does not answer a small request. Silence cuts
 // attempts off as a narrow link does, and they would grow until one outlasted the silence by minutes.
-func (c *Client) hail(n *node, upload time.Duration, cutOffs int) error {
+func (q *requester) hail(n *node, upload time.Duration, cutOffs int) error {
 	if cutOffs == 0 || upload <= longUpload {
 		return nil
 	}
-	_, err := c.standing(n)
+	_, err := q.standing(n)
 	if _, answered := err.(*api.Error); answered {
 		return nil // it is for the batch to get a verdict
 	}

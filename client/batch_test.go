@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -48,12 +50,14 @@ func FuzzDecodeResults(f *testing.F) {
 type instant struct{}
 
 func (instant) RoundTrip(req *http.Request) (*http.Response, error) {
-	sends, _ := io.ReadAll(req.Body)
-	const result = `{"status":200,"position":17,"token":5,"duplicate":false,"reply":{"events":17}},`
-	results := strings.Repeat(result, bytes.Count(sends, []byte(`{"type":`)))
-	answer := `{"results":[` + strings.TrimSuffix(results, ",") + `]}`
+	answer := []byte(`{"urls": {}, "shards": [], "frames": "` + api.FrameType + `"}`)
+	if req.Method == http.MethodPost {
+		sends, _ := binary.ReadUvarint(bufio.NewReader(req.Body))
+		head, reply := (&api.Result{Ack: Ack{Position: 17, Token: 5, Reply: []byte(`{"events":17}`)}}).AppendFrame(nil)
+		answer = append(api.BeginFrame(nil, int(sends)), bytes.Repeat(append(head, reply...), int(sends))...)
+	}
 	time.Sleep(time.Millisecond)
-	return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(answer)), Body: io.NopCloser(strings.NewReader(answer))}, nil
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(answer)), Body: io.NopCloser(bytes.NewReader(answer))}, nil
 }
 
 func BenchmarkGo(b *testing.B) {

@@ -14,13 +14,15 @@ func TestBugCallersThatWaitForRoomSlowAGoClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = 1 << 20
 		var stuck ident.Actor
-		c := &Client{maxPending: room, pending: room, stalled: room, ordered: map[ident.Actor]*line{stuck: {stalled: true}}}
+		c := new(Client)
+		c.backlog = newBacklog(&c.mu, room)
+		c.backlog.room.pending, c.backlog.room.stalled, c.backlog.ordered[stuck] = room, room, &line{stalled: true}
 		go func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			_ = c.admit(t.Context(), stuck, 0, true)
 		}()
-		if synctest.Wait(); c.room != nil {
+		if synctest.Wait(); c.backlog.room.changed != nil {
 			t.Error("callers for stuck actors wait on the channel that every answer closes")
 		}
 	})

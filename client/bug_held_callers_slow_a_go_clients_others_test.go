@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,31 +10,32 @@ import (
 // The harm is CPU time, which no fake clock shows. So this checks its cause: who is woken by an answer.
 func TestBugHeldCallersSlowAGoClientsOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const room, callers = 1 << 20, 10
-		c := &Client{maxPending: room, pending: 3*room - room/8, stalled: room}
+		const limit, callers = 1 << 20, 10
+		r := &room{lock: new(sync.Mutex), limit: limit, pending: 3*limit - limit/8, stalled: limit}
 		var left atomic.Int32
 		for range callers {
 			go func() {
-				c.mu.Lock()
-				defer c.mu.Unlock()
+				r.lock.Lock()
+				defer r.lock.Unlock()
 				k := &call{done: func(Ack, error) {}, patient: true}
-				c.pending += k.size()
-				c.noteStuck(k)
-				c.holdCaller(k)
+				r.pending += k.size()
+				r.noteStuck(k)
+				r.hold(k)
 				left.Add(1)
 			}()
 			synctest.Wait()
 		}
-		if c.room != nil {
+		if r.changed != nil {
 			t.Error("held callers wait on the channel that every answer closes")
 		}
 
 		// They still leave as room is made, and no more of them than it has room for.
 		for _, freed := range []int{0, 3, callers - 3} {
 			want := left.Load() + int32(freed)
-			c.mu.Lock()
-			c.pending -= freed * callOverhead
-			c.unlockAndDeliver(nil)
+			r.lock.Lock()
+			r.pending -= freed * callOverhead
+			r.signal()
+			r.lock.Unlock()
 			if synctest.Wait(); left.Load() != want {
 				t.Errorf("%d callers have left, and not %d", left.Load(), want)
 			}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
@@ -64,20 +62,10 @@ type Config struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	names          app.Names
-	transport      http.RoundTripper
-	ownTransport   *http.Transport // nil if the caller brought one
-	unshared       *http.Transport // ownTransport, with a connection for each request
-	credentials    atomic.Pointer[api.Credentials]
-	identity       identity
-	maxPending     int
-	attemptTimeout time.Duration
-	jitter         jitter
-	queued         delay  // in nodes' queues, by their answers
-	name           string // and requests: see [api.Attempt]
-	requests       atomic.Uint64
-	frames         atomic.Bool   // the cluster takes batches in binary, by its routes
-	lateReads      chan struct{} // a slot for each that is under way
+	names     app.Names
+	requester requester
+	jitter    jitter
+	lateReads chan struct{} // a slot for each that is under way
 
 	outlines atomic.Pointer[members.Program] // as a node last gave them, if any was asked
 
@@ -89,18 +77,8 @@ type Client struct {
 	// across I/O, encoding or a caller's function.
 	mu         sync.Mutex
 	closed     bool
-	ordered    map[ident.Actor]*line
-	lines      map[*line]struct{} // every line that is not empty
-	unsettled  map[messageID]int  // how many calls in those each message has
-	doubted    doubted
-	cautions   idleCautions
-	pending    int              // bytes in all lines
-	stalled    int              // of which, in stalled lines
-	lent       int              // of which, in calls that their callers hold anyway; see [Client.noteStuck]
-	held       list.List        // the calls whose callers wait in [Client.holdCaller], oldest first
-	blocked    int              // lines that are; see doubt.go
+	backlog    *backlog
 	delivering int              // goroutines that are calling done functions
-	room       chan struct{}    // if not nil, closed when one of those counts changes
 	broken     []*shard         // those with an open breaker that something waits for
 	stirred    []*sender        // those that may have something to send
 	nodes      map[string]*node // by URL
@@ -117,21 +95,19 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("client: Config.MaxPendingBytes and Config.AttemptTimeout must not be negative")
 	}
 	c := &Client{
-		transport:      config.Transport,
-		maxPending:     cmp.Or(config.MaxPendingBytes, 64<<20),
-		attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
-		jitter:         rand.Int64N,
-		name:           strconv.FormatUint(rand.Uint64(), 36),
-		lateReads:      make(chan struct{}, maxLateReads),
-		ordered:        map[ident.Actor]*line{},
-		lines:          map[*line]struct{}{},
-		unsettled:      map[messageID]int{},
-		cautions:       idleCautions{},
-		routing:        newRouting(),
-		nodes:          map[string]*node{},
+		requester: requester{
+			transport:      config.Transport,
+			attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
+			name:           strconv.FormatUint(rand.Uint64(), 36),
+		},
+		jitter:    rand.Int64N,
+		lateReads: make(chan struct{}, maxLateReads),
+		routing:   newRouting(),
+		nodes:     map[string]*node{},
 	}
+	c.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
-	c.credentials.Store(&credentials)
+	c.requester.credentials.Store(&credentials)
 	if config.Rand != nil {
 		c.jitter = config.Rand.Int64N
 	}
@@ -149,15 +125,15 @@ func New(config Config) (*Client, error) {
 		}
 		seed := c.node(url)
 		if !seed.seed {
-			c.identity.seeds++
+			c.requester.identity.seeds++
 		}
 		seed.up, seed.seed = true, true
 		c.seeds = append(c.seeds, seed)
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	if c.transport == nil {
-		c.ownTransport, c.unshared = c.newTransports(config)
-		c.transport = c.ownTransport
+	if c.requester.ctx = c.ctx; config.Transport == nil {
+		c.requester.ownTransport, c.requester.unshared = c.requester.newTransports(config)
+		c.requester.transport = c.requester.ownTransport
 	}
 	return c, nil
 }
@@ -176,7 +152,7 @@ func Trusting(caFile string) (*tls.Config, error) {
 // SetToken replaces the token for all later requests. Unlike a new Client, it
 // keeps the order of the messages under way.
 func (c *Client) SetToken(token string) {
-	c.credentials.Store(&api.Credentials{TLS: c.credentials.Load().TLS, Token: token})
+	c.requester.credentials.Store(&api.Credentials{TLS: c.requester.credentials.Load().TLS, Token: token})
 }
 
 // Flush waits until no message is unanswered, and every done has returned. It does not
@@ -184,8 +160,8 @@ func (c *Client) SetToken(token string) {
 func (c *Client) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.lines) > c.blocked || c.delivering > 0 {
-		if err := c.awaitRoom(ctx); err != nil {
+	for c.backlog.moving() || c.delivering > 0 {
+		if err := c.backlog.room.await(ctx); err != nil {
 			return err
 		}
 	}
@@ -198,42 +174,14 @@ func (c *Client) Close() {
 	var results results
 	c.mu.Lock()
 	c.closed = true
-	for l := range c.lines {
-		for l.tail != nil {
-			c.settle(l.tail, Ack{}, l.tail.failure(ErrClosed), &results)
-		}
-	}
+	c.backlog.close(&results)
 	c.unlockAndDeliver(results)
 
 	c.stop()
 	c.workers.Wait()
 	_ = c.Flush(context.Background()) // a context that has just ended may be answering its caller
-	if c.ownTransport != nil {
-		c.ownTransport.CloseIdleConnections()
-	}
-}
-
-// awaitRoom releases c.mu until c.room is next closed.
-func (c *Client) awaitRoom(ctx context.Context) error {
-	if c.room == nil {
-		c.room = make(chan struct{})
-	}
-	room := c.room
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	select {
-	case <-room:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (c *Client) signalRoom() {
-	c.releaseHeld()
-	if c.room != nil {
-		close(c.room)
-		c.room = nil
+	if c.requester.ownTransport != nil {
+		c.requester.ownTransport.CloseIdleConnections()
 	}
 }
 

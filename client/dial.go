@@ -33,10 +33,10 @@ type dialer struct {
 
 // newTransports returns one that keeps connections, and one that opens a connection for each request. That is only for
 // retries, of which few are under way, so its handshakes need not take turns.
-func (c *Client) newTransports(config Config) (shared, unshared *http.Transport) {
-	d := &dialer{life: c.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: c.mostPatience(), far: c.attemptTimeout}
+func (q *requester) newTransports(config Config) (shared, unshared *http.Transport) {
+	d := &dialer{life: q.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: q.mostPatience(), far: q.attemptTimeout}
 	if d.dial == nil {
-		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, c.attemptTimeout}.connect
+		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, q.attemptTimeout}.connect
 	}
 	if d.tls == nil {
 		d.tls = new(tls.Config)

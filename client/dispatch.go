@@ -28,7 +28,7 @@ func (c *Client) queue(l *line) {
 	l.queued, l.shard = true, sh
 	switch {
 	case sh.breaker.open:
-		c.setStalled(l, true)
+		c.backlog.room.setStalled(l, true)
 		sh.lines = append(sh.lines, l)
 		c.pollLater(sh)
 		return
@@ -83,7 +83,7 @@ func (c *Client) start(s *sender, b *batch) {
 	s.direct = s.direct || n.sender == s
 	unreached := !s.direct && s != c.routing.hostless
 	relays := n.seed && len(c.routing.nodes) > 0 && (unreached || !slices.Contains(c.routing.nodes, n) || c.routing.mostlyLost())
-	s.balanced = relays || n.keepsNone() || c.ownTransport == nil // the caller's may keep no connections
+	s.balanced = relays || n.keepsNone() || c.requester.ownTransport == nil // the caller's may keep no connections
 	var l lane
 	if s.balanced {
 		l = lane{s, b.retry}
@@ -99,7 +99,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
 		connecting = new(atomic.Int32)
 	}
-	outcomes, waited := c.post(n, b.calls, connecting, handshake)
+	outcomes, waited := c.requester.post(n, b.calls, connecting, handshake)
 	took := time.Since(left)
 
 	out := make(results, 0, len(b.calls))
@@ -144,7 +144,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	}
 	if f.worked && len(failed) == 0 && !b.retry {
 		n.latency.note(took - waited)
-		c.queued.note(waited)
+		c.requester.queued.note(waited)
 	}
 	f.failed = len(failed)
 	s.done(b, f, now)

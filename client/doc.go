@@ -67,7 +67,8 @@
 //
 // # How it works
 //
-// A message joins its actor's line (line.go), which keeps the order and backs off
+// Once there is room (room.go), a message joins its actor's line in the backlog
+// (backlog.go, line.go), which keeps the order and backs off
 // after a failure (backoff.go). A line with something to send waits in its shard
 // (shard.go), and the shards of one host take turns at its sender (sender.go). That
 // makes batches, as far as the host's window allows. Every answer says how long it
@@ -77,5 +78,5 @@
 //
 // Routes and the nodes' health (routes.go, node.go) choose the node by which a batch
 // goes (dispatch.go). They may be wrong at no cost but time, since every node answers
-// for every actor.
+// for every actor. The requester makes each attempt (requester.go).
 package client

@@ -26,7 +26,7 @@ import (
 // A call that repeats the id takes over its age (doubtstarts.go), and so gets the same answer.
 
 // reject handles an answer that ends a call without taking the actor's turn.
-func (c *Client) reject(k *call, rejection *api.Error, out *results) {
+func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 	l := k.line
 	l.caution.noteRejection()
 	if rejection.Code == api.CodeExpired {
@@ -39,9 +39,9 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	switch {
 	case k.droppable():
 		l.failures = 0
-		c.settle(k, Ack{}, nil, out)
+		b.settle(k, Ack{}, nil, out)
 	case k == l.head:
-		c.block(l, rejection, out)
+		b.block(l, rejection, out)
 	default: // it is tried again when those ahead of it are settled
 		l.cursor = l.head
 		l.failures = max(l.failures, 1)
@@ -52,7 +52,7 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 // a commit. So a stuck actor's message asks only once its room is needed, and no caller waits for it.
 func (c *Client) wantsSettled(k *call) bool {
 	if last, _ := k.lastErr.(*api.Error); last != nil && last.ActorOnly && k.handlerFailures == 0 {
-		return k.uncertain && k.done == nil && c.stalled > c.maxPending
+		return k.uncertain && k.done == nil && c.backlog.room.stalled > c.backlog.room.limit
 	}
 	return k.uncertain
 }
@@ -97,7 +97,7 @@ func doubtAges(calls []*call) string {
 }
 
 // block stops a line whose head is in doubt and rejected, and answers the calls behind that.
-func (c *Client) block(l *line, rejection *api.Error, out *results) {
+func (b *backlog) block(l *line, rejection *api.Error, out *results) {
 	var blocked error = &BlockedError{ID: l.head.ID, Rejection: rejection}
 	for k := l.tail; k != l.head; {
 		prev, cause := k.prev, blocked
@@ -105,23 +105,23 @@ func (c *Client) block(l *line, rejection *api.Error, out *results) {
 			cause = rejection // it would have got the same
 		}
 		if k.answer(Ack{}, k.failure(cause), out); k.droppable() {
-			c.settle(k, Ack{}, nil, out)
+			b.settle(k, Ack{}, nil, out)
 		}
 		k = prev
 	}
 	l.cursor, l.failures = l.head, 1
-	c.setStalled(l, true)
-	c.setBlocked(l, true)
+	b.room.setStalled(l, true)
+	b.setBlocked(l, true)
 }
 
-func (c *Client) setBlocked(l *line, blocked bool) {
+func (b *backlog) setBlocked(l *line, blocked bool) {
 	if l.blocked == blocked {
 		return
 	}
 	if l.blocked = blocked; blocked {
-		c.blocked++
+		b.blocked++
 	} else {
-		c.blocked--
+		b.blocked--
 	}
 }
 
@@ -136,10 +136,10 @@ func (c *Client) setBlocked(l *line, blocked bool) {
 func (c *Client) Forget(actorType, key, id string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if message := (messageID{actorType, key, id}); c.doubted.starts.of(message).expired {
-		c.doubted.starts.end(message)
+	if message := (messageID{actorType, key, id}); c.backlog.doubted.starts.of(message).expired {
+		c.backlog.doubted.starts.end(message)
 	}
-	l := c.ordered[ident.Actor{Type: actorType, Key: key}]
+	l := c.backlog.ordered[ident.Actor{Type: actorType, Key: key}]
 	if l == nil {
 		return
 	}
@@ -147,11 +147,11 @@ func (c *Client) Forget(actorType, key, id string) {
 		prev := k.prev
 		if k.ID == id && k.done == nil {
 			if k.forgotten = true; k.droppable() {
-				c.settle(k, Ack{}, nil, nil) // which has nobody to answer
+				c.backlog.settle(k, Ack{}, nil, nil) // which has nobody to answer
 			}
 		}
 		k = prev
 	}
 	c.wake(l)
-	c.signalRoom()
+	c.backlog.room.signal()
 }

@@ -25,7 +25,7 @@ const (
 	// Each attempt that is cut off halves that speed for its messages, so many times at most. A
 	// link may be narrow, and is shared. How far a request has come is hidden by buffers on the way.
 	maxCutOffs = 10
-	// longUpload is the most that this gives an attempt at a node that may be silent; see [Client.hail].
+	// longUpload is the most that this gives an attempt at a node that may be silent; see [requester.hail].
 	longUpload    = 5 * time.Second
 	maxRetryAfter = 60 // seconds
 )
@@ -61,15 +61,15 @@ func adviceOf(h http.Header) advice {
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, header http.Header, decode func([]byte) error) (advice, error) {
+func (q *requester) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, header http.Header, decode func([]byte) error) (advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	patience := c.patience(n)
+	patience := q.patience(n)
 	over := ctx.Done()
 	watchdog := time.AfterFunc(patience+upload, func() {
 		// While nodes say that their queues are long, this one is more likely starved than gone.
 		select {
-		case <-time.After(c.patienceFor(&c.queued) - patience):
+		case <-time.After(q.patienceFor(&q.queued) - patience):
 			cancel(errSilent)
 		case <-over:
 		}
@@ -90,13 +90,13 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 		return advice{}, err
 	}
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
-	c.credentials.Load().Authorize(req)
+	q.credentials.Load().Authorize(req)
 	maps.Copy(req.Header, header)
 	if header.Get(api.HeaderID) != "" {
 		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
 		req.GetBody = nil
 	}
-	resp, err := c.roundTrip(n, req)
+	resp, err := q.roundTrip(n, req)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
 	} else if errors.As(err, new(lostError)) && kept.Load() && ctx.Err() == nil && uncertain(err) {
@@ -112,7 +112,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
 	if resp.StatusCode != http.StatusOK {
-		err = c.failureOf(n, resp, answer.Bytes())
+		err = q.failureOf(n, resp, answer.Bytes())
 	} else if err = decode(answer.Bytes()); err != nil {
 		err = fmt.Errorf("%s answered 200, and not as a Keelhaul node would: %w", n.url, err)
 	} else {
@@ -126,12 +126,12 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 }
 
 // roundTrip makes a request of the Client's own cluster, and of no other.
-func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
-	c.identity.name(req)
+func (q *requester) roundTrip(n *node, req *http.Request) (*http.Response, error) {
+	q.identity.name(req)
 	api.AskFresh(req)
-	transport := c.transport
+	transport := q.transport
 	if req.Context().Value(ownConnectionKey{}) != nil {
-		transport = c.unshared
+		transport = q.unshared
 	}
 	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), n.links.trace()), time.Now()
 	resp, err := transport.RoundTrip(req.WithContext(ctx))
@@ -145,7 +145,7 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 		resp.Body.Close()
 		return nil, fmt.Errorf("no answer from %s: %w", n.url, errCrossed)
 	}
-	if err := c.identity.check(n, resp); err != nil {
+	if err := q.identity.check(n, resp); err != nil {
 		resp.Body.Close()
 		return nil, err
 	}
@@ -175,12 +175,12 @@ func objects(err error) bool {
 }
 
 // failureOf interprets an answer that is not 200.
-func (c *Client) failureOf(n *node, resp *http.Response, answer []byte) error {
+func (q *requester) failureOf(n *node, resp *http.Response, answer []byte) error {
 	switch problem := api.DecodeError(answer); {
 	case problem == nil || !problem.Genuine(resp.StatusCode):
 		return proxyError{fmt.Errorf("%s answered %q, and not as a Keelhaul node would", n.url, resp.Status), resp.StatusCode}
 	case problem.Code == api.CodeWrongCluster:
-		return c.identity.turnedAway(n, problem)
+		return q.identity.turnedAway(n, problem)
 	default:
 		return problem
 	}
@@ -208,8 +208,8 @@ func (r watchedReader) Read(p []byte) (int, error) {
 }
 
 // getJSON makes one attempt to fetch a document.
-func (c *Client) getJSON(ctx context.Context, n *node, path string, header http.Header, document any, extra time.Duration) (retryAfter time.Duration, err error) {
-	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, extra, header, func(answer []byte) error {
+func (q *requester) getJSON(ctx context.Context, n *node, path string, header http.Header, document any, extra time.Duration) (retryAfter time.Duration, err error) {
+	advice, err := q.exchange(ctx, n, http.MethodGet, path, nil, extra, header, func(answer []byte) error {
 		reflect.ValueOf(document).Elem().SetZero() // of whatever an earlier attempt left there
 		return api.DecodeAnswer(answer, document)
 	})

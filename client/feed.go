@@ -89,7 +89,7 @@ func (c *Client) fetchFeed(request api.FeedRequest, page *FeedPage) attempt {
 			return 0, err
 		}
 		extra := feedWork + time.Duration(request.WaitMs)*time.Millisecond
-		advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, func(answer []byte) error {
+		advice, err := c.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, func(answer []byte) error {
 			return decodeFeedPage(answer, page)
 		})
 		return advice.retryAfter, err

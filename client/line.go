@@ -22,10 +22,12 @@ const (
 // call is one message, from when the Client takes it until its fate is settled.
 type call struct {
 	Message
+	hash    uint64           // of its messageID
+	number  uint64           // in the order in which the Client took them
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
 	patient bool             // its caller blocks, and holds the message
-	resume  chan struct{}    // not nil while [Client.holdCaller] holds its caller, who waits for it to be closed
+	resume  chan struct{}    // not nil while [room.hold] holds its caller, who waits for it to be closed
 	lent    *int             // the Client's, while it counts there
 	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
 
@@ -98,7 +100,7 @@ func (k *call) answer(ack Ack, err error, out *results) {
 	k.release() // before done is called, which may wait for its own Go to return
 }
 
-// release notes that the caller blocks no longer. It undoes [Client.holdCaller] and [Client.noteStuck].
+// release notes that the caller blocks no longer. It undoes [room.hold] and [room.noteStuck].
 func (k *call) release() {
 	k.patient = false
 	if k.resume != nil {
@@ -120,6 +122,8 @@ func (k *call) release() {
 type line struct {
 	actor      ident.Actor
 	slice      ident.Slice
+	place      int  // in backlog.lines
+	ordered    bool // it is its actor's, and not one message's
 	head, tail *call
 	cursor     *call // every call ahead of this one is in flight
 	inFlight   int
@@ -132,7 +136,7 @@ type line struct {
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call
-	stalled   bool // its bytes count in Client.stalled
+	stalled   bool // its bytes count in room.stalled
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
 	caution caution
@@ -212,81 +216,6 @@ func (l *line) remove(k *call) {
 	k.line, k.prev, k.next = nil, nil, nil
 }
 
-// enqueue adds a call to its line, and sends it if it can.
-func (c *Client) enqueue(k *call, to ident.Actor, slice ident.Slice) {
-	l := c.ordered[to]
-	if l == nil || k.Ordering == AnyOrder {
-		l = &line{actor: to, slice: slice}
-		c.lines[l] = struct{}{}
-		if k.Ordering != AnyOrder {
-			c.ordered[to] = l
-			c.cautions.restore(l)
-		}
-	}
-	l.push(k)
-	c.unsettled[k.messageID()]++
-	c.setBlocked(l, false)
-	c.account(l, k.size())
-	c.wake(l)
-}
-
-// account notes that a line has grown or shrunk.
-func (c *Client) account(l *line, bytes int) {
-	l.bytes += bytes
-	c.pending += bytes
-	if l.stalled {
-		c.stalled += bytes
-	}
-}
-
-// noteStuck keeps a stuck actor's message from taking others' room while its caller blocks. That caller would hold it just the
-// same if it were kept out, so to refuse others saves no memory. Once the caller leaves it counts again, and can be dropped (doubt.go).
-func (c *Client) noteStuck(k *call) {
-	if k.patient && k.lent == nil {
-		k.lent = &c.lent
-		c.lent += k.size()
-	}
-}
-
-// setStalled moves a line between the two budgets.
-func (c *Client) setStalled(l *line, stalled bool) {
-	if l.stalled == stalled {
-		return
-	}
-	if l.stalled = stalled; stalled {
-		c.stalled += l.bytes
-	} else {
-		c.stalled -= l.bytes
-	}
-	c.signalRoom()
-}
-
-// settle answers a call and takes it out of its line.
-func (c *Client) settle(k *call, ack Ack, err error, out *results) {
-	k.answer(ack, err, out)
-	if k.unwatch != nil {
-		k.unwatch()
-	}
-	l := k.line
-	if k == l.head {
-		c.setBlocked(l, false)
-	}
-	l.remove(k)
-	if id := k.messageID(); c.unsettled[id] > 1 {
-		c.unsettled[id]--
-	} else if !c.closed || !k.inDoubt() { // a repeat after Close is still told of the doubt
-		delete(c.unsettled, id)
-	}
-	c.account(l, -k.size())
-	if l.head == nil {
-		delete(c.lines, l)
-		if c.ordered[l.actor] == l {
-			delete(c.ordered, l.actor)
-			c.cautions.keep(l)
-		}
-	}
-}
-
 // abandon answers a caller whose context has ended. The call itself stays in
 // line for as long as it could still land out of order.
 func (c *Client) abandon(k *call, cause error) {
@@ -294,7 +223,7 @@ func (c *Client) abandon(k *call, cause error) {
 	c.mu.Lock()
 	if l := k.line; l != nil {
 		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
-			c.settle(k, Ack{}, nil, &out)
+			c.backlog.settle(k, Ack{}, nil, &out)
 			c.wake(l)
 		}
 	}
@@ -340,11 +269,11 @@ func (c *Client) land(k *call, o outcome, out *results) {
 			k.endDoubt()
 		}
 		l.failures = 0
-		l.caution.noteTurn(k, o.trip, c.attemptTimeout)
-		c.setStalled(l, false)
-		c.settle(k, o.ack, o.err, out)
+		l.caution.noteTurn(k, o.trip, c.requester.attemptTimeout)
+		c.backlog.room.setStalled(l, false)
+		c.backlog.settle(k, o.ack, o.err, out)
 	case problem != nil && !again && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
-		c.reject(k, problem, out)
+		c.backlog.reject(k, problem, out)
 	default:
 		if o.uncertain {
 			k.beginDoubt()
@@ -352,11 +281,11 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head
 		if k.droppable() {
-			c.settle(k, Ack{}, nil, out)
+			c.backlog.settle(k, Ack{}, nil, out)
 		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
-			c.noteStuck(k)
+			c.backlog.room.noteStuck(k)
 		} else if objects(o.err) {
 			k.company = (o.company + 1) / 2
 			if k.bare = k.company == 1; o.company == 1 {
@@ -369,7 +298,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 			c.rest(l, o.retryAfter)
 		}
 		if o.uncertain || problem == nil || problem.ActorOnly {
-			c.setStalled(l, true)
+			c.backlog.room.setStalled(l, true)
 		}
 	}
 }

@@ -93,16 +93,6 @@ func (c *Client) pick(sh *shard, failures int) *node {
 	return c.anyNode()
 }
 
-// patience is how long a node has for a request. It grows for a node that is far, or slow
-// to commit, but not for one that is busy: the window keeps that one's answers in time.
-func (c *Client) patience(n *node) time.Duration { return c.patienceFor(&n.latency) }
-
-func (c *Client) patienceFor(d *delay) time.Duration {
-	return min(max(4*d.get(), c.attemptTimeout), c.mostPatience())
-}
-
-func (c *Client) mostPatience() time.Duration { return 3 * c.attemptTimeout }
-
 // delay is a smoothed time. It follows a rise at once, since the next request may be too late to report it.
 type delay struct{ ns atomic.Int64 }
 
@@ -133,7 +123,7 @@ func (c *Client) anyNode() *node {
 func (c *Client) usable(n *node) bool {
 	if !n.up && !n.probing && !time.Now().Before(n.nextProbe) {
 		n.probing = true
-		cluster := c.identity.id()
+		cluster := c.requester.identity.id()
 		c.workers.Go(func() { c.probe(n, cluster) })
 	}
 	return n.up
@@ -142,7 +132,7 @@ func (c *Client) usable(n *node) bool {
 // probe finds out whether a node takes sends for the given cluster, or for any
 // if that is empty.
 func (c *Client) probe(n *node, cluster string) {
-	standing, err := c.standing(n)
+	standing, err := c.requester.standing(n)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.probing = false
@@ -154,11 +144,6 @@ func (c *Client) probe(n *node, cluster string) {
 	n.failures++
 	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
 	n.nextProbe = time.Now().Add(gap + time.Duration(c.jitter(int64(gap/2))))
-}
-
-func (c *Client) standing(n *node) (standing api.Standing, err error) {
-	_, err = c.getJSON(c.ctx, n, "/v1/cluster?brief=true", nil, &standing, 0)
-	return standing, err
 }
 
 // blame takes in an error that came of asking n. It reports whether the error

@@ -118,8 +118,8 @@ func (c *Client) fetch(path string, header http.Header, document any) attempt {
 			}
 		}
 		began := time.Now()
-		retryAfter, err := c.getJSON(ctx, n, path, header, document, time.Duration(min(max(timedOut-1, 0), maxExtraAttempts))*c.attemptTimeout)
-		if api.HasCode(err, api.CodeUnavailable) && time.Since(began) >= c.attemptTimeout/2 {
+		retryAfter, err := c.requester.getJSON(ctx, n, path, header, document, time.Duration(min(max(timedOut-1, 0), maxExtraAttempts))*c.requester.attemptTimeout)
+		if api.HasCode(err, api.CodeUnavailable) && time.Since(began) >= c.requester.attemptTimeout/2 {
 			timedOut++
 		}
 		return retryAfter, err
@@ -145,9 +145,9 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		c.mu.Unlock()
 
 		left := time.Now()
-		credentials := c.credentials.Load()
+		credentials := c.requester.credentials.Load()
 		retryAfter, err := try(ctx, n, late)
-		if (api.HasCode(err, api.CodeUnauthenticated) || api.HasCode(err, api.CodeForbidden)) && c.credentials.Load().Token != credentials.Token {
+		if (api.HasCode(err, api.CodeUnauthenticated) || api.HasCode(err, api.CodeForbidden)) && c.requester.credentials.Load().Token != credentials.Token {
 			failures-- // the verdict is on a token that has been replaced since, as a watch's may long have been
 			continue
 		}

@@ -78,10 +78,10 @@ func (c *Client) refreshRoutes() {
 
 func (c *Client) fetchRoutes(from *node) {
 	var table api.Routes
-	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
-	if err == nil && c.identity.id() == "" { // a proxy may have dropped the header
+	_, err := c.requester.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
+	if err == nil && c.requester.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
-		if standing, err = c.standing(from); err == nil && !c.identity.heard(standing.ID) {
+		if standing, err = c.requester.standing(from); err == nil && !c.requester.identity.heard(standing.ID) {
 			err = fmt.Errorf("%s is in another cluster", from.url)
 		}
 	}
@@ -93,7 +93,7 @@ func (c *Client) fetchRoutes(from *node) {
 		c.blame(from, err)
 		return
 	}
-	if c.frames.Store(table.Frames == api.FrameType); len(table.Shards) > 0 {
+	if c.requester.frames.Store(table.Frames == api.FrameType); len(table.Shards) > 0 {
 		c.adopt(table)
 	}
 }
@@ -103,7 +103,7 @@ func (c *Client) adopt(table api.Routes) {
 	named := make(map[string]*node, len(table.URLs))
 	nodes := make([]*node, 0, len(table.URLs))
 	for _, name := range slices.Sorted(maps.Keys(table.URLs)) {
-		if url, err := c.credentials.Load().BaseURL(table.URLs[name]); err == nil {
+		if url, err := c.requester.credentials.Load().BaseURL(table.URLs[name]); err == nil {
 			named[name] = c.node(url)
 			nodes = append(nodes, named[name])
 		}

@@ -89,24 +89,23 @@ func (c *Client) Go(ctx context.Context, m Message, done func(Ack, error)) error
 // submit puts m at the end of its line. A patient caller would rather wait than
 // get ErrBacklog.
 func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(Ack, error)) error {
-	doubted := &c.doubted
+	doubted := &c.backlog.doubted
 	if m.ID == "" {
 		m.ID, m.Ordering, doubted = rand.Text(), max(m.Ordering, InOrderNew), nil
 	}
 	if err := m.check(); err != nil {
 		return err
 	}
-	k := &call{Message: m, done: done, patient: patient, doubted: doubted}
+	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubted: doubted}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
-	slice := to.Slice()
+	slice, began := to.Slice(), time.Now()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	k.repeat = c.unsettled[m.messageID()] > 0
+	k.repeat = c.backlog.repeats(k)
 	k.shareDoubt()
-	began := time.Now()
 	err := c.admit(ctx, to, slice, patient)
-	k.repeat = k.repeat || c.unsettled[m.messageID()] > 0 // another may have been taken while this waited
+	k.repeat = k.repeat || c.backlog.repeats(k) // another may have been taken while this waited
 	if k.repeat {
 		k.doubtSince = earlier(k.doubtSince, began) // the other may be applied at any time from then on
 	}
@@ -116,51 +115,14 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if k.Ordering == InOrderNew && doubted != nil && (k.repeat || doubted.mayHave(m.messageID())) {
 		k.Ordering = InOrder
 	}
-	c.enqueue(k, to, slice)
+	c.wake(c.backlog.add(k, to, slice))
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
 	}
 	if !patient {
-		c.holdCaller(k)
+		c.backlog.room.hold(k)
 	}
 	return nil
-}
-
-// holdCaller blocks a caller of [Client.Go] for as long as its message could take the last of the room and be stuck there. Only
-// an attempt can tell. Meanwhile the caller holds the message as one of [Client.Send] does, so the others' can be tried too.
-func (c *Client) holdCaller(k *call) {
-	if !c.needsLastRoom(k) {
-		return
-	}
-	// Thousands may be held, so each has its own channel: c.room would wake them all at every answer.
-	resume := make(chan struct{})
-	k.patient, k.resume = true, resume
-	place := c.held.PushBack(k)
-	c.mu.Unlock()
-	<-resume // the end of the caller's context answers the call, and so does Close
-	c.mu.Lock()
-	c.held.Remove(place)
-}
-
-// releaseHeld lets the callers of [Client.holdCaller] go, in their order, while there is room to keep their messages.
-func (c *Client) releaseHeld() {
-	for place := c.held.Front(); place != nil; place = c.held.Front() {
-		k := place.Value.(*call)
-		if k.done != nil && c.needsLastRoom(k) {
-			return
-		}
-		c.held.Remove(place)
-		k.release()
-	}
-}
-
-// needsLastRoom reports whether to keep k would leave under an eighth of MaxPendingBytes, where much is stuck.
-func (c *Client) needsLastRoom(k *call) bool {
-	kept := c.pending - c.lent
-	if k.lent != nil {
-		kept += k.size()
-	}
-	return c.stalled >= c.maxPending && kept > 3*c.maxPending-c.maxPending/8
 }
 
 // admit waits until there is room for one more message to an actor.
@@ -169,24 +131,21 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		return err
 	}
 	for !c.closed {
-		if c.pending < c.maxPending {
+		if c.backlog.room.plenty() {
 			return nil
 		}
-		l := c.ordered[to]
+		l := c.backlog.ordered[to]
 		if l != nil && l.blocked {
 			return nil // nothing but a new message can free the room that it holds
 		}
-		used, stalled := c.pending-c.stalled, false
-		if (l != nil && l.stalled) || c.routing.find(slice).failing() {
-			used, stalled = c.stalled, true
-		}
-		if used < c.maxPending && c.pending-c.lent < 3*c.maxPending {
+		stalled := l != nil && l.stalled || c.routing.find(slice).failing()
+		if c.backlog.room.has(stalled) {
 			return nil
 		}
 		if stalled && !patient {
 			return ErrBacklog
 		}
-		if err := c.awaitRoom(ctx); err != nil {
+		if err := c.backlog.room.await(ctx); err != nil {
 			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
 		}
 	}
@@ -237,6 +196,6 @@ func (c *Client) unlockAndDeliver(rs results) {
 	}
 	c.mu.Lock()
 	c.delivering--
-	c.signalRoom()
+	c.backlog.room.signal()
 	c.mu.Unlock()
 }

@@ -61,7 +61,7 @@ func (c *Client) failed(sh *shard, left time.Time) {
 	sh.detour = detour{}
 	c.assign(sh)
 	for _, l := range sh.lines {
-		c.setStalled(l, true)
+		c.backlog.room.setStalled(l, true)
 	}
 	c.pollLater(sh)
 }
@@ -95,7 +95,7 @@ func (c *Client) pollBreakers() {
 	now, waiting := time.Now(), len(c.broken)
 	c.broken = slices.DeleteFunc(c.broken, func(sh *shard) bool {
 		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
-			c.signalRoom() // see failing
+			c.backlog.room.signal() // see failing
 			return true
 		}
 		if sh.stranded {

@@ -95,7 +95,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	base := n.url
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	patience := watchBeat + w.attemptTimeout
+	patience := watchBeat + w.requester.attemptTimeout
 	watchdog := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
@@ -104,7 +104,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 		return 0, err
 	}
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(watchBeat.Milliseconds(), 10))
-	w.credentials.Load().Authorize(req)
+	w.requester.credentials.Load().Authorize(req)
 	if w.next > 0 {
 		req.Header.Set(api.HeaderLastEvent, strconv.FormatUint(w.next-1, 10))
 		req.Header.Set(api.HeaderRecoveries, fmt.Sprint(w.recoveries))
@@ -112,14 +112,14 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	if w.token != "" {
 		req.Header.Set(api.HeaderLastToken, w.token)
 	}
-	resp, err := w.roundTrip(n, req)
+	resp, err := w.requester.roundTrip(n, req)
 	if err != nil {
 		return 0, err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		answer, _ := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodyBytes)) // half of one does not decode
-		return adviceOf(resp.Header).retryAfter, w.failureOf(n, resp, answer)
+		return adviceOf(resp.Header).retryAfter, w.requester.failureOf(n, resp, answer)
 	}
 
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))

@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a client's patience in an overloaded cluster",
 		file: "client",
-		find: "c.queued.note(waited)", put: "if !BROKEN { c.queued.note(waited) }",
+		find: "c.requester.queued.note(waited)", put: "if !BROKEN { c.requester.queued.note(waited) }",
 		test:   "TestAnswerThatCongestionMakesLateIsStillAwaited",
 		unseen: clientManners,
 	},

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// requester makes single attempts at single nodes. It chooses no node, repeats nothing, and needs no lock.
+type requester struct {
+	ctx            context.Context // the Client's
+	transport      http.RoundTripper
+	ownTransport   *http.Transport // nil if the caller brought one
+	unshared       *http.Transport // ownTransport, with a connection for each request
+	credentials    atomic.Pointer[api.Credentials]
+	identity       identity
+	attemptTimeout time.Duration
+	queued         delay  // in nodes' queues, by their answers
+	name           string // and requests: see [api.Attempt]
+	requests       atomic.Uint64
+	frames         atomic.Bool // the cluster takes batches in binary, by its routes
+}
+
+// patience is how long a node has for a request. It grows for a node that is far, or slow
+// to commit, but not for one that is busy: the window keeps that one's answers in time.
+func (q *requester) patience(n *node) time.Duration { return q.patienceFor(&n.latency) }
+
+func (q *requester) patienceFor(d *delay) time.Duration {
+	return min(max(4*d.get(), q.attemptTimeout), q.mostPatience())
+}
+
+func (q *requester) mostPatience() time.Duration { return 3 * q.attemptTimeout }
+
+func (q *requester) standing(n *node) (standing api.Standing, err error) {
+	_, err = q.getJSON(q.ctx, n, "/v1/cluster?brief=true", nil, &standing, 0)
+	return standing, err
+}

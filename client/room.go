@@ -1,0 +1,122 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"sync"
+)
+
+// room bounds the memory of unanswered messages, and has callers wait for it. See [Config.MaxPendingBytes].
+type room struct {
+	lock    *sync.Mutex // the Client's, which guards it
+	limit   int
+	pending int           // bytes in all lines
+	stalled int           // of which, in stalled lines
+	lent    int           // of which, in calls that their callers hold anyway; see [room.noteStuck]
+	held    list.List     // the calls whose callers wait in [room.hold], oldest first
+	changed chan struct{} // if not nil, closed when one of those counts changes
+}
+
+// plenty reports whether there is room for any message.
+func (r *room) plenty() bool { return r.pending < r.limit }
+
+// has reports whether there is room for a message that would be stalled, or for one that would not.
+func (r *room) has(stalled bool) bool {
+	used := r.pending - r.stalled
+	if stalled {
+		used = r.stalled
+	}
+	return used < r.limit && r.pending-r.lent < 3*r.limit
+}
+
+// account notes that a line has grown or shrunk.
+func (r *room) account(l *line, bytes int) {
+	l.bytes += bytes
+	r.pending += bytes
+	if l.stalled {
+		r.stalled += bytes
+	}
+}
+
+// noteStuck keeps a stuck actor's message from taking others' room while its caller blocks. That caller would hold it just the
+// same if it were kept out, so to refuse others saves no memory. Once the caller leaves it counts again, and can be dropped (doubt.go).
+func (r *room) noteStuck(k *call) {
+	if k.patient && k.lent == nil {
+		k.lent = &r.lent
+		r.lent += k.size()
+	}
+}
+
+// setStalled moves a line between the two budgets.
+func (r *room) setStalled(l *line, stalled bool) {
+	if l.stalled == stalled {
+		return
+	}
+	if l.stalled = stalled; stalled {
+		r.stalled += l.bytes
+	} else {
+		r.stalled -= l.bytes
+	}
+	r.signal()
+}
+
+// await releases r.lock until r.changed is next closed.
+func (r *room) await(ctx context.Context) error {
+	if r.changed == nil {
+		r.changed = make(chan struct{})
+	}
+	room := r.changed
+	r.lock.Unlock()
+	defer r.lock.Lock()
+	select {
+	case <-room:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *room) signal() {
+	r.releaseHeld()
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+}
+
+// hold blocks a caller of [Client.Go] for as long as its message could take the last of the room and be stuck there. Only
+// an attempt can tell. Meanwhile the caller holds the message as one of [Client.Send] does, so the others' can be tried too.
+func (r *room) hold(k *call) {
+	if !r.needsLast(k) {
+		return
+	}
+	// Thousands may be held, so each has its own channel: r.changed would wake them all at every answer.
+	resume := make(chan struct{})
+	k.patient, k.resume = true, resume
+	place := r.held.PushBack(k)
+	r.lock.Unlock()
+	<-resume // the end of the caller's context answers the call, and so does Close
+	r.lock.Lock()
+	r.held.Remove(place)
+}
+
+// releaseHeld lets the callers of [Client.hold] go, in their order, while there is room to keep their messages.
+func (r *room) releaseHeld() {
+	for place := r.held.Front(); place != nil; place = r.held.Front() {
+		k := place.Value.(*call)
+		if k.done != nil && r.needsLast(k) {
+			return
+		}
+		r.held.Remove(place)
+		k.release()
+	}
+}
+
+// needsLast reports whether to keep k would leave under an eighth of MaxPendingBytes, where much is stuck.
+func (r *room) needsLast(k *call) bool {
+	kept := r.pending - r.lent
+	if k.lent != nil {
+		kept += k.size()
+	}
+	return r.stalled >= r.limit && kept > 3*r.limit-r.limit/8
+}
