@@ -66,6 +66,7 @@ func BenchmarkGo(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer c.Close()
+	c.requester.frames.Store(true)
 	body := []byte(`{"cents":900,"note":"` + strings.Repeat("x", 100) + `"}`)
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {

@@ -129,8 +129,9 @@ type line struct {
 	inFlight   int
 	bytes      int
 
-	shard   *shard // for which it was last queued
-	counted *shard // among whose actors it counts, while something is in flight
+	shard   *shard   // for which it was last queued
+	arrears *arrears // which have it, or nil
+	counted *shard   // among whose actors it counts, while something is in flight
 
 	queued    bool // it waits for its shard's turn, or among the retries
 	resting   bool // it waits for a back-off to end
@@ -166,8 +167,8 @@ func (l *line) sendable() *call {
 }
 
 // launch marks a sendable call as in flight.
-func (l *line) launch(k *call) {
-	k.inFlight, k.after, k.left = true, "", time.Now()
+func (l *line) launch(k *call, now time.Time) {
+	k.inFlight, k.after, k.left = true, "", now
 	k.shareDoubt()
 	if k.prev != nil {
 		k.after = k.prev.ID

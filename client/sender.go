@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type sender struct {
 
 	shards  []*shard // those with lines to send, in turn
 	queued  int      // lines in those
+	arrears arrears  // some of those lines
 	retries []*line
 	hung    bool  // most of the latest batch of first attempts failed; see [sender.popLine]
 	slow    *line // which had the latest batch to itself, and took long over it; see [sender.done]
@@ -107,7 +109,7 @@ func (b *batch) add(l *line, limit int) {
 		} else if b.only != l {
 			b.only = nil
 		}
-		l.launch(k)
+		l.launch(k, b.left)
 		b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
 	}
 }
@@ -119,8 +121,15 @@ func (b *batch) gather() {
 		return
 	}
 	first := int(b.calls[0].line.slice)
-	place := func(k *call) int { return (int(k.line.slice) - first + ident.Slices) % ident.Slices }
-	slices.SortStableFunc(b.calls, func(x, y *call) int { return place(x) - place(y) })
+	places, calls := make([]uint32, len(b.calls)), make([]*call, len(b.calls))
+	for i, k := range b.calls {
+		places[i] = uint32((int(k.line.slice)-first+ident.Slices)%ident.Slices<<16 | i)
+	}
+	slices.Sort(places)
+	for i, place := range places {
+		calls[i] = b.calls[uint16(place)]
+	}
+	b.calls = calls
 }
 
 // push queues a line of a shard whose breaker is closed.
@@ -130,6 +139,12 @@ func (s *sender) push(sh *shard, l *line) {
 	}
 	sh.lines = append(sh.lines, l)
 	s.queued++
+	s.arrears.note(l)
+}
+
+// mayOvertake reports whether a line waits for nothing but its turn here.
+func (s *sender) mayOvertake(l *line) bool {
+	return l.queued && l.failures == 0 && l.shard.sender == s && !l.shard.breaker.open && l != s.slow && !s.hung
 }
 
 // resume gives turns to a shard whose lines have waited apart.
@@ -165,7 +180,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		}
 		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
-	var b batch
+	b := batch{left: now}
 	if s.retryRequests < maxRetryRequests {
 		s.takeRetries(&b, max(room, trialActors))
 	}
@@ -176,7 +191,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 	} else {
 		return nil, again
 	}
-	b.left, b.inFlight = now, s.window.Send(len(b.calls))
+	b.inFlight = s.window.Send(len(b.calls))
 	if earliest := now.Add(-burst); s.paced.Before(earliest) {
 		s.paced = earliest
 	}
@@ -253,8 +268,10 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 		sh := pop(&s.shards)
 		l := s.popLine(sh)
 		held := l == s.slow && l.inFlight > 0 // the answer queues it again
-		if !held {
-			b.add(l, min(len(b.calls)+share, limit))
+		if k := l.sendable(); !held && k != nil {
+			before := len(b.calls)
+			b.add(l, min(before+share, limit))
+			s.takeArrears(b, k.number, min(2*len(b.calls)-before, limit))
 		}
 		if l.queued = !held && l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
@@ -265,7 +282,21 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 			s.shards = append(s.shards, sh)
 		}
 	}
+	if s.queued == 0 {
+		s.arrears.before(math.MaxUint64, s) // which drops them all
+	}
 	b.gather()
+}
+
+// takeArrears adds calls that came before the one with that number, until the batch has so many.
+func (s *sender) takeArrears(b *batch, number uint64, limit int) {
+	for len(b.calls) < limit && !b.full() {
+		l := s.arrears.before(number, s)
+		if l == nil {
+			return
+		}
+		b.add(l, len(b.calls)+1)
+	}
 }
 
 // popLine takes a shard's next line or, while most first attempts fail, the newest that has not been tried.

@@ -47,7 +47,7 @@ func (r *run) accountKey(i int) string  { return r.prefix + strconv.Itoa(i) }
 func storedKey(i int) string            { return "stored-" + strconv.Itoa(i) }
 
 // nextEvent draws an event of the mix.
-func (r *run) nextEvent() *event {
+func (r *source) nextEvent() *event {
 	if r.ColdPercent > 0 && r.random.Float64()*100 < r.ColdPercent {
 		e := r.newEvent(cold, storedKey(r.random.IntN(r.Stored)), carrierEvent)
 		e.Ordering = client.AnyOrder
@@ -66,8 +66,8 @@ func (r *run) nextEvent() *event {
 	return r.newEvent(i, r.shipmentKey(i), name)
 }
 
-func (r *run) newEvent(shipment int, key, name string) *event {
-	r.serial++
+func (r *source) newEvent(shipment int, key, name string) *event {
+	r.serial = r.serials.Add(1)
 	e := &event{shipment: shipment, Message: client.Message{
 		Type: shipmentType, Key: key, Name: name,
 		ID: r.id(), Ordering: client.InOrderNew,
@@ -102,7 +102,7 @@ func (r *run) newEvent(shipment int, key, name string) *event {
 }
 
 // id is that of the latest event.
-func (r *run) id() string {
+func (r *source) id() string {
 	id := strconv.FormatInt(r.serial, 36)
 	if r.RandomIDs {
 		return strconv.FormatUint(r.random.Uint64(), 16) + "-" + r.prefix + id
@@ -111,7 +111,7 @@ func (r *run) id() string {
 }
 
 // noteBytes draws the size of a note.
-func (r *run) noteBytes() int {
+func (r *source) noteBytes() int {
 	if r.MaxNoteBytes == 0 {
 		return r.NoteBytes
 	}
@@ -128,7 +128,7 @@ func (w Workload) meanNoteBytes() int {
 
 // appendNote appends random letters. Notes that were all alike would compress to
 // nothing, and flatter the disk.
-func (r *run) appendNote(b []byte, n int) []byte {
+func (r *source) appendNote(b []byte, n int) []byte {
 	var bits uint64
 	for i := range n {
 		if i%16 == 0 {

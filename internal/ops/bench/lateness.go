@@ -34,7 +34,7 @@ func (r *run) sampleLateness(ctx context.Context) (feeToCharge, timers *Histogra
 	feeToCharge, timers = newHistogram(), newHistogram()
 	measured := func(ms int64) bool { return r.meter.measures(time.UnixMilli(ms)) }
 
-	accounts := r.random.Perm(len(r.ledger.accounts))
+	accounts := r.first.random.Perm(len(r.ledger.accounts))
 	accounts = accounts[:min(len(accounts), sampledAccounts)]
 	var shipments []int
 	for i := range r.ledger.shipments {

@@ -25,7 +25,7 @@ func (d *digest) UnmarshalJSON(manifest []byte) error {
 // appendManifest appends about StateBytes of random lines, spelled as Parcelwise will
 // give them back. They are records and not one long string, which would cost next to
 // nothing to decode.
-func (r *run) appendManifest(b []byte) []byte {
+func (r *source) appendManifest(b []byte) []byte {
 	end := len(b) + r.StateBytes
 	for separator := '['; len(b) < end; separator = ',' {
 		b = fmt.Appendf(b, `%c{"marks":"%016x","goods":%q,"pieces":%d,"grams":%d,"value_cents":%d}`, separator,

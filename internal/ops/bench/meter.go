@@ -18,7 +18,7 @@ type meter struct {
 	counts         Counts
 	latency, reads *Histogram
 	timeline       []Second
-	departures     *Histogram // needs no lock: only the goroutine that makes the load has it
+	departures     *Histogram
 	lately         *Histogram // since progress was last shown
 }
 
@@ -34,7 +34,10 @@ func (m *meter) measures(t time.Time) bool {
 // departed records that an event which was due at the given time has left.
 func (m *meter) departed(due time.Time) {
 	if m.measures(due) {
-		m.departures.record(time.Since(due))
+		late := time.Since(due)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.departures.record(late)
 	}
 }
 

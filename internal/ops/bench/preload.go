@@ -72,7 +72,7 @@ func (r *run) touch(ctx context.Context) error {
 		name = setManifest
 	}
 	return r.fill(ctx, "Touched", "shipments", r.picker.keys, func(i int) bool {
-		return r.send(r.newEvent(i, r.shipmentKey(i), name), func() {})
+		return r.send(r.first.newEvent(i, r.shipmentKey(i), name), func() {})
 	})
 }
 
@@ -90,7 +90,7 @@ func (r *run) age(ctx context.Context) error {
 	}
 	return r.fill(ctx, "Sent", "past events", r.PastEvents*len(round)/turnsOfFirst, func(n int) bool {
 		i := round[n%len(round)]
-		e := r.newEvent(i, r.shipmentKey(i), payment)
+		e := r.first.newEvent(i, r.shipmentKey(i), payment)
 		e.past = true
 		return r.send(e, func() {})
 	})

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -30,14 +29,15 @@ const (
 	readyTimeout = 15 * time.Second
 )
 
-// run is one part of a run. One goroutine makes the load; answers come back on
-// many, and meet it only in the window, the ledger and the meter.
+// run is one part of a run. Its sources make the load; answers come back on
+// many goroutines, and meet those only in the window, the ledger and the meter.
 type run struct {
 	Config
-	prefix string // of keys and ids
-	random *rand.Rand
-	serial int64
-	picker picker
+	prefix   string // of keys and ids
+	serials  atomic.Int64
+	first    *source         // also makes what comes before the load
+	ordering [256]sync.Mutex // by shipment: an event is sent in the order in which the ledger numbers it
+	picker   picker
 
 	cluster *client.Client
 	http    *http.Client
@@ -58,10 +58,10 @@ func open(ctx context.Context, config Config) (*run, error) {
 	r := &run{
 		Config: config,
 		prefix: config.Run + "-" + strconv.Itoa(config.Part) + "-",
-		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		window: newWindow(config.Window),
 		http:   &http.Client{Transport: config.transport},
 	}
+	r.first = r.newSource()
 	if config.transport == nil {
 		// Without a limit, a load that is short of time dials for every request, and drowns in its own handshakes.
 		perNode := config.Connections/len(config.URLs) + 1
@@ -210,36 +210,6 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 	return start, ctx.Err()
 }
 
-// generate issues the load from start until the measured time is over.
-func (r *run) generate(ctx context.Context, start time.Time) {
-	end := start.Add(r.Warmup + r.Duration)
-	if r.Rate == 0 {
-		for r.window.acquire(ctx, end) {
-			r.issue(ctx, time.Now(), end)
-		}
-		return
-	}
-	gap := float64(time.Second) / (float64(r.Rate) * r.picker.share)
-	events := int64(float64(end.Sub(start))/gap + 0.5)
-	for i := range events {
-		due := start.Add(time.Duration(float64(i) * gap))
-		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
-			r.sleep(min(wait, 100*time.Millisecond))
-		}
-		select {
-		case <-r.Enough:
-			return
-		default:
-		}
-		if !r.window.acquire(ctx, end.Add(catchUp)) {
-			r.meter.unsent(events - i)
-			return
-		}
-		r.meter.departed(due)
-		r.issue(ctx, due, end.Add(catchUp))
-	}
-}
-
 // flood issues the load at its rate, waits for nothing, and gives up at the end.
 func (r *run) flood(ctx context.Context, start time.Time) {
 	end := start.Add(r.Warmup + r.Duration)
@@ -263,42 +233,15 @@ func (r *run) flood(ctx context.Context, start time.Time) {
 			continue
 		}
 		r.meter.departed(due)
-		r.issue(ctx, due, due.Add(time.Duration(gap)))
-	}
-}
-
-// issue sends an event, for which the caller has a place in the window, and
-// whatever rides along with it.
-func (r *run) issue(ctx context.Context, due, deadline time.Time) {
-	answered := func() {
-		r.meter.event(due)
-		if r.Answered != nil {
-			r.Answered(due)
-		}
-	}
-	if r.Mix.onlyReads() {
-		r.read(r.picker.pick(r.random), answered)
-		return
-	}
-	e := r.nextEvent()
-	if r.EveryFee {
-		e.due = due
-	}
-	if !r.send(e, answered) {
-		r.meter.unsent(1)
-	}
-	if r.random.IntN(100) < r.Mix.Duplicate {
-		if first, ok := r.ledger.recall(r.random); ok && r.window.acquire(ctx, deadline) {
-			r.repeat(first)
-		}
-	}
-	if r.random.IntN(100) < r.Mix.Read && (r.Via != ViaClient || r.reads.Load() < maxReads) && r.window.acquire(ctx, deadline) {
-		r.read(r.picker.pick(r.random), func() { r.meter.read(due) })
+		r.first.issue(ctx, due, due.Add(time.Duration(gap)))
 	}
 }
 
 // send reports whether the driver took the event.
 func (r *run) send(e *event, acknowledged func()) bool {
+	order := &r.ordering[uint8(e.shipment)]
+	order.Lock()
+	defer order.Unlock()
 	least := r.ledger.sending(e)
 	took := r.offer(e.Message, func(ack client.Ack) {
 		acknowledged()
