@@ -52,7 +52,7 @@ func (c *Client) query(ctx context.Context, actorType, index string, where Where
 	query.Set(name, value)
 	path := "/v1/indexes/" + url.PathEscape(actorType) + "/" + url.PathEscape(index) + "?" + query.Encode()
 	return c.persist(ctx, rand.N[ident.Slice](ident.Slices), "querying "+actorType+"/"+index, func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
-		return c.getJSON(ctx, n, path, nil, answer, queryWork)
+		return c.requester.getJSON(ctx, n, path, nil, answer, queryWork)
 	})
 }
 
