@@ -122,6 +122,12 @@ func digitsOf(f float64, size int) string {
 }
 
 func (d *decoder) text() string {
+	if at := d.at + 1; at <= len(d.s) && !d.absent { // most are short, and come after another
+		if n := int(d.s[at-1]); n < 0x80 && n > 0 && at+n <= len(d.s) {
+			d.at = at + n
+			return d.s[at : at+n]
+		}
+	}
 	n := d.uvarint()
 	if n == 0 {
 		return ""
@@ -150,7 +156,7 @@ type bitmap []byte
 
 func (d *decoder) bitmap(w *node) bitmap { return d.take(uint64(bitmapSize(w))) }
 
-func (b bitmap) has(i int) bool { return b != nil && b[i/8]&(1<<(i%8)) != 0 }
+func (b bitmap) has(i int) bool { return b != nil && b[i>>3]&(1<<(i&7)) != 0 }
 
 // skip passes over a value, and reports whether it is zero or empty.
 func (d *decoder) skip(w *node) (blank bool) {

@@ -191,6 +191,8 @@ type step struct {
 	offset uintptr
 	// always says that it must run even if the field was left out, since that may not give the reader's zero.
 	always bool
+	// same is set if both sides have a text, or an int64. Those are too common to pay for a call of read.
+	same kind
 }
 
 func (x *resolver) fields(w, r *node, path string) op {
@@ -222,12 +224,20 @@ func (x *resolver) fields(w, r *node, path string) op {
 	return func(d *decoder, p unsafe.Pointer) {
 		present, absent := d.bitmap(w), d.absent
 		for i := range steps {
-			if s := &steps[i]; present.has(i) {
-				s.read(d, unsafe.Add(p, s.offset))
-			} else if s.always {
-				d.absent = true
-				s.read(d, unsafe.Add(p, s.offset))
-				d.absent = absent
+			s := &steps[i]
+			switch at := unsafe.Add(p, s.offset); {
+			case !present.has(i):
+				if s.always {
+					d.absent = true
+					s.read(d, at)
+					d.absent = absent
+				}
+			case s.same == kindInt:
+				*(*int64)(at) = d.varint()
+			case s.same == kindText:
+				*(*string)(at) = d.text()
+			default:
+				s.read(d, at)
 			}
 		}
 	}
@@ -236,8 +246,10 @@ func (x *resolver) fields(w, r *node, path string) op {
 // field adds the two rules that concern omitempty and omitzero, under which a zero means "not given", as a nil does.
 func (x *resolver) field(w, r field, path string) step {
 	read := x.resolve(w.node, r.node, path)
-	s := step{read, r.offset, w.node != r.node}
+	s := step{read: read, offset: r.offset, always: w.node != r.node}
 	switch {
+	case w.kind == r.kind && (w.kind == kindText || w.kind == kindInt && w.size == 8 && r.size == 8):
+		s.same = w.kind
 	case w.omits && w.kind != kindPointer && r.kind == kindPointer:
 		s.read = func(d *decoder, p unsafe.Pointer) {
 			if d.isBlank(w.node) {

@@ -27,14 +27,23 @@ func StoreMapped(word *uint64, value uint64) {
 	exitsyscall()
 }
 
-// SwapMapped is a compare-and-swap in a mapped file.
+// ClaimMapped fills a slot of a mapped file if that is free, which it is while its first word is zero.
 //
 //go:nosplit
-func SwapMapped(word *uint64, old, value uint64) (swapped bool) {
+func ClaimMapped(slot *[2]uint64, value [2]uint64) (claimed bool) {
 	entersyscall()
-	swapped = atomic.CompareAndSwapUint64(word, old, value)
+	claimed = claimSlot(slot, value)
 	exitsyscall()
-	return swapped
+	return claimed
+}
+
+// MoveMapped stores a value in one slot, and then frees another if that still has it.
+//
+//go:nosplit
+func MoveMapped(from, to *[2]uint64, value [2]uint64) {
+	entersyscall()
+	moveSlot(from, to, value)
+	exitsyscall()
 }
 
 // CopyMapped copies to a mapped file.

@@ -47,7 +47,9 @@ func (w *word) Load() uint64 { return atomic.LoadUint64(&w.value) }
 
 func (w *word) Store(value uint64) { env.StoreMapped(&w.value, value) }
 
-func (w *word) CompareAndSwap(old, value uint64) bool { return env.SwapMapped(&w.value, old, value) }
+func (s *slot) words() *[2]uint64 { return (*[2]uint64)(unsafe.Pointer(s)) }
+
+func (id callID) words() [2]uint64 { return [2]uint64{id.call, id.code} }
 
 func newRecorder(memory []byte) recorder {
 	return recorder{
@@ -62,8 +64,7 @@ func newRecorder(memory []byte) recorder {
 func (r recorder) enter(id callID) *slot {
 	var s *slot
 	for probe := range uint64(maxProbes) {
-		if s = &r.slots[(id.call+probe)%slotCount]; s.call.CompareAndSwap(0, id.call) {
-			s.code.Store(id.code)
+		if s = &r.slots[(id.call+probe)%slotCount]; env.ClaimMapped(s.words(), id.words()) {
 			return s
 		}
 	}
@@ -75,9 +76,7 @@ func (r recorder) enter(id callID) *slot {
 func (r recorder) leave(s *slot, id callID) {
 	r.noteCode(id.code)
 	last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
-	last.call.Store(id.call)
-	last.code.Store(id.code)
-	s.call.CompareAndSwap(id.call, 0)
+	env.MoveMapped(s.words(), last.words(), id.words())
 }
 
 // noteCode keeps busy code from crowding out the rest: a timer may crash thousands of calls after the one that set it.
@@ -85,8 +84,8 @@ func (r recorder) leave(s *slot, id callID) {
 func (r recorder) noteCode(code uint64) {
 	for probe := range uint64(codeCount) {
 		s := &r.returned[(code+probe)%codeCount]
-		if s.call.Load() == 0 && s.call.CompareAndSwap(0, code) {
-			s.code.Store(code)
+		if s.call.Load() == 0 {
+			env.ClaimMapped(s.words(), [2]uint64{code, code})
 		}
 		if s.call.Load() == code {
 			return
