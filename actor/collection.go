@@ -82,7 +82,7 @@ func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
 		return
 	}
 	held := t.collections[string(c)]
-	data, err := encodeShown(held.codec, held.swell, &value, limits.Output)
+	data, err := encodeShown(held.codec, held.swell, &value, nil, limits.Output)
 	if size := app.Counted(data); size > MaxValueBytes && size <= limits.Fields {
 		data = countedAsJSON(data, func() ([]byte, error) { return clientjson.Show(&value) })
 	}

@@ -101,14 +101,30 @@ func (c *stateCodec[S]) load(stored app.State, state *S) error {
 	return nil
 }
 
+// loadForTurn is load for a state that is to be stored again.
+func (c *stateCodec[S]) loadForTurn(stored app.State, state *S) (*values.Reuse, error) {
+	if stored.Version != c.version() || len(stored.Data) == 0 || app.IsOld(stored.Data) {
+		return nil, c.load(stored, state)
+	}
+	reuse, err := c.present.codec.DecodeForReuse(stored.Data, state)
+	if err != nil {
+		return nil, c.errMisfit(stored, err)
+	}
+	return reuse, nil
+}
+
+func (c *stateCodec[S]) errMisfit(stored app.State, err error) error {
+	return fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
+		c.present.typ, stored.Version, c.present.typ.Name(), orDropFrom[S](stored), perhapsNewer(err))
+}
+
 // read returns the version that a state has, and a pointer to it in the type of that. For the present version it uses the pointer that it is given.
 func (c *stateCodec[S]) read(stored app.State, state *S) (uint32, any, error) {
 	if stored.Version > c.version() {
 		return 0, nil, fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w", stored.Version, c.version(), app.ErrNewer)
 	} else if stored.Version == c.version() {
 		if err := c.present.decode(stored.Data, state); err != nil {
-			return 0, nil, fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
-				c.present.typ, stored.Version, c.present.typ.Name(), orDropFrom[S](stored), perhapsNewer(err))
+			return 0, nil, c.errMisfit(stored, err)
 		}
 		return stored.Version, state, nil
 	}
@@ -154,8 +170,8 @@ func renewFor(data []byte, in app.Input) {
 	}
 }
 
-func (c *stateCodec[S]) store(state *S) (app.State, error) {
-	data, err := encodeShown(c.present.codec, c.present.swell, state, limits.Answer)
+func (c *stateCodec[S]) store(state *S, reuse *values.Reuse) (app.State, error) {
+	data, err := encodeShown(c.present.codec, c.present.swell, state, reuse, limits.Answer)
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", c.present.typ, err)
 	}

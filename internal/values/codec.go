@@ -81,9 +81,9 @@ var (
 )
 
 // encode lends the fields of a value to use.
-func (c *Codec) encode(pointer any, whole bool, use func(fields []byte)) (err error) {
+func (c *Codec) encode(pointer any, whole bool, reuse *Reuse, use func(fields []byte)) (err error) {
 	e := encoders.Get().(*encoder)
-	*e = encoder{b: e.b[:0], whole: whole}
+	*e = encoder{b: e.b[:0], whole: whole, reuse: reuse}
 	defer encoders.Put(e)
 	defer catch(&err)
 	e.value(c.forms[0].node, c.forms[0].address(pointer), 0)
@@ -93,7 +93,13 @@ func (c *Codec) encode(pointer any, whole bool, use func(fields []byte)) (err er
 
 // Encode returns the stored form of what a pointer points to, with some JSON to be kept beside that, which may be nil.
 func (c *Codec) Encode(json []byte, pointer any) (data []byte, err error) {
-	err = c.encode(pointer, false, func(fields []byte) { data = frame(json, fields, c.stored) })
+	err = c.encode(pointer, false, nil, func(fields []byte) { data = frame(json, fields, c.stored) })
+	return data, err
+}
+
+// EncodeReusing gives just what [Codec.Encode] does without JSON.
+func (c *Codec) EncodeReusing(reuse *Reuse, pointer any) (data []byte, err error) {
+	err = c.encode(pointer, false, reuse, func(fields []byte) { data = frame(nil, fields, c.stored) })
 	return data, err
 }
 
@@ -108,20 +114,30 @@ func (c *Codec) Forms(data []byte) ([]int, error) {
 }
 
 // Decode reads a stored value as one of the forms, into the zero that a pointer points to. If that would lose something, the error is a [Misfit].
-func (c *Codec) Decode(data []byte, form int, pointer any) (err error) {
+func (c *Codec) Decode(data []byte, form int, pointer any) error {
+	_, err := c.decode(data, form, pointer, false)
+	return err
+}
+
+// DecodeForReuse is [Codec.Decode] for a value of the type itself that is about to be encoded again. The notes refer to data.
+func (c *Codec) DecodeForReuse(data []byte, pointer any) (*Reuse, error) {
+	return c.decode(data, 0, pointer, true)
+}
+
+func (c *Codec) decode(data []byte, form int, pointer any, notes bool) (reuse *Reuse, err error) {
 	r, v, err := c.readingOf(data)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer catch(&err)
 	d, p := decoders.Get().(*decoder), c.forms[form].address(pointer)
-	d.b = fieldsOf(v)
+	d.b, d.notes = fieldsOf(v), notes
 	r.forms[form].read(d, p)
 	d.end()
-	*d = decoder{}
+	reuse, *d = d.reuse, decoder{}
 	decoders.Put(d)
 	c.forms[form].load(p)
-	return nil
+	return reuse, nil
 }
 
 // Fits fails for a stored value that the table lets no form read. It runs no method of the program, and so passes every word and sealed type.

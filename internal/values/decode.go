@@ -22,6 +22,10 @@ type decoder struct {
 	absent bool
 	// inert says that no method of the program may run. Leaves stay zero, so nothing can be judged by them.
 	inert bool
+	// notes says that lists are to be noted in reuse, which then needs the zones that have been made.
+	notes bool
+	reuse *Reuse
+	zones []*time.Location
 }
 
 func (d *decoder) check(sound bool) {
@@ -148,7 +152,11 @@ func (d *decoder) time() time.Time {
 	} else if _, local := t.Zone(); local == offset {
 		return t
 	}
-	return t.In(time.FixedZone("", offset))
+	zone := time.FixedZone("", offset)
+	if d.notes {
+		d.zones = append(d.zones, zone)
+	}
+	return t.In(zone)
 }
 
 // bitmap says which of a struct's fields are present.

@@ -19,7 +19,7 @@ import (
 // or on a string's marshalers. Nor does it on the white space, the escapes and the order of keys within raw JSON.
 // It fails for a message that could not be saved, that has a value in a field which is not stored, or a word that is written differently each time.
 func (c *Codec) Digest(pointer any) (digest [16]byte, err error) {
-	err = c.encode(pointer, true, func(fields []byte) {
+	err = c.encode(pointer, true, nil, func(fields []byte) {
 		sum := sha256.Sum256((&decoder{b: fields}).canonical(fields[len(fields):], c.forms[0].node)) // in the encoder's spare room
 		copy(digest[:], sum[:])
 	})

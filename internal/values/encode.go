@@ -45,6 +45,7 @@ type encoder struct {
 	steps int
 	// whole says that the value must have nothing in a field that is not stored, and no word whose text varies.
 	whole bool
+	reuse *Reuse
 }
 
 func (e *encoder) fail(format string, args ...any) {
@@ -180,7 +181,13 @@ func (e *encoder) container(n *node, p unsafe.Pointer, depth int) {
 	case kindList:
 		h := (*sliceHeader)(p)
 		e.uvarint(uint64(h.len) + 1)
-		e.elements(n.elem, h.data, h.len, depth)
+		done, stored := 0, []byte(nil)
+		if e.reuse != nil && depth <= 2 { // any deeper, and the same elements might now nest too far
+			done, stored = e.reuse.prefix(n, h)
+		}
+		if e.b = append(e.b, stored...); done < h.len {
+			e.elements(n.elem, unsafe.Add(h.data, uintptr(done)*n.elem.stride), h.len-done, depth)
+		}
 	case kindArray:
 		e.elements(n.elem, p, n.size, depth)
 	case kindMap:

@@ -296,6 +296,7 @@ func (n *node) readUnion(read op, path string) op {
 
 func (x *resolver) elements(w, r *node, path string) op {
 	elem := x.resolve(w.elem, r.elem, path+"[]")
+	reusable := w == r && r.kind == kindList && r.typ != nil && r.elem.isFlat()
 	return func(d *decoder, p unsafe.Pointer) {
 		count := w.size
 		if w.kind == kindList {
@@ -315,8 +316,12 @@ func (x *resolver) elements(w, r *node, path string) op {
 			copy(unsafe.Slice((*byte)(p), count), d.take(uint64(count)))
 			return
 		}
+		from := d.at
 		for i := range uintptr(count) {
 			elem(d, unsafe.Add(p, i*r.elem.stride))
+		}
+		if reusable && d.notes && count >= minReused {
+			d.noteList(r, p, count, from)
 		}
 	}
 }
