@@ -37,7 +37,7 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a nil without its pointer",
 		file: "internal/values",
-		find: "s := step{read, r.offset, w.node != r.node}", put: "s := step{read, r.offset, !BROKEN && w.node != r.node}",
+		find: "s := step{read: read, offset: r.offset, always: w.node != r.node}", put: "s := step{read: read, offset: r.offset, always: !BROKEN && w.node != r.node}",
 		test: "TestTable", unseen: soundValues,
 	},
 	{
