@@ -190,9 +190,11 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result, beat: in.Beat, afterLoss: in.AfterLoss,
 		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
 	}
-	if err := k.state.load(in.State, &t.State); err != nil {
+	reuse, err := k.state.loadForTurn(in.State, &t.State)
+	if err != nil {
 		return app.Output{}, err
 	}
+	defer reuse.Release()
 	renewFor(in.State.Data, in)
 
 	indexed := k.indexes.before(in.State, &t.State)
@@ -216,7 +218,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	} else if t.ends {
 		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
-		out.State, err = k.state.store(&t.State)
+		out.State, err = k.state.store(&t.State, reuse)
 	}
 	if err != nil {
 		return app.Output{}, err
