@@ -13,6 +13,7 @@ const pullBatch = 16
 // stays there, where it costs nothing. It is for one goroutine.
 type Puller struct {
 	Queue *Queue
+	Kind  string // of work: see [PromisedFlow]
 	paid  int
 }
 
@@ -20,7 +21,7 @@ type Puller struct {
 // the node is stopping.
 func (p *Puller) Next(ctx context.Context) bool {
 	if p.paid == 0 {
-		if _, refusal := p.Queue.Wait(ctx, Task{Flow: Flow{Class: Promised}, Cost: pullBatch}); refusal != nil {
+		if _, refusal := p.Queue.Wait(ctx, Task{Flow: PromisedFlow(p.Kind), Cost: pullBatch}); refusal != nil {
 			return false
 		}
 		p.paid = pullBatch

@@ -27,6 +27,9 @@ type Flow struct {
 	Caller api.Caller
 }
 
+// PromisedFlow is that of one kind of a node's own promised work. Kinds share its time equally, as callers do.
+func PromisedFlow(kind string) Flow { return Flow{Class: Promised, Caller: api.Caller{Token: kind}} }
+
 // Task is a piece of work that may have to wait.
 type Task struct {
 	Flow

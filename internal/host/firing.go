@@ -30,8 +30,8 @@ type firing struct {
 	*timers
 	// begin is given what is due, and calls ended once its actor is done with that.
 	begin      func(timer journal.Firing, ended func())
-	scan       admission.Puller
-	passing    admission.Slicer // paces the scan where it fires nothing
+	retry      func(journal.Firing) // is told of a failure
+	pace       *scanPace
 	catchingUp sync.WaitGroup
 	bulk       atomic.Int64 // what a job may be expected to hold beyond its overhead
 
@@ -49,23 +49,23 @@ type allowance struct {
 	passedMs int64         // the earliest that the scan has passed over since it last looked
 }
 
-func newFiring(t *timers) *firing {
-	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, passing: admission.Slicer{Queue: t.Queue}, allowances: map[ident.Actor]*allowance{}}
-	f.begin = func(timer journal.Firing, ended func()) {
-		f.deliver(timer, &job{kind: timerJob, timer: timer.Name, setAt: timer.SetAt}, func(error) { ended() })
-	}
-	return f
+// scanPace is how a scan waits for the node's processors.
+type scanPace struct {
+	firing  admission.Puller
+	passing admission.Slicer // where it fires nothing
 }
 
-func (f *firing) run() {
-	if f.session.FirstDue(f.expect) == nil {
-		f.follow()
-	}
+func newScanPace(q *admission.Queue, flow string) *scanPace {
+	return &scanPace{admission.Puller{Queue: q, Kind: flow}, admission.Slicer{Queue: q}}
+}
+
+func newFiring(t *timers) *firing {
+	return &firing{timers: t, retry: t.fail, pace: newScanPace(t.Queue, "agenda "+string(t.agenda)), allowances: map[ident.Actor]*allowance{}}
 }
 
 // follow works through the agenda until the session ends.
 func (f *firing) follow() {
-	f.watch(f.due)
+	f.watch(func(timer journal.Firing) { f.due(timer, f.pace) })
 	f.catchingUp.Wait()
 }
 
@@ -80,11 +80,11 @@ func (f *firing) pull(p *admission.Puller) bool {
 
 // due takes a timer from the scan. It waits for the node, and never for an actor.
 // One that is passed over does not pay for a turn, or all that is due behind a backlog would wait for as many turns.
-func (f *firing) due(timer journal.Firing) {
+func (f *firing) due(timer journal.Firing, pace *scanPace) {
 	switch l, passed := f.join(timer); {
 	case passed:
-		f.passing.Step()
-	case f.pull(&f.scan):
+		pace.passing.Step()
+	case f.pull(&pace.firing):
 		f.fire(l, timer)
 	default:
 		f.leave(l)
@@ -161,7 +161,7 @@ func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 // catchUp fires what the scan has passed over. It finishes each lap before it goes
 // back for more, or timers that fail again and again would hide those behind them.
 func (f *firing) catchUp(l *allowance) {
-	slice, laps := l.actor.Slice(), admission.Puller{Queue: f.Queue}
+	slice, laps := l.actor.Slice(), admission.Puller{Queue: f.Queue, Kind: "busy actors' timers"}
 	for fromMs := f.nextLap(l); fromMs != journal.Never; fromMs = f.nextLap(l) {
 		nextMs, _ := f.session.Due(f.agenda, slice, fromMs, f.nowMs(), func(timer journal.Firing) { // an error ends the session
 			if timer.Actor == l.actor && f.pull(&laps) && f.awaitRoom(l) {

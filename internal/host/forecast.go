@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
@@ -34,6 +33,7 @@ const (
 // Until a first run has ended there is nothing to trust, so that one is waited for. And only a few
 // of those runs may encode their output at once: see [encoder].
 type forecast struct {
+	name   string // of the handler
 	bytes  atomic.Int64
 	cost   atomic.Int64 // see [Host.CostOfHandler]
 	places chan struct{}
@@ -126,12 +126,9 @@ func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfR
 // one gather behind a lock or a read of the disk, and would otherwise all run at once.
 func (sh *shard) pace(f *forecast) {
 	if f.costly() {
-		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: runs, Cost: int(f.cost.Load())}) // it ends early only with the session
+		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: int(f.cost.Load())}) // it ends early only with the session
 	}
 }
-
-// runs is their flow, apart from those of mail and timers.
-var runs = admission.Flow{Class: admission.Promised, Caller: api.Caller{Token: "runs"}}
 
 // end notes what the run wrote and took. A handler stays slow for twice as long as a slow run took.
 func (r run) end(bytes int) {

@@ -192,8 +192,9 @@ func New(c Config) *Host {
 	}
 	for _, typ := range c.Types {
 		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
-		for _, handler := range typ.Handlers {
+		for message, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
+			h.forecasts[handler].name = typ.Name + "/" + message
 		}
 	}
 	for name, s := range c.Services {
@@ -255,7 +256,7 @@ func (h *Host) serve(session *journal.Session) {
 	sh := newShard(h, session)
 	var tasks sync.WaitGroup
 	tasks.Go(sh.scan.run)
-	tasks.Go(newFiring(sh.timers).run)
+	tasks.Go(func() { fireTimers(sh) })
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)
 	tasks.Go(session.Maintain)

@@ -25,9 +25,12 @@ type timers struct {
 	*shard
 	agenda journal.Agenda // a service's calls come due in the same way
 	wake   chan struct{}
+	laps   int // that watch has begun; only its goroutine uses this
 
 	mu      sync.Mutex
 	next    []int64               // by slice: no timer before this awaits firing
+	reading dueSlice              // what watch has taken out of next, and is not through with
+	untilMs int64                 // later timers are another scan's
 	wakeAt  int64                 // when run will look again
 	failed  map[ident.Slice]int64 // the earliest whose turn failed
 	retryAt time.Time
@@ -36,7 +39,7 @@ type timers struct {
 func newTimers(sh *shard, agenda journal.Agenda) *timers {
 	r := sh.session.Range()
 	return &timers{
-		shard: sh, agenda: agenda, wake: make(chan struct{}, 1),
+		shard: sh, agenda: agenda, wake: make(chan struct{}, 1), reading: dueSlice{fromMs: journal.Never}, untilMs: journal.Never,
 		next: slices.Repeat([]int64{journal.Never}, int(r.End-r.Start)), failed: map[ident.Slice]int64{},
 	}
 }
@@ -45,10 +48,32 @@ func newTimers(sh *shard, agenda journal.Agenda) *timers {
 func (t *timers) expect(slice ident.Slice, dueMs int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if dueMs > t.untilMs {
+		return
+	}
 	t.lower(slice, dueMs)
 	if dueMs < t.wakeAt {
 		wake.Up(t.wake)
 	}
+}
+
+// takeOn gives a timer to a scan that goes only as far as it has been given any.
+func (t *timers) takeOn(f journal.Firing) {
+	t.mu.Lock()
+	t.untilMs = max(t.untilMs, f.DueMs)
+	t.mu.Unlock()
+	t.expect(f.Actor.Slice(), f.DueMs)
+}
+
+// awaitsFrom is the earliest time at which a slice may have a timer that is yet to be fired.
+func (t *timers) awaitsFrom(slice ident.Slice) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := t.next[slice-t.session.Range().Start]
+	if t.reading.slice == slice {
+		return min(next, t.reading.fromMs)
+	}
+	return next
 }
 
 func (t *timers) lower(slice ident.Slice, dueMs int64) {
@@ -68,8 +93,9 @@ func (t *timers) watch(fire func(journal.Firing)) {
 			return
 		}
 		now := t.nowMs()
-		for _, d := range t.takeDue(now) {
-			next, err := t.session.Due(t.agenda, d.slice, d.fromMs, now, fire)
+		t.beginLap()
+		for d := t.takeDue(t.session.Range().Start, now); d.fromMs != journal.Never; d = t.takeDue(d.slice+1, now) {
+			next, err := t.session.Due(t.agenda, d.slice, d.fromMs, d.toMs, fire)
 			if err != nil {
 				return
 			}
@@ -109,29 +135,33 @@ func (h *Host) timeOf(j *job) time.Time {
 }
 
 type dueSlice struct {
-	slice  ident.Slice
-	fromMs int64
+	slice        ident.Slice
+	fromMs, toMs int64
 }
 
-// takeDue lists the slices to look at, and forgets their times.
-func (t *timers) takeDue(now int64) (due []dueSlice) {
+// beginLap takes in the timers that have failed, if it is time to.
+func (t *timers) beginLap() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.wakeAt = 0
+	t.wakeAt, t.laps = 0, t.laps+1
 	if len(t.failed) > 0 && !time.Now().Before(t.retryAt) {
 		for slice, dueMs := range t.failed {
 			t.lower(slice, dueMs)
 		}
 		clear(t.failed)
 	}
-	start := t.session.Range().Start
-	for i, next := range t.next {
-		if next <= now {
-			due = append(due, dueSlice{start + ident.Slice(i), next})
-			t.next[i] = journal.Never
-		}
+}
+
+// takeDue finds the next slice to look at, from one on, and forgets its time. If there is none, fromMs is [journal.Never].
+func (t *timers) takeDue(from ident.Slice, now int64) dueSlice {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reading = dueSlice{fromMs: journal.Never}
+	rest := t.next[from-t.session.Range().Start:]
+	if i := slices.IndexFunc(rest, func(dueMs int64) bool { return dueMs <= now }); i >= 0 {
+		t.reading, rest[i] = dueSlice{from + ident.Slice(i), rest[i], min(now, t.untilMs)}, journal.Never
 	}
-	return due
+	return t.reading
 }
 
 // plan says how long to sleep, if there is anything to wake for.
@@ -151,6 +181,7 @@ func (t *timers) fail(f journal.Firing) {
 		t.retryAt = time.Now().Add(retryFailed)
 		wake.Up(t.wake)
 	}
+	t.untilMs = max(t.untilMs, f.DueMs)
 	slice := f.Actor.Slice()
 	if earliest, ok := t.failed[slice]; !ok || f.DueMs < earliest {
 		t.failed[slice] = f.DueMs
