@@ -25,7 +25,7 @@ func (s *Session) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool)
 			} else if err := decode(it.Key(), value, &row); err != nil {
 				return err
 			}
-			e := Firing{f.Actor, string(it.Key()[len(rows.Start):]), row.DueMs, ident.Position(row.SetAt)}
+			e := Firing{f.Actor, string(it.Key()[len(rows.Start):]), max(row.DueMs, 0), ident.Position(row.SetAt)}
 			if !IsCall(&row) && !row.Parked && e.DueMs >= fromMs && order(e, f) < 0 {
 				earlier = append(earlier, e)
 			}

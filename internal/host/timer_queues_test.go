@@ -1,0 +1,110 @@
+package host_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+type (
+	crowd struct{}
+	loner struct{}
+	// windUp sets a timer for each time.
+	windUp[S any] struct{ At []time.Time }
+	ring[S any]   struct{ Due time.Time }
+)
+
+type rung struct{ due, at time.Time }
+
+// rings has a []rung for each key.
+var rings sync.Map
+
+func (m windUp[S]) Apply(t *actor.Turn[S]) error {
+	for i, due := range m.At {
+		t.SetTimerAt(fmt.Sprint(i), due, ring[S]{due})
+	}
+	return nil
+}
+
+func (m ring[S]) Apply(t *actor.Turn[S]) error {
+	rings.Store(string(t.Key()), append(ringsOf(string(t.Key())), rung{m.Due, t.Now()}))
+	return nil
+}
+
+func ringsOf(key string) []rung {
+	found, _ := rings.LoadOrStore(key, []rung(nil))
+	return found.([]rung)
+}
+
+func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the queue's rate goes by the cores
+	rings.Clear()
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{Rig: rig.New(t, rig.Config{Nodes: 1, Replicas: 1, Machine: journal.Machine{}}), t: t}
+		w.queue = admission.NewQueue(admission.Config{
+			Env:  env.Env{Metrics: prometheus.NewRegistry()},
+			Debt: func() int { return 100 }, // which allows 1,250 timers a second
+		})
+		t.Cleanup(w.queue.Close)
+		w.moreTypes = []actor.Definition{
+			actor.Define("crowd", actor.On[windUp[crowd]]("wind"), actor.On[ring[crowd]]("ring")),
+			actor.Define("loner", actor.On[windUp[loner]]("wind"), actor.On[ring[loner]]("ring")),
+		}
+		w.moveTo(w.Nodes[0])
+
+		const burst = 6000
+		midnight, set := time.Now().Add(time.Minute).Truncate(time.Second), map[string]int{}
+		wind := func(typ, key string, after ...time.Duration) {
+			var m windUp[crowd]
+			for _, d := range after {
+				m.At = append(m.At, midnight.Add(d))
+			}
+			body, _ := api.Encode(m)
+			answered := make(chan error, 1)
+			w.host.Load().Send(&api.Send{Type: typ, Key: key, Message: "wind", ID: "id", Body: body}, 1, midnight, func(_ api.Ack, err error) { answered <- err })
+			w.Must(<-answered)
+			set[key] = len(after)
+		}
+		for i := range burst {
+			wind("crowd", fmt.Sprint(i), 0)
+		}
+		var prompt []string
+		for i := range 10 {
+			other, later, both := fmt.Sprint("other type ", i), fmt.Sprint("later ", i), fmt.Sprint("in it and later ", i)
+			wind("loner", other, 0)
+			wind("crowd", later, time.Second)
+			wind("crowd", both, 0, time.Second)
+			wind("crowd", fmt.Sprint("many ", i), append(make([]time.Duration, 20), time.Second)...)
+			prompt = append(prompt, other, later, both)
+		}
+		time.Sleep(time.Until(midnight.Add(15 * time.Second)))
+
+		var worst time.Duration
+		for key, timers := range set {
+			all := ringsOf(key)
+			if len(all) != timers || !slices.IsSortedFunc(all, func(a, b rung) int { return a.due.Compare(b.due) }) {
+				t.Fatalf("%q has set %d timers, and fired %v", key, timers, all)
+			}
+			late := all[timers-1].at.Sub(all[timers-1].due)
+			if worst = max(worst, late); late > 500*time.Millisecond && slices.Contains(prompt, key) {
+				t.Errorf("%q fired %v late", key, late)
+			}
+		}
+		if worst < 4*time.Second {
+			t.Errorf("the burst took only %v", worst)
+		}
+	})
+}
