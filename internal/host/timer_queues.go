@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -22,7 +23,24 @@ type timerQueues struct {
 // lateTimers is a second scan of the agenda, for one type's timers that were left over or have failed.
 type lateTimers struct {
 	*timers
-	lap, seen int // how many of the type the first scan has come to, in which of its laps
+	// What the first scan has come to, of the type, in its present lap.
+	lap, seen int
+	times     []int64 // of the timers beyond the first few
+}
+
+// fewSoFar reports whether the first scan may fire a timer in a lap. A burst is often for one instant,
+// such as midnight, so a timer for any other gets a second chance.
+func (l *lateTimers) fewSoFar(lap int, dueMs int64) bool {
+	if l.lap != lap {
+		l.lap, l.seen, l.times = lap, 0, l.times[:0]
+	}
+	if l.seen++; l.seen <= lapTimers {
+		return true
+	} else if len(l.times) == lapTimers || slices.Contains(l.times, dueMs) {
+		return false
+	}
+	l.times = append(l.times, dueMs)
+	return true
 }
 
 func fireTimers(sh *shard) {
@@ -60,10 +78,7 @@ func (q *timerQueues) lateOf(timer journal.Firing) *lateTimers {
 
 func (q *timerQueues) due(timer journal.Firing) {
 	f, late := q.firing, q.lateOf(timer)
-	if late.lap != f.laps {
-		late.lap, late.seen = f.laps, 0
-	}
-	if late.seen++; late.seen <= lapTimers && q.fireEarlier(timer, late) {
+	if late.fewSoFar(f.laps, timer.DueMs) && q.fireEarlier(timer, late) {
 		f.due(timer, f.pace)
 	} else {
 		late.takeOn(timer)

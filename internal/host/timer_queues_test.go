@@ -88,8 +88,12 @@ func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
 			wind("crowd", later, time.Second)
 			wind("crowd", both, 0, time.Second)
 			wind("crowd", fmt.Sprint("many ", i), append(make([]time.Duration, 20), time.Second)...)
-			prompt = append(prompt, other, later, both)
+			near := fmt.Sprint("in the same lap ", i)
+			wind("crowd", near, time.Duration(1+i)*time.Millisecond)
+			prompt = append(prompt, other, later, both, near)
 		}
+		time.Sleep(time.Until(midnight) - time.Millisecond)
+		w.skew.Store(int64(20 * time.Millisecond)) // as if the scan woke late
 		time.Sleep(time.Until(midnight.Add(15 * time.Second)))
 
 		var worst time.Duration

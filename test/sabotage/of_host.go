@@ -63,6 +63,20 @@ var _ = guard([]safeguard{
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
+		name: "a burst of timers is left to its own queue",
+		file: "internal/host",
+		find: "l.seen <= lapTimers {", put: "BROKEN || l.seen <= lapTimers {",
+		test:   "TestABurstOfTimersDelaysOnlyItself",
+		unseen: "it has no such burst",
+	},
+	{
+		name: "a burst of timers keeps each actor's in order",
+		file: "internal/host",
+		find: "if fromMs > timer.DueMs {", put: "if BROKEN || fromMs > timer.DueMs {",
+		test:   "TestABurstOfTimersDelaysOnlyItself",
+		unseen: "it has no such burst",
+	},
+	{
 		name: "a slow turn hands its lane on",
 		file: "internal/host",
 		find: "!l.shared || l.at == len(l.actors)", put: "BROKEN || !l.shared || l.at == len(l.actors)",
