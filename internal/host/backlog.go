@@ -106,7 +106,7 @@ func (r *relay) scan(b *backlog) {
 		key := b.page[0]
 		if rt := t.outbox.routes[key]; rt != nil && (rt.active || !rt.more) {
 			continue
-		} else if b.level == byReceiver && key.To != b.holder.actor { // it is in some other backlog
+		} else if b.level == byReceiver && key.To.Hash() != b.holder.who { // it is in some other backlog
 			continue
 		}
 		to := r.hostOf(key.To.Slice())

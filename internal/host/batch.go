@@ -65,7 +65,11 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 
 func (b *Batch) job(i int) *job {
 	s := b.Sends[i]
-	return &job{kind: sendJob, message: s.Message, body: s.Body, trace: s.Trace, id: s.ID, after: s.FullStamps(), send: s, batch: b, index: i}
+	j := &job{kind: sendJob, message: s.Message, body: s.Body, trace: s.Trace, id: s.ID, after: s.FullStamps(), send: s, batch: b, index: i}
+	if len(s.Body) <= covered/copies { // It is in this processor's cache now, and a busy actor's lane has no time to spare.
+		j.fingerprint()
+	}
+	return j
 }
 
 func (b *Batch) answer(i int, ack api.Ack, err error) {

@@ -28,12 +28,11 @@ var weights = [levels]int{byTopic: 1, byNode: 2, byReceiver: 32, bySender: 8}
 
 // holder is the deliveries of one topic that are alike on some level.
 type holder struct {
-	level level
+	who   uint64 // a node, or the hash of an actor. Two that collide only share their credit.
 	topic journal.Topic
+	level level
 	// Mail from a backlog has credit of its own, so that it and new mail never wait for each other.
 	backlogged bool
-	node       ident.Node
-	actor      ident.Actor
 }
 
 // path is a delivery's holder on each level.
@@ -43,7 +42,7 @@ func pathOf(r journal.Route, to ident.Node, backlogged bool) (p path) {
 	for l := range levels {
 		p[l] = holder{level: l, topic: r.Topic, backlogged: backlogged}
 	}
-	p[byNode].node, p[byReceiver].actor, p[bySender].actor = to, r.To, r.From
+	p[byNode].who, p[byReceiver].who, p[bySender].who = uint64(to), r.To.Hash(), r.From.Hash()
 	return p
 }
 

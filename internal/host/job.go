@@ -34,6 +34,7 @@ type job struct {
 	next    *job // in its [jobList]
 	message string
 	body    []byte
+	digest  journal.Digest // of those two, once it has been needed
 	trace   string
 	cause   app.Cause     // as stored with mail or a timer
 	scope   *pb.Scope     // likewise
@@ -166,7 +167,13 @@ func (j *job) cost() int {
 
 func idCost(id string) int { return len(id) + 48 }
 
-func (j *job) fingerprint() journal.Digest { return journal.Fingerprint(j.message, j.body) }
+// fingerprint is for a job that has been screened, and so has its message.
+func (j *job) fingerprint() journal.Digest {
+	if j.digest == (journal.Digest{}) {
+		j.digest = journal.Fingerprint(j.message, j.body)
+	}
+	return j.digest
+}
 
 // call is the job as a call into the application.
 func (j *job) call(code sandbox.Code, in app.Input) quarantine.Call {

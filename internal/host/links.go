@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // Take the chain Z, A, B, each after the one before, in which A repeats an old id. The actor
@@ -40,7 +41,7 @@ var errTooManyLinked = api.Errorf(api.CodeOverloaded, "by way of repeats, this m
 func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 	for ; len(j.after) > 0; j.after = j.after[1:] {
 		p := j.after[0]
-		switch receipt, err := a.journal.Receipt(p.ID); {
+		switch receipt, err := a.predecessor(p.ID); {
 		case receipt == nil:
 			return p.ID, false, err
 		case p.Request == 0:
@@ -57,6 +58,18 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 		}
 	}
 	return "", false, nil
+}
+
+// predecessor is [journal.Actor.Receipt] for an id that is likely to be the last turn's, as in a busy actor's chain.
+func (a *activation) predecessor(id string) (*pb.Receipt, error) {
+	var receipt *pb.Receipt
+	if a.mu.Lock(); a.last != nil && a.last.id() == id {
+		receipt = a.last.receipt
+	}
+	if a.mu.Unlock(); receipt != nil {
+		return receipt, nil
+	}
+	return a.journal.Receipt(id)
 }
 
 // followLinks adds what the repeats of id were to come after, except for self. It stops at one more than a job may hold.

@@ -74,11 +74,11 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
-		Output: out, Fingerprint: j.fingerprint(), KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
+		Output: out, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
 		News: j.parked.GetDoubtful(), Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
 	if j.kind == sendJob {
-		t.Request, t.Identity = j.send.Request, journal.IdentityOf(j.message, out.Identity)
+		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason

@@ -78,8 +78,11 @@ func ValidKey(key string) bool {
 
 // Slice hashes the address: the top bits of XXH64 of "type/key". The function
 // is frozen, because every stored key and every client's routing depends on it.
-func (a Actor) Slice() Slice {
+func (a Actor) Slice() Slice { return Slice(a.Hash() >> 50) }
+
+// Hash is that of the address.
+func (a Actor) Hash() uint64 {
 	var buf [96]byte
 	name := append(append(append(buf[:0], a.Type...), '/'), a.Key...)
-	return Slice(xxhash.Sum64(name) >> 50)
+	return xxhash.Sum64(name)
 }
