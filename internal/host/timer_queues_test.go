@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -40,6 +41,9 @@ func (m windUp[S]) Apply(t *actor.Turn[S]) error {
 }
 
 func (m ring[S]) Apply(t *actor.Turn[S]) error {
+	if strings.HasPrefix(string(t.Key()), "failing") {
+		panic("a bad release")
+	}
 	rings.Store(string(t.Key()), append(ringsOf(string(t.Key())), rung{m.Due, t.Now()}))
 	return nil
 }
@@ -49,14 +53,21 @@ func ringsOf(key string) []rung {
 	return found.([]rung)
 }
 
-func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
+// timerWorld has a host that can fire 1,250 timers a second.
+type timerWorld struct {
+	*world
+	midnight time.Time
+	set      map[string]int // how many timers, by key
+}
+
+func inTimerWorld(t *testing.T, test func(*testing.T, timerWorld)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the queue's rate goes by the cores
 	rings.Clear()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{Rig: rig.New(t, rig.Config{Nodes: 1, Replicas: 1, Machine: journal.Machine{}}), t: t}
 		w.queue = admission.NewQueue(admission.Config{
 			Env:  env.Env{Metrics: prometheus.NewRegistry()},
-			Debt: func() int { return 100 }, // which allows 1,250 timers a second
+			Debt: func() int { return 100 },
 		})
 		t.Cleanup(w.queue.Close)
 		w.moreTypes = []actor.Definition{
@@ -64,40 +75,63 @@ func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
 			actor.Define("loner", actor.On[windUp[loner]]("wind"), actor.On[ring[loner]]("ring")),
 		}
 		w.moveTo(w.Nodes[0])
+		test(t, timerWorld{w, time.Now().Add(time.Minute).Truncate(time.Second), map[string]int{}})
+	})
+}
 
-		const burst = 6000
-		midnight, set := time.Now().Add(time.Minute).Truncate(time.Second), map[string]int{}
-		wind := func(typ, key string, after ...time.Duration) {
-			var m windUp[crowd]
-			for _, d := range after {
-				m.At = append(m.At, midnight.Add(d))
-			}
-			body, _ := api.Encode(m)
-			answered := make(chan error, 1)
-			w.host.Load().Send(&api.Send{Type: typ, Key: key, Message: "wind", ID: "id", Body: body}, 1, midnight, func(_ api.Ack, err error) { answered <- err })
-			w.Must(<-answered)
-			set[key] = len(after)
+// wind sets timers for so long after midnight.
+func (w timerWorld) wind(typ, key string, after ...time.Duration) {
+	var m windUp[crowd]
+	for _, d := range after {
+		m.At = append(m.At, w.midnight.Add(d))
+	}
+	body, _ := api.Encode(m)
+	answered := make(chan error, 1)
+	w.host.Load().Send(&api.Send{Type: typ, Key: key, Message: "wind", ID: "id", Body: body}, 1, w.midnight, func(_ api.Ack, err error) { answered <- err })
+	w.Must(<-answered)
+	w.set[key] = len(after)
+}
+
+func TestFailingTimersDelayNoOthers(t *testing.T) {
+	inTimerWorld(t, func(t *testing.T, w timerWorld) {
+		for i := range 6000 {
+			w.wind("crowd", fmt.Sprint("failing ", i), time.Duration(i)*time.Millisecond/2)
 		}
-		for i := range burst {
-			wind("crowd", fmt.Sprint(i), 0)
+		for i := range 20 {
+			w.wind("loner", fmt.Sprint("other type ", i), time.Duration(i)*time.Second/2)
+			w.wind("crowd", fmt.Sprint("later ", i), 5*time.Second+time.Duration(i)*time.Second/4)
+		}
+		time.Sleep(time.Until(w.midnight.Add(11 * time.Second)))
+		for key := range w.set {
+			if all := ringsOf(key); !strings.HasPrefix(key, "failing") && (len(all) != 1 || all[0].at.Sub(all[0].due) > time.Second) {
+				t.Errorf("%q fired %v", key, all)
+			}
+		}
+	})
+}
+
+func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
+	inTimerWorld(t, func(t *testing.T, w timerWorld) {
+		for i := range 6000 {
+			w.wind("crowd", fmt.Sprint(i), 0)
 		}
 		var prompt []string
 		for i := range 10 {
 			other, later, both := fmt.Sprint("other type ", i), fmt.Sprint("later ", i), fmt.Sprint("in it and later ", i)
-			wind("loner", other, 0)
-			wind("crowd", later, time.Second)
-			wind("crowd", both, 0, time.Second)
-			wind("crowd", fmt.Sprint("many ", i), append(make([]time.Duration, 20), time.Second)...)
+			w.wind("loner", other, 0)
+			w.wind("crowd", later, time.Second)
+			w.wind("crowd", both, 0, time.Second)
+			w.wind("crowd", fmt.Sprint("many ", i), append(make([]time.Duration, 20), time.Second)...)
 			near := fmt.Sprint("in the same lap ", i)
-			wind("crowd", near, time.Duration(1+i)*time.Millisecond)
+			w.wind("crowd", near, time.Duration(1+i)*time.Millisecond)
 			prompt = append(prompt, other, later, both, near)
 		}
-		time.Sleep(time.Until(midnight) - time.Millisecond)
+		time.Sleep(time.Until(w.midnight) - time.Millisecond)
 		w.skew.Store(int64(20 * time.Millisecond)) // as if the scan woke late
-		time.Sleep(time.Until(midnight.Add(15 * time.Second)))
+		time.Sleep(time.Until(w.midnight.Add(15 * time.Second)))
 
 		var worst time.Duration
-		for key, timers := range set {
+		for key, timers := range w.set {
 			all := ringsOf(key)
 			if len(all) != timers || !slices.IsSortedFunc(all, func(a, b rung) int { return a.due.Compare(b.due) }) {
 				t.Fatalf("%q has set %d timers, and fired %v", key, timers, all)
