@@ -1,0 +1,210 @@
+package runs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Rewriting is the category of the files that hold no new row. The file system may pace their writes.
+const Rewriting vfs.DiskWriteCategory = "runs-merge"
+
+// A merge moves the rows of some neighbouring runs into the oldest of them, a file at a time and in the order
+// of their keys. Each step leaves whole runs with the same rows as before. So a merge needs little room, can wait
+// for a smaller one, and has nothing to resume after a crash.
+type merge struct {
+	kind           int
+	oldest, newest int64 // its runs' numbers
+	bytes          int64 // of those, as it began
+	from           []byte
+}
+
+// tiers divides runs into neighbours of about one size, from the oldest on. A tier ends with the
+// last run that is nearly as large as any that is left, so a small run between two large ones goes with those.
+func (s *Store) tiers(runs stack, fan int) iter.Seq[stack] {
+	sizes := make([]int64, len(runs))
+	for i, r := range runs {
+		sizes[i] = max(r.bytes(), s.cfg.FileBytes/256) // below this, a file costs more than its bytes
+	}
+	return func(yield func(stack) bool) {
+		for len(runs) > 0 {
+			end := len(runs)
+			for least := slices.Max(sizes) * 3 / int64(2*fan); sizes[end-1] < least; {
+				end--
+			}
+			if !yield(runs[:end]) {
+				return
+			}
+			runs, sizes = runs[end:], sizes[end:]
+		}
+	}
+}
+
+// Debt is how many runs some kind has beyond those that are being merged and those that gather meanwhile.
+func (s *Store) Debt() (most int) {
+	v := s.current.Load()
+	for kind, runs := range &v.kinds {
+		debt, fan := 0, s.cfg.Fan(byte(kind))
+		for tier := range s.tiers(runs, fan) {
+			debt += max(0, len(tier)-3*fan)
+		}
+		most = max(most, debt)
+	}
+	return most
+}
+
+// plan begins a merge in each tier that has enough runs which are in none.
+func (s *Store) plan(v *View) {
+	for kind, runs := range &v.kinds {
+		fan := s.cfg.Fan(byte(kind))
+		for tier := range s.tiers(runs, fan) {
+			free := 0
+			for i, r := range tier {
+				if free++; s.merging(kind, r) {
+					free = 0
+				} else if free == fan {
+					s.merges, free = append(s.merges, s.newMerge(kind, tier[i+1-fan:i+1])), 0
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) merging(kind int, r *run) bool {
+	return slices.ContainsFunc(s.merges, func(m *merge) bool { return m.kind == kind && m.oldest <= r.number && r.number <= m.newest })
+}
+
+// newMerge passes over the oldest run's large pieces that come before all other rows, as after a restart in mid-merge.
+func (s *Store) newMerge(kind int, runs stack) *merge {
+	m := &merge{kind: kind, oldest: runs[0].number, newest: runs[len(runs)-1].number}
+	for i, r := range runs {
+		for _, p := range r.pieces {
+			if m.bytes += p.bytes; (i > 0 || p.bytes < s.cfg.FileBytes/4) && below(p.Start, m.from) {
+				m.from = p.Start
+			}
+		}
+	}
+	return m
+}
+
+// Room says how much a step may write, and whether room is so short that files with few dead rows are worth rewriting.
+type Room struct {
+	Bytes int64
+	Short bool
+}
+
+// Step writes one file of the smallest merge that is due, or else rewrites one that is largely dead.
+// It reports whether there was such work. The result lasts once the list is saved: see [Store.Unsaved].
+func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
+	defer hold(s.working)()
+	v := s.View()
+	defer v.Release()
+	if room.Short {
+		if worked, err = s.reclaim(ctx, v, room); worked {
+			return true, err
+		}
+	}
+	if s.plan(v); len(s.merges) > 0 {
+		m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
+		if min(m.bytes, s.cfg.FileBytes) <= room.Bytes {
+			return true, s.advance(ctx, v, m)
+		}
+	}
+	return s.reclaim(ctx, v, room)
+}
+
+func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
+	inputs := v.kinds[m.kind].numbered(m.oldest, m.newest)
+	// A deletion must stay for as long as an older row may lie under it.
+	keepDeletions := v.beneath || len(v.kinds[m.kind].numbered(math.MinInt64, m.oldest-1)) > 0
+	var rows merger
+	f, err := s.rewrite(func(w *fileWriter) error {
+		for rows.addRuns(inputs, Span{Start: m.from}); rows.valid() && !w.full(); rows.next() {
+			if top := rows.top(); !top.deleted || keepDeletions {
+				if err := w.copy(ctx, top.row, top.source); err != nil {
+					return err
+				}
+			}
+		}
+		return rows.err
+	})
+	if err != nil {
+		return err
+	}
+	done := Span{Start: m.from}
+	if rows.valid() {
+		done.End = bytes.Clone(rows.top().key)
+	}
+	read := inputs.overlapping(done)
+	for _, p := range read {
+		if f != nil {
+			f.purged = min(f.purged, p.file.purged)
+		}
+	}
+	if !s.replace(f, func(next *View) bool {
+		rest := next.kinds[m.kind].numbered(m.oldest, m.newest)
+		if !slices.Equal(rest.overlapping(done), read) {
+			return false
+		}
+		next.kinds[m.kind] = next.kinds[m.kind].edited(func(r *run) *run {
+			if at := slices.Index(rest, r); at == 0 && f != nil {
+				return r.without(done).with(f.whole())
+			} else if at >= 0 {
+				return r.without(done)
+			}
+			return r
+		})
+		return true
+	}) {
+		return nil
+	}
+	if m.from = done.End; m.from == nil {
+		s.merges = slices.DeleteFunc(s.merges, func(other *merge) bool { return other == m })
+	}
+	return nil
+}
+
+// rewrite returns the file that fill writes, or nil if that has no row.
+func (s *Store) rewrite(fill func(*fileWriter) error) (*file, error) {
+	w := s.newFileWriter(Rewriting)
+	if err := fill(w); err != nil {
+		w.discard()
+		return nil, err
+	}
+	return w.finish()
+}
+
+func (w *fileWriter) copy(ctx context.Context, r row, from interface{ value() ([]byte, error) }) error {
+	value, err := from.value()
+	if err == nil {
+		err = w.add(r.key, value, r.deleted)
+	}
+	if err == nil && len(w.pending) == 0 {
+		err = ctx.Err()
+	}
+	return err
+}
+
+// replace shows readers a view with the same rows, some of them in a new file, which may be nil. A step reads
+// without a lock, so edit must refuse if a span has since been deleted from what it read, or those rows would come back.
+func (s *Store) replace(f *file, edit func(next *View) bool) bool {
+	defer hold(s.editing)()
+	next := s.current.Load().clone()
+	if !edit(next) {
+		if f != nil {
+			f.remove()
+		}
+		return false
+	}
+	if s.unsaved.Add(1); f != nil {
+		s.unsaved.Add(f.size)
+		s.rewritten.Add(f.size)
+	}
+	s.install(next)
+	return true
+}
