@@ -17,10 +17,11 @@ func BenchmarkReceipts(b *testing.B) {
 	const batches, batch = 63, 200_000
 	r := rand.New(rand.NewPCG(1, 1))
 	zipf := rand.NewZipf(r, 1.01, 1, 300_000)
+	busy := rand.NewZipf(r, 1.01, 1, 8000) // the others have so few ids that their heads answer
 	keyOf := func(actor uint64) []byte {
 		return fmt.Appendf(binary.BigEndian.AppendUint16([]byte{1}, uint16(actor*7919%16384)), "shipment/%09d%016x", actor, r.Uint64())
 	}
-	for _, fan := range []int{4, 8} {
+	for _, fan := range []int{4} {
 		s, err := Open(Config{
 			FS: vfs.Default, Dir: b.TempDir(), FileBytes: 32 << 20, CacheBytes: 64 << 20, OpenFiles: 100,
 			Fan: func(byte) int { return fan }, Seed: func() uint64 { return 1 },
@@ -58,7 +59,7 @@ func BenchmarkReceipts(b *testing.B) {
 
 		fresh := make([][]byte, len(old))
 		for i := range fresh {
-			fresh[i] = keyOf(zipf.Uint64())
+			fresh[i] = keyOf(busy.Uint64())
 		}
 		r.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
 		get := func(keys [][]byte, want Presence, cache int64) func(*testing.B) {

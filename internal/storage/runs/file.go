@@ -96,19 +96,17 @@ func (f *file) root() (*page, error) {
 	return f.cached(&f.rootPage, extent{f.size - int64(f.rootSize), f.rootSize}, indexPage)
 }
 
-// get says that a key is absent only on the word of pages that have passed their checksums.
-func (f *file) get(h *keyHash) ([]byte, Presence, error) {
-	root, err := f.root()
-	if err != nil {
-		return nil, Absent, err
+func (f *file) filter(root *page, section int) (*page, error) {
+	in := &root.below[section].filter
+	if p := in.Load(); p != nil && p.used.Load() {
+		return p, nil // without a look at the entry, which would be one more cache miss
 	}
-	section := root.find(h.key)
-	filter, err := f.cached(&root.below[section].filter, root.entries[section].filter(), plainPage)
-	if err != nil || !mayHave(filter.data, h.under(f.seed)) {
-		return nil, Absent, err
-	}
+	return f.cached(in, root.entries[section].filter(), plainPage)
+}
+
+func (f *file) get(key []byte) ([]byte, Presence, error) {
 	c := fileCursor{file: f}
-	if found, err := c.seek(h.key); !found || !bytes.Equal(c.key, h.key) {
+	if found, err := c.seek(key); !found || !bytes.Equal(c.key, key) {
 		return nil, Absent, err
 	} else if c.form == formDeleted {
 		return nil, Deleted, nil
