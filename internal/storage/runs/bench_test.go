@@ -21,10 +21,12 @@ func BenchmarkReceipts(b *testing.B) {
 	keyOf := func(actor uint64) []byte {
 		return fmt.Appendf(binary.BigEndian.AppendUint16([]byte{1}, uint16(actor*7919%16384)), "shipment/%09d%016x", actor, r.Uint64())
 	}
-	for _, fan := range []int{4} {
+	for _, fan := range []int{4, 8} {
+		opened := time.Now()
 		s, err := Open(Config{
 			FS: vfs.Default, Dir: b.TempDir(), FileBytes: 32 << 20, CacheBytes: 64 << 20, OpenFiles: 100,
 			Fan: func(byte) int { return fan }, Seed: func() uint64 { return 1 },
+			Applied: func() int64 { return 100 * int64(time.Since(opened)) }, // so that no merge waits
 		}, nil, false)
 		must(b, err)
 		var writing, merging time.Duration

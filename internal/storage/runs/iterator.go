@@ -20,9 +20,10 @@ type row struct {
 // merger goes through the newest row of each key in some sources, deletions included.
 // It ends at the first error, since the row that could not be read may hide another's.
 type merger struct {
-	heap []ranked // the least key first, and of equal keys the newest
-	last []byte
-	err  error
+	heap  []ranked // the least key first, and of equal keys the newest
+	last  []byte
+	steps int
+	err   error
 }
 
 type ranked struct {
@@ -71,6 +72,7 @@ func (m *merger) next() {
 }
 
 func (m *merger) advance() {
+	m.steps++
 	top := m.top()
 	if top.row, m.err = top.next(); top.key == nil {
 		*top, m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]
@@ -241,6 +243,9 @@ func (it *Iterator) ValueAndErr() ([]byte, error) {
 	it.rows.err = cmp.Or(it.rows.err, err)
 	return value, err
 }
+
+// Steps is how many rows it has passed going forward, with the deleted and replaced ones.
+func (it *Iterator) Steps() int { return it.rows.steps }
 
 // Error says why the last move failed, if it did.
 func (it *Iterator) Error() error { return it.rows.err }

@@ -46,8 +46,9 @@ func (s *Store) tiers(runs stack, fan int) iter.Seq[stack] {
 }
 
 // Debt is how many runs some kind has beyond those that are being merged and those that gather meanwhile.
-func (s *Store) Debt() (most int) {
-	v := s.current.Load()
+func (s *Store) Debt() int { return s.current.Load().debt }
+
+func (s *Store) debtOf(v *View) (most int) {
 	for kind, runs := range &v.kinds {
 		debt, fan := 0, s.cfg.Fan(byte(kind))
 		for tier := range s.tiers(runs, fan) {
@@ -125,10 +126,15 @@ func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
 	var rows merger
 	f, err := s.rewrite(func(w *fileWriter) error {
 		for rows.addRuns(inputs, Span{Start: m.from}); rows.valid() && !w.full(); rows.next() {
-			if top := rows.top(); !top.deleted || keepDeletions {
-				if err := w.copy(ctx, top.row, top.source); err != nil {
-					return err
-				}
+			top, size := rows.top(), w.file.size
+			if top.deleted && !keepDeletions {
+				continue
+			}
+			if err := w.copy(ctx, top.row, top.source); err != nil {
+				return err
+			}
+			if w.file.size > size {
+				s.pace(ctx, w.file.size-size)
 			}
 		}
 		return rows.err

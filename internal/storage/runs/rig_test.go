@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,7 @@ type rig struct {
 	files         *vfs.MemFS
 	list, beneath rows
 	want          rows
+	applied       atomic.Int64
 	beforeWrite   func()
 }
 
@@ -95,6 +97,7 @@ func (r *rig) open(fileBytes int64) *rig {
 		})),
 		FileBytes: fileBytes, CacheBytes: 64 << 10, OpenFiles: 3,
 		Fan: func(kind byte) int { return 2 + int(kind)%3 }, Seed: func() uint64 { return 7 }, Damaged: func(error) {},
+		Applied: func() int64 { return r.applied.Load() },
 	}, list, len(r.beneath) > 0)
 	must(r.t, err)
 	must(r.t, r.Tidy())

@@ -40,6 +40,8 @@ type Config struct {
 	Fan func(kind byte) int
 	// Seed is a secret for new files' hashes, so that nobody can choose keys that pass the filters.
 	Seed func() uint64
+	// Applied is how many bytes of all kinds the caller has been given so far. It paces the merges.
+	Applied func() int64
 	// Damaged is told of each [ErrDamaged] before it is returned.
 	Damaged func(error)
 }
@@ -52,6 +54,7 @@ type Store struct {
 	lastFile    atomic.Uint64
 	current     atomic.Pointer[View]
 	purges      atomic.Uint64 // begun
+	purging     atomic.Bool
 
 	added, rewritten, unsaved atomic.Int64 // bytes
 
@@ -60,6 +63,7 @@ type Store struct {
 	saved   *View         // guarded by editing. It has the same rows as current, perhaps in other files.
 	working chan struct{} // held for a step that rewrites files
 	merges  []*merge      // under way; guarded by working
+	pacer   pacer         // likewise
 }
 
 // A Listing is one row of the list of files. Its value is nil if the row is to be deleted.
@@ -181,6 +185,7 @@ func (s *Store) install(v *View) {
 	for p := range v.pieces() {
 		p.file.users.Add(1)
 	}
+	v.debt = s.debtOf(v)
 	v.users.Store(1)
 	if last := s.current.Swap(v); last != nil {
 		last.Release()

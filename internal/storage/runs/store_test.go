@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // fresh is rows of a kind with a fan of 4, under keys that fall evenly among all others.
@@ -61,6 +63,25 @@ func TestALargeMergeNeedsLittleRoomAndLetsSmallOnesPass(t *testing.T) {
 		if added, _ := r.Written(); r.size() > added+5*fileBytes || r.current.Load().Depth() > 4+9 {
 			t.Fatalf("after %d steps, %d bytes take %d in %d runs", steps, added, r.size(), r.current.Load().Depth())
 		}
+	}
+}
+
+func TestMergesKeepPaceWithTheWrites(t *testing.T) {
+	for _, c := range []struct {
+		appliedPerWrite int64
+		least, most     time.Duration
+	}{{0, 300 * time.Millisecond, 500 * time.Millisecond}, {5 * writeSize, 0, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, d := newRig(t, 1<<20, rows{}), newDraws()
+			for range 4 {
+				r.commit(Change{}, d.fresh(1000, 2000))
+			}
+			r.beforeWrite = func() { r.applied.Add(c.appliedPerWrite) }
+			began := time.Now()
+			if r.settle(ample); time.Since(began) < c.least || time.Since(began) > c.most {
+				t.Errorf("with %d bytes applied for each write, 8 MB are merged in %v", c.appliedPerWrite, time.Since(began))
+			}
+		})
 	}
 }
 

@@ -10,6 +10,7 @@ type View struct {
 	kinds   [kinds]stack
 	beneath bool
 	cuts    int // how many spans have been deleted since the store was opened
+	debt    int
 	users   atomic.Int64
 }
 
@@ -67,6 +68,14 @@ func (v *View) Files() map[string]int64 {
 		sizes[p.file.name()] = p.file.size
 	}
 	return sizes
+}
+
+// Size is the sum of those.
+func (v *View) Size() (bytes int64) {
+	for f := range v.placements() {
+		bytes += f.size
+	}
+	return bytes
 }
 
 // Depth is the most runs that any kind has.

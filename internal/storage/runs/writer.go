@@ -113,7 +113,9 @@ func (s *Store) newFileWriter(category vfs.DiskWriteCategory) *fileWriter {
 	return &fileWriter{category: category, file: &file{store: s, number: s.lastFile.Add(1), seed: s.cfg.Seed(), purged: s.purges.Load()}}
 }
 
-func (w *fileWriter) full() bool { return w.file.size+int64(len(w.block)) >= w.file.store.cfg.FileBytes }
+func (w *fileWriter) full() bool {
+	return w.file.size+int64(len(w.block)) >= w.file.store.cfg.FileBytes
+}
 
 func (w *fileWriter) add(key, value []byte, deleted bool) error {
 	shared := sharedPrefix(key, w.last)
