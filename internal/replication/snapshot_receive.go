@@ -139,7 +139,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 		return err
 	}
 
-	stage := &staging{disk: s.Disk, fs: s.Env.FS, spans: s.machine(rows.desc.Shard).Spans(rows.desc)}
+	stage := &staging{disk: s.Disk, spans: s.machine(rows.desc.Shard).Spans(rows.desc)}
 	defer stage.discard()
 	if err := s.takeChunks(st, rows.desc, stage); err != nil {
 		return err

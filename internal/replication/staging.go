@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/keelhaul/keelhaul/internal/base/files"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -18,19 +17,18 @@ const (
 
 // staging holds a snapshot's rows aside until all have come, so that a crash or
 // a broken connection leaves the old replica whole. A large snapshot goes into
-// sstables, each of which also deletes whatever the disk had in its key range.
+// tables, each of which also deletes whatever the disk had in its key range.
 type staging struct {
 	disk    *disk.Disk
-	fs      files.FS
 	spans   []Span // from the one being filled; its Start is where the open table starts
 	lastKey []byte
 
 	held      []*pb.Chunk // while the snapshot is small
 	heldBytes int
 
-	table *disk.Table
-	size  int // of the rows in table
-	paths []string
+	table  *disk.Table
+	size   int           // of the rows in table
+	tables []*disk.Table // with that one
 }
 
 func (st *staging) add(c *pb.Chunk) error {
@@ -83,30 +81,22 @@ func (st *staging) spill() error {
 	return nil
 }
 
-func (st *staging) openTable() error {
-	if st.table != nil {
-		return nil
+func (st *staging) openTable() {
+	if st.table == nil {
+		st.table, st.size = st.disk.NewTable(), 0
+		st.tables = append(st.tables, st.table)
 	}
-	path, table, err := st.disk.NewTable()
-	if err == nil {
-		st.table, st.size, st.paths = table, 0, append(st.paths, path)
-	}
-	return err
 }
 
 func (st *staging) set(key, value []byte) error {
-	if err := st.openTable(); err != nil {
-		return err
-	}
+	st.openTable()
 	st.size += len(key) + len(value)
 	return st.table.Set(key, value)
 }
 
 // endTable closes the open table. Its deletion of covered spares its own rows.
 func (st *staging) endTable(covered Span) error {
-	if err := st.openTable(); err != nil {
-		return err
-	}
+	st.openTable()
 	table := st.table
 	st.table, st.size = nil, 0
 	return errors.Join(table.DeleteSpan(covered), table.Close())
@@ -150,19 +140,16 @@ func (st *staging) commit(rows saved, left remnantRows, b *disk.Batch) error {
 			return err
 		}
 	}
-	if err := st.disk.Ingest(st.paths); err != nil {
+	if err := st.disk.Ingest(st.tables); err != nil {
 		return err
 	}
-	st.paths = nil
+	st.tables = nil
 	return st.disk.Sync(b)
 }
 
 // discard removes the tables that were not ingested.
 func (st *staging) discard() {
-	if st.table != nil {
-		_ = st.table.Close()
-	}
-	for _, path := range st.paths {
-		_ = st.fs.Remove(path) // or else the next start does
+	for _, table := range st.tables {
+		table.Discard()
 	}
 }

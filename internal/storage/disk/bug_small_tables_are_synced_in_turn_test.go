@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,23 +28,20 @@ var tableWriters = map[string]func(*Disk) error{
 		return err
 	},
 	"snapshot": func(d *Disk) error {
-		var paths []string
+		var tables []*Table
 		for k := range byte(partitions) {
-			path, table, err := d.NewTable()
-			if err != nil {
-				return err
-			}
+			table := d.NewTable()
 			if err := errors.Join(table.Set([]byte{KindPartition + k}, nil), table.Close()); err != nil {
 				return err
 			}
-			paths = append(paths, path)
+			tables = append(tables, table)
 		}
-		return d.Ingest(paths)
+		return d.Ingest(tables)
 	},
 }
 
 func syncsTable(op errorfs.Op) bool {
-	return (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".sst")
+	return (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && holdsRows(op.Path)
 }
 
 func TestBugSmallTablesAreSyncedInTurn(t *testing.T) {

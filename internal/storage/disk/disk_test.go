@@ -248,9 +248,8 @@ func TestScratchTableIsIngested(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := mustOpen(t, vfs.NewMem())
 		defer d.Close()
-		path, w, err := d.NewTable()
-		must(t, err)
-		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.Ingest([]string{path})))
+		w := d.NewTable()
+		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.Ingest([]*Table{w})))
 		if !has(d, "a") {
 			t.Fatal("the ingested row is missing")
 		}

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -40,17 +39,19 @@ func earlierFolder(t *testing.T, without ...string) *vfs.MemFS {
 	return files
 }
 
-// rowsAtStart starts on the files, and returns all rows but those that say where the log is.
+// rowsAtStart starts on the files, and returns all rows but those that say where the log and the runs are.
 func rowsAtStart(t *testing.T, files vfs.FS) map[string]string {
 	d := mustOpen(t, files)
 	defer d.Close()
-	it, err := d.db.NewIter(&pebble.IterOptions{})
+	it, err := d.DB.NewIter(Span{Start: []byte{KindDisk}})
 	must(t, err)
 	defer it.Close()
 	rows := map[string]string{}
 	for ok := it.First(); ok; ok = it.Next() {
 		if !bytes.Equal(it.Key(), replayKey) {
-			rows[string(it.Key())] = string(it.Value())
+			value, err := it.Value()
+			must(t, err)
+			rows[string(it.Key())] = string(value)
 		}
 	}
 	return rows

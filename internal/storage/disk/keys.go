@@ -4,6 +4,7 @@ package disk
 // disk format: add to them, and never reuse one.
 const (
 	// Rows that belong to this disk alone.
+	KindRunFile   = 0x00 // a file of the sorted runs; see sorted.go
 	KindDisk      = 0x01 // identity, sync number, and what it saw of its peers'
 	KindTableCopy = 0x02 // this node's copy of the directory's tables
 	KindReplica   = 0x03 // a replica's Raft state
@@ -16,10 +17,12 @@ const (
 	// Rows that are replicated.
 	KindDirectory = 0x10
 	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x4f
+	KindReceipt   = 0x21 // the one that has ids for their actor's life
 	// From this one on, each of those is a partition: it is written for a while, and later
-	// deleted whole. No table holds rows of two, so none is rewritten for the sake of another.
-	KindPartition = 0x30
-	kindsEnd      = 0x50
+	// deleted whole. No file holds rows of two, so none is rewritten for the sake of another.
+	KindPartition        = 0x30
+	KindReceiptPartition = 0x3c // the first that has ids, and not history
+	kindsEnd             = 0x50
 
 	// No row is of this kind. It comes last, so that no table of rows spans it.
 	kindNothing = 0xff

@@ -81,9 +81,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.db != nil {
-		store := m.db.Metrics()
-		gauge(usedDesc, store.DiskSpaceUsage()+uint64(m.disk.DB.log.Size()))
+		store, sorted := m.db.Metrics(), m.disk.DB.tree.runs.View()
+		defer sorted.Release()
+		gauge(usedDesc, store.DiskSpaceUsage()+uint64(m.disk.DB.log.Size()+sorted.Size()))
 		gauge(debtDesc, store.Compact.EstimatedDebt)
-		gauge(readAmpDesc, uint64(store.ReadAmp()))
+		gauge(readAmpDesc, uint64(max(store.ReadAmp(), sorted.Depth())))
 	}
 }

@@ -1,0 +1,98 @@
+package disk
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
+)
+
+const (
+	// The runs' cache is this part of the store's memory. Their files have half of its descriptors.
+	runsCachePart = 6
+	// segmentsPerRunFile makes a file half a write buffer. A merge then needs less than half of the reserve.
+	segmentsPerRunFile = 2
+
+	// Each save of the runs' list costs Pebble a table and some fsyncs, so it waits
+	// this long for a flush to take it along, unless a write buffer's worth has been rewritten.
+	saveRunsAfter = 5 * time.Second
+)
+
+func (d *Disk) runsConfig(memory, segmentBytes int64) runs.Config {
+	return runs.Config{
+		FS: d.guard, Dir: d.folder.store,
+		FileBytes: segmentsPerRunFile * segmentBytes, CacheBytes: memory / runsCachePart, OpenFiles: d.env.Files.Store() / 2,
+		Seed:    func() uint64 { return xxhash.Sum64(d.DB.segments.Secret[:]) },
+		Applied: func() int64 { return int64(d.DB.log.Written()) },
+		Damaged: func(err error) { d.Fail(fmt.Errorf("%w: %w", ErrCorrupt, err)) },
+	}
+}
+
+// merger does the runs' background work.
+type merger struct {
+	tree     *tree
+	space    *space
+	reshaped chan<- struct{} // see [debt]
+	compact  func(context.Context, Span) error
+}
+
+// run returns when ctx ends, which only the disk's closing or failure may do.
+func (m merger) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		worked, err := m.step(ctx)
+		if wake.Up(m.reshaped); !worked && err == nil {
+			err = m.rest(ctx)
+		}
+		if ctx.Err() == nil {
+			m.space.failure.failStore(err)
+		}
+	}
+}
+
+func (m merger) step(ctx context.Context) (worked bool, err error) {
+	t, room := m.tree, m.room()
+	if worked, err = t.runs.Step(ctx, room); err != nil {
+		return false, err
+	}
+	if unsaved := uint64(t.runs.Unsaved()); unsaved >= m.space.buffer || unsaved > 0 && room.Short {
+		return true, t.saveRuns()
+	}
+	if !t.beneath() || room.Bytes < int64(m.space.buffer) {
+		return worked, nil
+	}
+	more, err := t.adopt(ctx)
+	for _, s := range runKinds { // nothing more is written there, which would make Pebble drop the last of them
+		if !more && err == nil {
+			err = m.compact(ctx, s)
+		}
+	}
+	return true, err
+}
+
+func (m merger) rest(ctx context.Context) error {
+	var due <-chan time.Time
+	if m.tree.runs.Unsaved() > 0 || m.tree.beneath() {
+		due = time.After(saveRunsAfter)
+	}
+	select {
+	case <-due:
+		return m.tree.saveRuns()
+	case <-m.tree.stirred:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// room allows a step half of what is free, since it writes before it frees, and a full disk stops the node.
+func (m merger) room() runs.Room {
+	usage, err := m.space.env.FS.GetDiskUsage(m.space.dir)
+	if err != nil {
+		return runs.Room{Bytes: math.MaxInt64}
+	}
+	return runs.Room{Bytes: int64(usage.AvailBytes / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer)}
+}
