@@ -9,23 +9,49 @@ import (
 // Its row is a receipt under a name that no id can have, with the request's number. So it is kept as long as ids
 // are, and the filters spare a message the read that would look for it.
 
-func barName(id string, at api.Attempt) string { return "\xff" + at.Sender + " " + id }
+const barMark = "\xff"
+
+func barName(id string, at api.Attempt) string { return barMark + at.Sender + " " + id }
+
+// bars spares a busy actor, which has outgrown its [names], a second search for each message. Few actors have any bar.
+type bars struct {
+	searches int
+	none     bool
+}
+
+// surveyBarsAfter is how many searches cost about as much as a look for any bar at all.
+const surveyBarsAfter = 128
 
 // Bar must be given an attempt that is not [Actor.Barred].
 func Bar(id string, upTo api.Attempt) Aside {
 	return func(d *Draft) error {
-		name := barName(id, upTo)
-		d.put(kindReceipt, name, &pb.Receipt{Request: upTo.Number})
-		d.actor.s.ids.add(d.actor.address, name)
+		d.put(kindReceipt, barName(id, upTo), &pb.Receipt{Request: upTo.Number})
+		d.actor.bars = bars{searches: surveyBarsAfter} // no survey follows, which would miss this one until it is saved
 		return nil
 	}
 }
 
 // Barred reports whether this copy of a message must not be applied.
 func (a *Actor) Barred(id string, at api.Attempt) (bool, error) {
-	if at.Number == 0 {
+	if at.Number == 0 || a.bars.none {
 		return false, nil
 	}
-	bar, err := a.exactReceipt(barName(id, at))
+	if err := a.surveyBars(); err != nil {
+		return false, err
+	}
+	bar, err := a.findReceipt(barName(id, at))
 	return at.Number <= bar.GetRequest(), err
+}
+
+func (a *Actor) surveyBars() error {
+	if a.names.all {
+		return nil
+	}
+	if a.bars.searches++; a.bars.searches != surveyBarsAfter {
+		return nil
+	}
+	some := true
+	err := a.s.checked(a.walkIDs(func(ids *idIterator) { some = ids.seek(barMark) }))
+	a.bars.none = !some && err == nil
+	return err
 }

@@ -3,7 +3,6 @@
 package journal_test
 
 import (
-	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,9 +15,6 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
-
-// The default is the most that a shard has on three nodes of 4 GiB.
-var filterMiB = flag.Int64("filter-mib", 42, "the memory of BenchmarkManyIDs's filter of ids")
 
 // BenchmarkManyIDs gives one actor more and more ids to keep for life. At each size a new
 // host takes over, and the actor gets 200,000 new ones. It times the host's part in those
@@ -40,10 +36,7 @@ func benchmarkManyIDs(b *testing.B, id func(n int) string) {
 	defer d.Close()
 	log := &soloLog{b: b, db: d.DB}
 	takeOver := func() *journal.Actor {
-		s, err := journal.Fence(b.Context(), journal.Config{
-			Log: log, DB: d.DB, Node: "n1", Retention: week, Fail: d.Fail,
-			FilterBudget: func() int64 { return *filterMiB << 20 },
-		})
+		s, err := journal.Fence(b.Context(), journal.Config{Log: log, DB: d.DB, Node: "n1", Retention: week, Fail: d.Fail})
 		check(b, err)
 		a, err := s.Activate(box)
 		check(b, err)

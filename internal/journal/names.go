@@ -14,11 +14,9 @@ const maxNames = 128
 // names is two bytes of hash for each row that an actor has ever put. It lies in
 // the actor's head, and says for certain when a row is not there.
 //
-// Nearly every send looks for an id that is new, and the store has no cheap way
-// to say "no": it searches each write buffer, and then a Bloom filter on each
-// level, which for a week of ids are too large to stay in memory. Most actors
-// have few rows, and this answers for them. One that outgrows it has none, and
-// relies on the [idFilter].
+// Nearly every send looks for an id that is new. To say so, the store looks in a filter
+// of each of its runs, and those of a quiet actor are not in memory. Most actors have
+// few rows, and this answers for them. One that outgrows it has none, and asks the store.
 type names struct {
 	hashes []byte // never changed in place: a turn in flight may hold them
 	all    bool   // every row is in hashes

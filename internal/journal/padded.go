@@ -20,7 +20,7 @@ func (a *Actor) findPadded(id string) (*pb.Receipt, error) {
 		return nil, nil
 	}
 	var saved string
-	err := a.walkIDs(idBounds{}, func(ids *idIterator) { saved = ids.padded("", id) })
+	err := a.walkIDs(func(ids *idIterator) { saved = ids.padded("", id) })
 	if err := a.s.checked(err); saved == "" || err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func (a *Actor) findPadded(id string) (*pb.Receipt, error) {
 
 // padded finds an id that consists of prefix, any blanks, rest, and any blanks. It follows only what some id begins with.
 func (ids *idIterator) padded(prefix, rest string) (found string) {
-	if prefix != "" && (!ids.seek(prefix, upwards) || !bytes.HasPrefix(ids.id(), []byte(prefix))) {
+	if prefix != "" && (!ids.seek(prefix) || !bytes.HasPrefix(ids.id(), []byte(prefix))) {
 		return ""
 	} else if rest != "" {
 		found = ids.padded(prefix+rest, "")

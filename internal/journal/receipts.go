@@ -12,8 +12,11 @@ import (
 
 // A receipt that is kept for the actor's life is of kindReceipt. One that expires is in a
 // partition of [receiptRing], which the replicas choose as they apply it. Until then, and in
-// the actor's filters, both go by kindReceipt. One that an earlier version meant to expire is
+// the actor's [names], both go by kindReceipt. One that an earlier version meant to expire is
 // in [inheritedRing], and is kept for the actor's life too.
+
+// The disk keeps fewer runs of the kinds that have ids. These compile only while it knows which those are.
+var _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindInheritedReceipt-disk.KindReceiptPartition]
 
 // receiptKinds lists where a saved receipt may be, the likeliest first.
 func (s *Session) receiptKinds() []kind {
@@ -41,7 +44,7 @@ func (a *Actor) findReceipt(id string) (*pb.Receipt, error) {
 	return a.searchReceipt(id)
 }
 
-// searchReceipt consults no filter.
+// searchReceipt goes round the actor's [names]. The store answers for a new id from its filters, which for a busy actor are in memory.
 func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	erased, err := a.erasedUpTo()
 	if err != nil {
@@ -91,22 +94,18 @@ func (a *Actor) TurnOf(r *pb.Receipt) (*pb.Record, error) {
 	return nil, a.s.checked(nil)
 }
 
-// The ways in which an [idIterator] can go.
-const upwards, downwards = 1, -1
-
 // idIterator moves among an actor's saved ids, in all partitions as if they were one.
 type idIterator struct {
 	owner
 	kinds  []kind
 	parts  []*disk.Iterator // beside kinds
 	prefix int              // of a key, before the id
-	way    int
 	at     *disk.Iterator // the part that has the current id
 	err    error
 }
 
-// walkIDs runs f with an iterator over some of the actor's ids, and reports whether any read failed.
-func (a *Actor) walkIDs(bounds idBounds, f func(*idIterator)) error {
+// walkIDs runs f with an iterator over the actor's ids, and reports whether any read failed.
+func (a *Actor) walkIDs(f func(*idIterator)) error {
 	return a.s.bounded(func() (err error) {
 		ids := &idIterator{owner: a.owner, kinds: a.s.receiptKinds(), prefix: len(a.all(kindReceipt).Start)}
 		defer func() {
@@ -115,11 +114,7 @@ func (a *Actor) walkIDs(bounds idBounds, f func(*idIterator)) error {
 			}
 		}()
 		for _, k := range ids.kinds {
-			rows := disk.Span{Start: a.key(k, nil, []byte(bounds.start)), End: a.all(k).End}
-			if bounds.end != "" {
-				rows.End = a.key(k, nil, []byte(bounds.end))
-			}
-			part, err := a.s.DB.NewIter(rows)
+			part, err := a.s.DB.NewIter(a.all(k))
 			if err != nil {
 				return err
 			}
@@ -130,23 +125,10 @@ func (a *Actor) walkIDs(bounds idBounds, f func(*idIterator)) error {
 	})
 }
 
-// seek moves up to the first id that is at least that one, or down to the last that is less.
-func (ids *idIterator) seek(id string, way int) bool {
+// seek moves to the first id that is at least that one.
+func (ids *idIterator) seek(id string) bool {
 	for i, part := range ids.parts {
-		if part.SeekGE(ids.key(ids.kinds[i], nil, []byte(id))); way == downwards && part.Error() == nil {
-			part.Prev()
-		}
-	}
-	ids.way = way
-	return ids.choose()
-}
-
-// next goes on the way that seek went.
-func (ids *idIterator) next() bool {
-	if ids.way == upwards {
-		ids.at.Next()
-	} else {
-		ids.at.Prev()
+		part.SeekGE(ids.key(ids.kinds[i], nil, []byte(id)))
 	}
 	return ids.choose()
 }
@@ -157,7 +139,7 @@ func (ids *idIterator) choose() bool {
 	for _, part := range ids.parts {
 		if !part.Valid() {
 			ids.err = cmp.Or(ids.err, part.Error())
-		} else if ids.at == nil || bytes.Compare(ids.id(), part.Key()[ids.prefix:]) == ids.way {
+		} else if ids.at == nil || bytes.Compare(ids.id(), part.Key()[ids.prefix:]) > 0 {
 			ids.at = part
 		}
 	}
@@ -165,8 +147,3 @@ func (ids *idIterator) choose() bool {
 }
 
 func (ids *idIterator) id() []byte { return ids.at.Key()[ids.prefix:] }
-
-func (ids *idIterator) receiptSize() int {
-	receipt, _ := ids.at.Value() // choose reports the error
-	return len(receipt)
-}

@@ -70,12 +70,12 @@ func (it *plainIter) Close() error                 { return nil }
 // rig is a store, what its caller keeps durably, and the rows that both should show.
 type rig struct {
 	*Store
-	t             testing.TB
-	files         *vfs.MemFS
-	list, beneath rows
-	want          rows
-	applied       atomic.Int64
-	beforeWrite   func()
+	t              testing.TB
+	files          *vfs.MemFS
+	list, beneath  rows
+	want           rows
+	applied, reads atomic.Int64
+	beforeWrite    func()
 }
 
 func newRig(t testing.TB, fileBytes int64, beneath rows) *rig {
@@ -92,6 +92,8 @@ func (r *rig) open(fileBytes int64) *rig {
 		FS: errorfs.Wrap(r.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && r.beforeWrite != nil {
 				r.beforeWrite()
+			} else if op.Kind == errorfs.OpFileReadAt {
+				r.reads.Add(1)
 			}
 			return nil
 		})),

@@ -200,6 +200,38 @@ func TestAnAbsentKeySeldomCostsARead(t *testing.T) {
 	}
 }
 
+func TestNewKeysCostOnlyTheFiltersWhereTheyFall(t *testing.T) {
+	const old, further = 20_000, 5000
+	d := newDraws()
+	for order, c := range map[string]struct {
+		key   func(n int) string
+		reads int64
+	}{
+		"rising": {func(n int) string { return fmt.Sprintf("b%d-%08d", n%3, n) }, further / 50},
+		"random": {func(int) string { return fmt.Sprintf("b%016x", d.Uint64()) }, further / 25},
+	} {
+		r := newRig(t, 1<<20, rows{})
+		for batch := range 15 {
+			written := rows{}
+			for n := range old / 15 {
+				written[c.key(batch*old/15+n)] = ""
+			}
+			r.commit(Change{}, written)
+			r.settle(ample)
+		}
+		r = r.restarted(r.files)
+		m := r.now()
+		for n := range further {
+			if wrong, err := m.checkGet(c.key(old + n)); wrong != nil || err != nil {
+				t.Fatal(wrong, err)
+			}
+		}
+		if t.Log(order, r.reads.Load()); r.reads.Load() > c.reads {
+			t.Errorf("%d %s keys took %d reads in %d runs", further, order, r.reads.Load(), m.Depth())
+		}
+	}
+}
+
 func TestReadersKeepTheirRowsWhileRunsAreMerged(t *testing.T) {
 	r, d := newRig(t, 8<<10, rows{}), newDraws()
 	var readers sync.WaitGroup

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -34,11 +36,11 @@ type busyActor struct {
 	last  <-chan error
 }
 
-// takeOver starts a new session, whose filter has so many bytes.
-func (b *busyActor) takeOver(budget int64) {
+// takeOver starts a new session.
+func (b *busyActor) takeOver() {
 	b.s, b.log = b.host(b.Nodes[0], week)
 	b.store = &countingReader{Reader: b.s.DB}
-	b.s.DB, b.s.FilterBudget = b.store, func() int64 { return budget }
+	b.s.DB = b.store
 	b.a = b.activate(b.s, box)
 }
 
@@ -53,6 +55,9 @@ func (b *busyActor) send(n int) {
 		if !b.log.holding && b.sent%50 == 0 {
 			b.Must(<-b.last)
 		}
+		if b.sent%250 == 0 {
+			b.Must(b.Nodes[0].Disk.Ingest(nil)) // which flushes, so that the ids lie in many runs
+		}
 	}
 }
 
@@ -65,43 +70,37 @@ func (b *busyActor) wantAll() {
 	}
 }
 
-// To take an old id for new would apply its message twice. It may not happen to one that the
-// filter has yet to read, has dropped or has moved past, nor to one on its way to the disk.
-func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
+// To take an old id for new would apply its message twice. It may not happen to one in
+// any run, before or after a merge, nor to one on its way to the disk.
+func TestABusyActorKnowsEveryID(t *testing.T) {
 	for order, id := range idOrders {
-		for _, budget := range []int64{10 << 10, 1 << 20} {
-			t.Run(fmt.Sprint(order, " in ", budget), func(t *testing.T) {
-				inWorld(t, 1, func(t *testing.T, w world) {
-					b := &busyActor{world: w, id: id}
-					b.takeOver(budget)
-					for range 3 {
-						b.send(1500)
-						b.wantAll()
-					}
-
-					b.takeOver(budget)
-					b.log.holding = true
-					for range 20 {
-						b.send(1)
-						b.wantAll()
-					}
-					b.log.release()
-					b.Must(<-b.last)
-
-					b.a = b.activate(b.s, box) // the filter outlives an activation
-					b.send(1480)
+		t.Run(order, func(t *testing.T) {
+			inWorld(t, 1, func(t *testing.T, w world) {
+				b := &busyActor{world: w, id: id}
+				b.takeOver()
+				for range 3 {
+					b.send(1500)
 					b.wantAll()
-					if used := b.s.TrimFilter(1 << 40); used > budget {
-						t.Errorf("the filter takes %d bytes", used)
-					}
-				})
+				}
+
+				b.takeOver()
+				b.log.holding = true
+				for range 20 {
+					b.send(1)
+					b.wantAll()
+				}
+				b.log.release()
+				b.Must(<-b.last)
+
+				b.a = b.activate(b.s, box)
+				b.send(1480)
+				b.wantAll()
 			})
-		}
+		})
 	}
 }
 
-// A range is read from all partitions at once, while some of those fill and others expire.
-func TestRangesHaveTheIDsOfEveryPartition(t *testing.T) {
+func TestABusyActorKnowsTheIDsOfEveryPartition(t *testing.T) {
 	for order, id := range idOrders {
 		t.Run(order, func(t *testing.T) {
 			inWorld(t, 1, func(t *testing.T, w world) {
@@ -110,9 +109,6 @@ func TestRangesHaveTheIDsOfEveryPartition(t *testing.T) {
 				b.s, b.log = w.host(w.Nodes[0], sevenEras)
 				b.a = w.activate(b.s, box)
 				for eras := range 14 {
-					if eras%2 == 0 {
-						b.s.TrimFilter(0)
-					}
 					b.send(perEra)
 					for n := range b.sent {
 						mustKnow := n%2 == 1 || n/perEra >= eras-7 // every other one is kept for life
@@ -127,59 +123,59 @@ func TestRangesHaveTheIDsOfEveryPartition(t *testing.T) {
 	}
 }
 
-func TestActorsDoNotShareRangesOfIDs(t *testing.T) {
+func TestBusyActorsDoNotShareIDs(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		b := &busyActor{world: w, id: idOrders["rising"]}
-		b.takeOver(1 << 20)
+		b.takeOver()
 		b.send(300)
 
-		b.takeOver(1 << 20)
+		b.takeOver()
 		other := *b
-		other.a = w.activate(b.s, acme)
-		other.send(200) // which gives it a range without bounds, and box has none
+		other.a, other.sent = w.activate(b.s, acme), 0
+		other.send(500)
 		b.wantAll()
 	})
 }
 
-// What a new host must read depends on where the new ids fall, and what it keeps, on its budget.
-func TestANewHostSeldomAsksTheStoreAboutNewIDs(t *testing.T) {
-	const old, further = 20_000, 5000
-	for _, c := range []struct {
-		order       string
-		budget      int64
-		gets, scans int
-	}{
-		{"rising", 16 << 10, further / 25, 1},
-		{"three sources", 32 << 10, further / 25, 3},
-		{"random", 1 << 20, further / 10, 40},
-		{"random", 32 << 10, further * 3 / 4, further / 100}, // room for half of them
-	} {
-		t.Run(fmt.Sprint(c.order, " in ", c.budget), func(t *testing.T) {
-			inWorld(t, 1, func(t *testing.T, w world) {
-				b := &busyActor{world: w, id: idOrders[c.order]}
-				b.takeOver(1 << 20)
-				b.send(old)
-				b.takeOver(c.budget)
-				b.send(further)
-				if b.store.gets > c.gets || b.store.scans > c.scans {
-					t.Errorf("%d new ids took %d reads of a row and %d of a range", further, b.store.gets, b.store.scans)
+func TestABusyActorLooksForBarsOnlyIfItHasAny(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		b, attempt := &busyActor{world: w, id: idOrders["random"]}, api.Attempt{Sender: "carrier", Number: 1}
+		ask := func(want bool) {
+			t.Helper()
+			for range 500 {
+				if barred, err := b.a.Barred("failed", attempt); barred != want || err != nil {
+					t.Fatalf("it is barred: %v, %v", barred, err)
 				}
-				if c.budget < 1<<20 {
-					return
+			}
+		}
+		for _, surveyed := range []bool{true, false} {
+			b.takeOver()
+			actor := map[bool]ident.Actor{true: box, false: acme}[surveyed]
+			b.a = w.activate(b.s, actor)
+			b.send(300)
+			if b.store.gets = 0; surveyed {
+				if ask(false); b.store.gets > 150 {
+					t.Errorf("500 messages took %d searches", b.store.gets)
 				}
-				b.store.gets = 0
-				if b.send(1000); b.store.gets > 50 {
-					t.Errorf("with every id learnt, the store was asked about %d of 1,000 new ones", b.store.gets)
-				}
-			})
-		})
-	}
+			}
+			b.log.holding = true
+			draft, err := b.a.PrepareAside(journal.Bar("failed", attempt))
+			w.Must(err)
+			saved := make(chan error, 1)
+			draft.Append(func(err error) { saved <- err })
+			ask(true)
+			b.log.release()
+			w.Must(<-saved)
+			b.a = w.activate(b.s, actor)
+			ask(true)
+		}
+	})
 }
 
 // countingReader counts searches for new ids, by the kind in which each of them ends.
 type countingReader struct {
 	disk.Reader
-	gets, scans int
+	gets int
 }
 
 func (r *countingReader) Get(key []byte) ([]byte, io.Closer, error) {
@@ -187,11 +183,4 @@ func (r *countingReader) Get(key []byte) ([]byte, io.Closer, error) {
 		r.gets++
 	}
 	return r.Reader.Get(key)
-}
-
-func (r *countingReader) NewIter(s disk.Span) (*disk.Iterator, error) {
-	if s.Start[0] == journal.KindReceipt {
-		r.scans++
-	}
-	return r.Reader.NewIter(s)
 }
