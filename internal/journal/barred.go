@@ -33,10 +33,10 @@ func Bar(id string, upTo api.Attempt) Aside {
 
 // Barred reports whether this copy of a message must not be applied.
 func (a *Actor) Barred(id string, at api.Attempt) (bool, error) {
-	if at.Number == 0 || a.bars.none {
+	if at.Number == 0 {
 		return false, nil
 	}
-	if err := a.surveyBars(); err != nil {
+	if err := a.surveyBars(); err != nil || a.bars.none {
 		return false, err
 	}
 	bar, err := a.findReceipt(barName(id, at))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -144,6 +145,24 @@ func TestRowsStayInSightWhileTheyAreAdopted(t *testing.T) {
 	if must(t, errors.Join(err, it.Close())); left {
 		t.Error("Pebble still has some")
 	}
+}
+
+func TestRowsBeneathAreReadWhileThereIsNoRoomToAdoptThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, want := withRowsBeneath(t, nil)
+		files := measuredFS{folder, new(atomic.Uint64)}
+		d := mustOpen(t, files)
+		defer d.Close()
+		writeOut(t, d, func(b *Batch) { b.Delete([]byte{KindReceipt, 0, 0}) })
+		delete(want, string([]byte{KindReceipt, 0, 0}))
+		for _, free := range []uint64{1 << 20, 1 << 30} {
+			files.free.Store(free)
+			time.Sleep(2 * saveRunsAfter)
+			if found, err := turnRows(d.DB); err != nil || !maps.Equal(found, want) || d.DB.tree.beneath() != (free < 1<<30) {
+				t.Errorf("with %d bytes free it shows %d rows of %d, some beneath: %v; %v", free, len(found), len(want), d.DB.tree.beneath(), err)
+			}
+		}
+	})
 }
 
 func TestPurgeReachesTheRunsAndTheRowsBeneath(t *testing.T) {

@@ -250,3 +250,14 @@ func TestReadersKeepTheirRowsWhileRunsAreMerged(t *testing.T) {
 		t.Errorf("it holds %d bytes and %d descriptors", r.cache.bytes, r.descriptors.open.Len())
 	}
 }
+
+func TestAnAdoptionBringsBackNoDeletedSpan(t *testing.T) {
+	r := newRig(t, 1<<20, newDraws().fresh(100, 80))
+	r.beforeWrite = func() {
+		r.beforeWrite = nil
+		r.commit(Change{Deleted: []Span{{[]byte("b4"), []byte("b8")}}}, nil)
+	}
+	for r.adopt() {
+	}
+	r.now().checkAndRelease(t)
+}
