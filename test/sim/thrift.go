@@ -23,7 +23,7 @@ func (fs thriftyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	// Pebble offers no way to give a file a buffer. This panics if its fields change.
 	node := reflect.ValueOf(file).Elem().FieldByName("n").Elem().FieldByName("mu")
 	return &thriftyFile{
-		File: file, isTable: strings.HasSuffix(name, ".sst"), mu: field[sync.Mutex](node, "Mutex"),
+		File: file, isTable: strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".run"), mu: field[sync.Mutex](node, "Mutex"),
 		data: loan{of: field[[]byte](node, "data")}, synced: loan{of: field[[]byte](node, "syncedData")},
 	}, nil
 }
