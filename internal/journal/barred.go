@@ -15,7 +15,7 @@ func barName(id string, at api.Attempt) string { return barMark + at.Sender + " 
 
 // bars spares a busy actor, which has outgrown its [names], a second search for each message. Few actors have any bar.
 type bars struct {
-	searches int
+	searches uint8
 	none     bool
 }
 
@@ -44,10 +44,10 @@ func (a *Actor) Barred(id string, at api.Attempt) (bool, error) {
 }
 
 func (a *Actor) surveyBars() error {
-	if a.names.all {
+	if a.names.all || a.bars.searches == surveyBarsAfter {
 		return nil
 	}
-	if a.bars.searches++; a.bars.searches != surveyBarsAfter {
+	if a.bars.searches++; a.bars.searches < surveyBarsAfter {
 		return nil
 	}
 	some := true
