@@ -50,25 +50,39 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, key := new(pb.Receipt), a.key(kindReceipt, nil, []byte(id))
-	found := false
-	if row, unsaved := a.unsaved.find(kindReceipt, id); unsaved {
-		found, err = true, decode(key, row.value, r)
+	var r *pb.Receipt
+	key := a.key(kindReceipt, nil, []byte(id))
+	if row, unsaved := a.unsaved.find(kindReceipt, id); unsaved && !row.deleted { // an id is forgotten only once that is saved
+		r = new(pb.Receipt)
+		err = decode(key, row.value, r)
 	} else {
-		for _, k := range a.s.receiptKinds() {
-			key[0] = byte(k)
-			if found, err = a.s.get(key, r); found || err != nil {
-				break
-			}
-		}
+		r, err = a.s.savedReceipt(key)
 	}
-	if err := a.s.checked(err); !found || err != nil {
+	if err := a.s.checked(err); r == nil || err != nil {
 		return nil, err
 	}
 	if r.Position <= erased {
 		r.Reply = nil
 	}
 	return r, nil
+}
+
+// savedReceipt tries a key under each kind that may have it.
+func (s *Session) savedReceipt(key []byte) (r *pb.Receipt, err error) {
+	err = s.bounded(func() error {
+		for _, k := range s.receiptKinds() {
+			key[0] = byte(k)
+			if value, closer, err := s.DB.Get(key); err == nil {
+				defer closer.Close()
+				r = new(pb.Receipt)
+				return decode(key, value, r)
+			} else if !errors.Is(err, disk.ErrNotFound) {
+				return err
+			}
+		}
+		return nil
+	})
+	return r, err
 }
 
 // Repeats reports whether a message is the one that got a client's receipt. A receipt
@@ -100,7 +114,7 @@ type idIterator struct {
 	kinds  []kind
 	parts  []*disk.Iterator // beside kinds
 	prefix int              // of a key, before the id
-	at     *disk.Iterator // the part that has the current id
+	at     *disk.Iterator   // the part that has the current id
 	err    error
 }
 
