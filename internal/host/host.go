@@ -95,7 +95,7 @@ type Config struct {
 	Workspace int64
 	// Reads is how many reads of the disk may be under way. The default is 32.
 	Reads int
-	// MemoryBudget bounds the bytes of idle activations, and of the filters of busy actors' ids. The default is 128 MiB.
+	// MemoryBudget bounds the bytes of idle activations. The default is 128 MiB.
 	MemoryBudget int64
 	// TurnTimeout is how long a handler may run. The default is 2 s.
 	TurnTimeout time.Duration
@@ -234,7 +234,7 @@ func (h *Host) Lead(log journal.Log) {
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
 	for {
 		session, err := journal.Fence(h.quit, journal.Config{
-			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads, FilterBudget: h.filterBudget,
+			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads,
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },

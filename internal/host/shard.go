@@ -55,7 +55,7 @@ func newShard(h *Host, session *journal.Session) *shard {
 func (sh *shard) unlock() {
 	if sh.tab.Settle(); sh.idle.grown {
 		share := sh.shardBudget()
-		sh.idle.evictDownTo(share - sh.session.TrimFilter(share/filterPart) - sh.session.FeedBytes())
+		sh.idle.evictDownTo(share - sh.session.FeedBytes())
 	}
 	l := sh.ready.laneToStart(sh)
 	if sh.mu.Unlock(); l != nil {
@@ -173,13 +173,8 @@ func (sh *shard) answer(j *job, ack api.Ack, err error) {
 	j.tell(ack, err)
 }
 
-// filterPart is how many times larger a shard's budget is than its filter of ids may grow.
-const filterPart = 2
-
 // shardBudget is each hosted shard's part of the MemoryBudget.
 func (h *Host) shardBudget() int64 { return h.MemoryBudget / int64(max(len(*h.shards.Load()), 1)) }
-
-func (h *Host) filterBudget() int64 { return h.shardBudget() / filterPart }
 
 // close sends away the jobs that have not had their turn. Those that have are
 // answered by the journal.

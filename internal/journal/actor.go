@@ -27,7 +27,7 @@ type Actor struct {
 	names      names
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
-	misses     int32       // new ids that the session's filter did not cover, since it last learned from this actor
+	bars       bars
 
 	unsaved      unsavedRows
 	unsavedItems unsavedItems
@@ -97,27 +97,10 @@ func (a *Actor) search(k kind, name string, m codec.Message) (found bool, err er
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.
 func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
-	if r, err := a.exactReceipt(id); r != nil || err != nil {
+	if r, err := a.findReceipt(id); r != nil || err != nil {
 		return r, err
 	}
 	return a.findPadded(id)
-}
-
-func (a *Actor) exactReceipt(id string) (*pb.Receipt, error) {
-	covered, mayHave := true, true
-	if !a.names.all { // which lookup would consult
-		covered, mayHave = a.s.ids.check(a.address, id)
-	}
-	if !mayHave {
-		return nil, nil
-	}
-	switch r, err := a.findReceipt(id); {
-	case r != nil:
-		return r, nil
-	case err != nil || covered:
-		return nil, err
-	}
-	return nil, a.missed(id)
 }
 
 // Answer is what a receipt says to its client.

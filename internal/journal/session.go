@@ -45,8 +45,6 @@ type Config struct {
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row
 	// is in memory before its size is known, so this is all that bounds those.
 	Reads chan struct{}
-	// FilterBudget is the bytes that the filter of busy actors' ids may take just now; 1 MiB if nil.
-	FilterBudget func() int64
 	// Feeds are the types whose turns the shard is to feed from now on, beside those that it has recorded.
 	Feeds []string
 	// Indexes are all that the host's turns keep up. The fence voids any other.
@@ -86,7 +84,6 @@ type Session struct {
 	answers     answers
 	meta        atomic.Pointer[pb.Meta] // after the last entry that was settled
 	erased      chan struct{}           // wakes Maintain
-	ids         *idFilter
 	schemas     schemas
 	sweeps      sync.Map // of *sweepProgress, by sweepID
 	indexWork   indexWork
@@ -132,7 +129,7 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 		Config: c, desc: desc, token: ident.Token(meta.Token),
 		born: time.Now(), bornAge: time.Duration(meta.AgeMs) * time.Millisecond,
 		restored: meta.Restored, backupEpoch: meta.BackupEpoch,
-		erased: make(chan struct{}, 1), ids: newIDFilter(),
+		erased: make(chan struct{}, 1),
 	}
 	s.meta.Store(meta)
 	s.eras.Store(&eras{meta.OldestEra, meta.Era})

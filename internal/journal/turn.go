@@ -78,7 +78,6 @@ func (d *Draft) consume(t *Turn) error {
 		if !t.KeepID {
 			d.waive(r.Message)
 		}
-		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
 		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Position, t.Parked); err != nil {

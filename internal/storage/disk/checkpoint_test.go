@@ -109,11 +109,10 @@ func (w *workload) step(d *Disk) {
 		drop(shard, 0, math.MaxUint64)
 		now["row 0"], w.first[shard] = step, w.next[shard]
 		w.history = append(w.history, now)
-		rowsPath, rows, err1 := d.NewTable()
-		logPath, log, err2 := d.NewTable()
-		must(w.t, errors.Join(err1, err2,
+		rows, log := d.NewTable(), d.NewTable()
+		must(w.t, errors.Join(
 			rows.Set([]byte("row 0"), stamped(step, 0)), rows.DeleteSpan(Span{Start: []byte("row"), End: []byte("rox")}), rows.Close(),
-			log.DeleteSpan(EntrySpan(shard)), log.Close(), d.Ingest([]string{rowsPath, logPath})))
+			log.DeleteSpan(EntrySpan(shard)), log.Close(), d.Ingest([]*Table{rows, log})))
 		w.synced.Store(step)
 		return
 	default: // applied rows
@@ -339,9 +338,8 @@ func TestIngestionThatTheManifestHasLostIsFound(t *testing.T) {
 		d := mustOpen(t, files)
 		defer d.Close()
 		enrol(t, d)
-		path, table, err := d.NewTable()
-		must(t, err)
-		must(t, errors.Join(table.Set([]byte("snapshot"), nil), table.Close(), d.Ingest([]string{path}), put(d, "applied on it", nil)))
+		table := d.NewTable()
+		must(t, errors.Join(table.Set([]byte("snapshot"), nil), table.Close(), d.Ingest([]*Table{table}), put(d, "applied on it", nil)))
 
 		image := powerCut(files)
 		for name := range contents(t, image, testStore, "") {
@@ -349,7 +347,7 @@ func TestIngestionThatTheManifestHasLostIsFound(t *testing.T) {
 				flip(t, image, testStore+name, 0.99)
 			}
 		}
-		_, err = tryOpen(image, "n1")
+		_, err := tryOpen(image, "n1")
 		wantError(t, err, "lost the tables of a snapshot")
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -60,7 +59,7 @@ func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 
 // watch measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.
-func (d *debt) watch(db *pebble.DB, stop <-chan struct{}) {
+func (d *debt) watch(t *tree, stop <-chan struct{}) {
 	for {
 		select {
 		case <-d.reshaped:
@@ -68,8 +67,8 @@ func (d *debt) watch(db *pebble.DB, stop <-chan struct{}) {
 			return
 		}
 		if d.failure.Err() == nil {
-			d.failure.failStore(d.flushes.weigh(db, d.tolerated))
-			d.depth.Store(max(0, db.Metrics().Levels[0].Sublevels-int32(d.tolerated)))
+			d.failure.failStore(d.flushes.weigh(t.db, d.tolerated))
+			d.depth.Store(max(int32(t.runs.Debt()), t.db.Metrics().Levels[0].Sublevels-int32(d.tolerated)))
 		}
 	}
 }

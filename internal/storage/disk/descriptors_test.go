@@ -72,9 +72,8 @@ func TestLastingLackOfDescriptorsIsNamedAndCondemnsNothing(t *testing.T) {
 		lacking.Store(true)
 		var opener sync.WaitGroup
 		opener.Go(func() {
-			if _, table, err := d.NewTable(); err == nil {
-				_ = table.Close() // the disk's error is what counts
-			}
+			table := d.NewTable()
+			_, _ = table.Set([]byte("a"), nil), table.Close() // the disk's error is what counts
 		})
 		if time.Sleep(2 * stallAfter); !d.Stalled() || d.Err() != nil {
 			t.Errorf("a disk that waits for a descriptor should only be stalled; its error is %v", d.Err())

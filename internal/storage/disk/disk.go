@@ -177,10 +177,11 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
-	d.watching.Go(func() { d.debt.watch(d.db, d.stop) })
+	d.watching.Go(func() { d.debt.watch(d.DB.tree, d.stop) })
 	d.watching.Go(d.checkpoints.run)
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
+	d.watching.Go(func() { d.untilStopped(merger{d.DB.tree, &d.space, d.reshaped, d.compact}.run) })
 	return d, nil
 }
 

@@ -3,7 +3,6 @@ package disk
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -29,22 +28,37 @@ type drain struct {
 // absorb calls logged before the tree may have anything of the window.
 func (d *drain) absorb(w *memtable.Window, logged func() error) error {
 	kinds := w.Kinds()
-	paths := make([][]string, len(kinds))
+	tables := make([]*Table, len(kinds))
 	var writing errgroup.Group
 	writing.SetLimit(d.writers)
 	for i, kind := range kinds {
 		writing.Go(func() (err error) {
-			paths[i], err = d.writeKind(w, kind)
+			if tables[i] = d.tree.newTable(flushing); inRuns([]byte{kind}) {
+				return writeRun(tables[i], w, kind)
+			}
+			tables[i].paths, err = d.writeKind(w, kind)
 			return err
 		})
 	}
 	if err := writing.Wait(); err != nil {
 		return err
 	}
-	if err := logged(); err != nil || len(slices.Concat(paths...)) == 0 {
+	if err := logged(); err != nil {
 		return err
 	}
-	return d.tree.ingest(slices.Concat(paths...))
+	return d.tree.ingest(tables, false)
+}
+
+func writeRun(t *Table, w *memtable.Window, kind byte) (err error) {
+	for row := range w.Rows(kind) {
+		if err = t.add(row.Key, row.Value, row.Deleted); err != nil {
+			break
+		}
+	}
+	for _, s := range w.Spans(memtable.KindSpan(kind)) {
+		err = errors.Join(err, t.DeleteSpan(s))
+	}
+	return errors.Join(err, t.Close())
 }
 
 func (d *drain) writeKind(w *memtable.Window, kind byte) (paths []string, err error) {

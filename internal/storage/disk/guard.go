@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -107,7 +108,7 @@ func (g *guard) open(verb, path string, open func() (vfs.File, error)) (vfs.File
 	})
 	guarded := &guardedFile{file, g, path}
 	switch {
-	case strings.HasSuffix(path, ".sst"):
+	case holdsRows(path):
 		return &tableFile{guardedFile: guarded}, nil
 	case strings.HasPrefix(g.PathBase(path), "MANIFEST-"):
 		return afterTables{guarded}, nil
@@ -128,7 +129,7 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
 	switch c {
-	case "pebble-compaction":
+	case "pebble-compaction", runs.Rewriting:
 		file = &pacedFile{file, (&admission.Slicer{Queue: g.queue.Load()}).Step}
 	case flushing:
 		file = &pacedFile{file, g.paceFlush(g.queue.Load())}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
 // scratch is the folder of tables that are not yet part of the store. Open clears any that are left.
@@ -28,30 +31,86 @@ func (s *scratch) create(c vfs.DiskWriteCategory) (path string, _ *sstable.Write
 	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.options), nil
 }
 
-// NewTable starts a scratch table for [Disk.Ingest].
-func (d *Disk) NewTable() (path string, t *Table, err error) {
-	path, w, err := d.scratch.create(vfs.WriteCategoryUnspecified)
-	return path, &Table{w}, err
+// NewTable starts a table for [Disk.Ingest].
+func (d *Disk) NewTable() *Table { return d.DB.tree.newTable(vfs.WriteCategoryUnspecified) }
+
+// Table is rows that are being written to files, and are not yet part of the store.
+type Table struct {
+	tree     *tree
+	category vfs.DiskWriteCategory
+
+	run     *runs.Writer
+	deleted []runs.Span
+
+	// What is for Pebble, if anything is.
+	rest  *sstable.Writer
+	paths []string
 }
 
-// Table is a file of rows that is being written, for [Disk.Ingest].
-type Table struct{ w *sstable.Writer }
+func (t *tree) newTable(c vfs.DiskWriteCategory) *Table {
+	return &Table{tree: t, category: c, run: t.runs.NewWriter(c)}
+}
 
 // Set adds a row. Keys must rise.
-func (t *Table) Set(key, value []byte) error { return t.w.Set(key, value) }
+func (t *Table) Set(key, value []byte) error { return t.add(key, value, false) }
+
+func (t *Table) add(key, value []byte, deleted bool) error {
+	if inRuns(key) {
+		return t.run.Add(key, value, deleted)
+	} else if err := t.beginRest(); err != nil {
+		return err
+	} else if deleted {
+		return t.rest.Delete(key)
+	}
+	return t.rest.Set(key, value)
+}
 
 // DeleteSpan has the table remove what the store holds in a span. It spares the table's own rows.
-func (t *Table) DeleteSpan(s Span) error { return t.w.DeleteRange(s.Start, s.End) }
+func (t *Table) DeleteSpan(s Span) error {
+	some, all := meetsRuns(s)
+	if some {
+		t.deleted = append(t.deleted, runs.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)})
+	}
+	if all && !t.tree.beneath() {
+		return nil
+	} else if err := t.beginRest(); err != nil {
+		return err
+	}
+	return t.rest.DeleteRange(s.Start, s.End)
+}
 
-// Close finishes the file. It is on the disk by the time that [Disk.Ingest] makes it part of the store.
-func (t *Table) Close() error { return t.w.Close() }
+func (t *Table) beginRest() error {
+	if t.rest != nil {
+		return nil
+	}
+	path, w, err := t.tree.scratch.create(t.category)
+	t.rest, t.paths = w, []string{path}
+	return err
+}
+
+// Close finishes the files. They are on the disk by the time that [Disk.Ingest] makes them part of the store.
+func (t *Table) Close() (err error) {
+	if t.rest != nil {
+		t.rest, err = nil, t.rest.Close()
+	}
+	return errors.Join(err, t.run.Finish())
+}
+
+// Discard removes the files of a table that was not ingested, closed or not.
+func (t *Table) Discard() {
+	t.run.Discard()
+	_ = t.Close()
+	for _, path := range t.paths {
+		_ = t.tree.scratch.files.Remove(path) // or else the next start does
+	}
+}
 
 // Ingest adds tables from [Disk.NewTable] to the store, all or none, and durably. From the call
-// until its return nothing else may write in their spans, and calls must not overlap.
+// until its return nothing else may write in their spans, or trust a read of them, and calls must not overlap.
 //
 // The tables do not pass through the log. So a checkpoint comes first, or a start would replay
 // older writes on top of them.
-func (d *Disk) Ingest(paths []string) error {
+func (d *Disk) Ingest(tables []*Table) error {
 	at, err := d.checkpoints.checkpoint()
 	if err != nil {
 		return err
@@ -59,14 +118,11 @@ func (d *Disk) Ingest(paths []string) error {
 	// Only Pebble's manifest records an ingestion, and Pebble takes damage to the end of that for
 	// a torn write. So the tables and the log each get a row that names it, and a start compares them.
 	name := encodePosition(at)
-	path, table, err := d.NewTable()
-	if err != nil {
-		return err
-	}
+	table := d.NewTable()
 	if err := errors.Join(table.Set(ingestedKey, name), table.Close()); err != nil {
 		return err
 	}
-	if err := d.DB.tree.ingest(append(slices.Clone(paths), path)); err != nil {
+	if err := d.DB.tree.ingest(append(slices.Clone(tables), table), true); err != nil {
 		return err
 	}
 	b := d.DB.NewBatch()

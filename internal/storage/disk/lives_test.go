@@ -106,11 +106,10 @@ func (r *replica) step(d *Disk) error {
 func (r *replica) ingest(d *Disk, rows Span) error {
 	r.ingesting.Lock()
 	defer r.ingesting.Unlock()
-	rowsPath, table, err1 := d.NewTable()
-	logPath, log, err2 := d.NewTable()
-	return errors.Join(err1, err2,
+	table, log := d.NewTable(), d.NewTable()
+	return errors.Join(
 		table.Set(rows.Start, stamped(r.steps, 0)), table.DeleteSpan(rows), table.Close(),
-		log.DeleteSpan(EntrySpan(r.shard)), log.Close(), d.Ingest([]string{rowsPath, logPath}))
+		log.DeleteSpan(EntrySpan(r.shard)), log.Close(), d.Ingest([]*Table{table, log}))
 }
 
 func (r *replica) read(s *Store) (state, error) {

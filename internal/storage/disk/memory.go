@@ -8,5 +8,9 @@ func (d *Disk) ShrinkCache() (restore func()) {
 	if active, _ := d.DB.recent.Sizes(); active > restingCache/2 {
 		d.flusher.begin()
 	}
-	return d.cache.Reserve(max(0, int(d.cache.MaxSize())-restingCache))
+	blocks, pages := d.cache.Reserve(max(0, int(d.cache.MaxSize())-restingCache)), d.DB.tree.runs.ShrinkCache(restingCache/4)
+	return func() {
+		blocks()
+		pages()
+	}
 }

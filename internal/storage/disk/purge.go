@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 )
 
 // A row that is replaced or deleted stays in the store's files until a compaction happens to
@@ -90,11 +91,16 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	if err := d.flusher.flush(); err != nil {
 		return false, err
 	}
+	if err := d.DB.tree.purgeRuns(ctx, spans); err != nil {
+		return false, err
+	}
+	list := memtable.KindSpan(KindRunFile) // its old rows have the keys at the ends of the old files
+	spans, _ = append(spans, list), mark.RangeKeyDelete(list.Start, list.End, nil)
 	_ = now.Delete([]byte{kindNothing}, nil) // only to learn the tree's sequence number
 	if err := now.Commit(pebble.NoSync); err != nil {
 		return false, err
 	}
-	// Compaction keeps whatever an open snapshot can see.
+	// Compaction keeps whatever an open snapshot can see, and the runs keep its files.
 	for m := d.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= now.SeqNum(); m = d.db.Metrics().Snapshots {
 		if !wake.After(ctx, time.Second) {
 			return false, ctx.Err()

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // A deletion gives no room back until a compaction meets it together with its rows. Pebble drops the tables of lower
@@ -21,6 +23,7 @@ func (d *Disk) reclaimLoop(ctx context.Context) {
 	for {
 		select {
 		case <-d.short:
+			wake.Up(d.DB.tree.stirred) // the runs have their own way
 		case <-ctx.Done():
 			return
 		}

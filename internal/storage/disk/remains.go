@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -42,7 +43,7 @@ func openRemains(files vfs.FS, store string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := openTree(db, view, store)
+	t, err := openTree(db, runs.Config{FS: files, Dir: store, CacheBytes: restingCache, OpenFiles: 32, Damaged: func(error) {}}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +91,9 @@ func (r *Remains) Verify() error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return nil
+	view := r.rows.tree.runs.View()
+	defer view.Release()
+	return view.Verify()
 }
 
 // verifyTable checks every block, since a running node needs some that a scan does not.
@@ -115,7 +118,14 @@ func (r *Remains) Rows() *Store { return r.rows }
 
 // Tables gives the size of each file that holds rows, by its name. The folder may also have
 // some that a compaction had replaced, or was still writing.
-func (r *Remains) Tables() (map[string]uint64, error) { return r.tables, nil }
+func (r *Remains) Tables() (map[string]uint64, error) {
+	view, sizes := r.rows.tree.runs.View(), maps.Clone(r.tables)
+	defer view.Release()
+	for name, size := range view.Files() {
+		sizes[name] = uint64(size)
+	}
+	return sizes, nil
+}
 
 // Close releases the store.
 func (r *Remains) Close() { _ = r.rows.tree.Close() } // it has written only to memory

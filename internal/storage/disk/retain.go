@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
 // retainer puts off the removal of files until the store is known to be sound.
@@ -28,8 +30,12 @@ type retainer struct {
 // manifestMarker starts the name of a file that names a manifest. The latest of them counts.
 const manifestMarker = "marker.manifest."
 
+func holdsRows(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)
+}
+
 func holdsData(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") ||
+	return holdsRows(name) || strings.HasSuffix(name, ".log") ||
 		strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, manifestMarker)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/storage/memtable"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -59,7 +60,7 @@ func NewMemoryStore() (*Store, io.Closer, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	t, err := openTree(db, files, "")
+	t, err := openTree(db, runs.Config{FS: files}, nil)
 	return newStore(t, wal.Folder{}, 0), t, err
 }
 
@@ -114,6 +115,10 @@ func (s *Store) Stats() Stats {
 		st.Logged = s.log.Written()
 	}
 	st.Size, st.Compacting = m.Table.Local.LiveSize, m.Compact.NumInProgress > 0
+	view := s.tree.runs.View()
+	defer view.Release()
+	added, rewritten := s.tree.runs.Written()
+	st.Flushed, st.Compacted, st.Size = st.Flushed+uint64(added), st.Compacted+uint64(rewritten), st.Size+uint64(view.Size())
 	return st
 }
 

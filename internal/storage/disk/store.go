@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -38,7 +39,7 @@ const (
 
 // openStore sets d.db, or fails the disk.
 func (d *Disk) openStore(s settings) {
-	d.cache = pebble.NewCache(s.memory)
+	d.cache = pebble.NewCache(s.memory - s.memory/runsCachePart)
 	defer d.cache.Unref() // an open store holds it too
 	d.buffer = uint64(max(1<<20, min(s.memory/buffersInMemory, 256<<20)))
 	options := d.storeOptions(s.memory)
@@ -55,7 +56,7 @@ func (d *Disk) openStore(s settings) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
-		d.failStore(d.startStore(options, segment))
+		d.failStore(d.startStore(options, d.runsConfig(s.memory, segment), segment))
 	}()
 	select {
 	case <-opened:
@@ -64,12 +65,12 @@ func (d *Disk) openStore(s settings) {
 }
 
 // startStore opens the tree, replays the log into it, and makes a checkpoint. Compactions wait until then.
-func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
+func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBytes int64) error {
 	db, compactions, err := openPebble(d.folder.store, options)
 	if err != nil {
 		return err
 	}
-	t, err := openTree(db, d.guard, d.folder.store)
+	t, err := openTree(db, sorted, &d.scratch)
 	if err != nil {
 		return err
 	}
@@ -83,6 +84,9 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher
+	if err := t.runs.Tidy(); err != nil {
+		return err
+	}
 	d.watching.Go(d.flusher.run)
 	if levels, err := db.SSTables(); err != nil {
 		return err
@@ -169,7 +173,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:                  withoutUsageErrors{d.guard},
 		FormatMajorVersion:  storeFormat,
-		MaxOpenFiles:        d.env.Files.Store(),
+		MaxOpenFiles:        d.env.Files.Store() / 2,
 		MaxManifestFileSize: manifestBytes,
 		Merger:              keepGreatest,
 		DisableWAL:          true,
