@@ -152,7 +152,7 @@ func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 		f.Memory.Wake() // the job's memory went back while pull still counted it
 		ended(err)      // first, or a scan might pass the failed one over as still under way
 		if err != nil {
-			f.fail(timer)
+			f.retry(timer)
 		}
 	}
 	f.accept(timer.Actor, admission.Promised, j)
