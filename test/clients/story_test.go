@@ -24,6 +24,7 @@ import (
 //	crowd=N       those of N payments at once to other shipments, which may share a batch
 //	read          the position, and the cents paid
 //	history=FROM  every position
+//	erase=ID      the position of an erasure, and those of the turns that are then erased
 //	watch=FROM    the first position
 //
 // A step that fails prints its error's code. So one story, with one right transcript, serves all clients.
@@ -50,6 +51,7 @@ func TestAllClientsAreToldTheTruth(t *testing.T) {
 			t.Run("of a state that is slow to show", func(t *testing.T) { testSlowState(t, node, tell) })
 			t.Run("of a history across a recovery", func(t *testing.T) { testRecoveredHistory(t, tell) })
 			t.Run("of a history whose end is lost", func(t *testing.T) { testHistoryOfLostTurns(t, tell) })
+			t.Run("of an erasure", func(t *testing.T) { testErasure(t, node, tell) })
 			t.Run("as a watch begins", func(t *testing.T) { testWatchStart(t, node, tell) })
 		})
 	}
@@ -98,6 +100,8 @@ func stepInGo(ctx context.Context, c *client.Client, key, step string, number in
 		return ack.Position, err
 	}
 	switch step {
+	case "erase":
+		return eraseInGo(ctx, c, key, number)
 	case "pay":
 		position, err := pay(key, number)
 		return []any{position}, err

@@ -19,6 +19,8 @@ def do(step: str, number: int) -> list[object]:
             with ThreadPoolExecutor(number) as pool:
                 others = [client.actor("shipment", f"{key}-{i}") for i in range(number)]
                 return list(pool.map(lambda other: other.send("payment", {"cents": 1}).position, others))
+        case "erase":
+            return [box.erase(id=str(number)).position, *(turn.position for turn in box.history() if turn.erased)]
         case "read":
             now = box.read()
             return [now.position, now.state["paid_cents"]]

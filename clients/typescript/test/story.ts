@@ -20,6 +20,10 @@ async function perform(step: string, number: number): Promise<number[]> {
       const others = Array.from({ length: number }, (_, i) => client.actor<Shipment>("shipment", `${key}-${i}`));
       return Promise.all(others.map(async (other) => (await other.send("payment", { cents: 1 })).position));
     }
+    case "erase":
+      positions.push((await box.erase({ id: String(number) })).position);
+      for await (const turn of box.history()) if (turn.erased) positions.push(turn.position);
+      return positions;
     case "read": {
       const now = await box.read();
       return [now.position, now.state.paid_cents];
