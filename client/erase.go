@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
+
+// ErrErased means that a question was applied and saved, and that an erasure of its actor has since taken the reply.
+var ErrErased = errors.New("the message is applied, but its reply has been erased")
 
 // Erase erases an actor, and waits until its state, collections and timers, and the bodies and
 // replies of its turns, are gone from every answer. The token needs the role "erase".

@@ -38,6 +38,8 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	ack, err := c.Send(ctx, message)
 	if err != nil {
 		return reply, err
+	} else if ack.Erased {
+		return reply, ErrErased
 	}
 	if err := decode(ctx, c, ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)

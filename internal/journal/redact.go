@@ -76,7 +76,7 @@ func redact(key, value []byte, upTo uint64) ([]byte, error) {
 	if err := decode(key, value, &r); err != nil || len(r.Reply) == 0 || r.Position > upTo {
 		return nil, err
 	}
-	r.Reply = nil
+	r.Reply, r.Erased = nil, true
 	return codec.Encode(&r), nil
 }
 

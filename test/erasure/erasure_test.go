@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -84,9 +85,21 @@ func TestRepeatedErasureSparesLaterTurns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		r.erase("gdpr")
 		r.Must(client.Erase(r.t.Context(), r.Client, "gdpr", actor.Key[person]("ann")))
-		if again := r.tell("1", tell{Name: "Ann"}); !strings.Contains(again, `"duplicate":true`) || !strings.Contains(again, `"reply":null`) {
+		if again := r.tell("1", tell{Name: "Ann"}); !strings.Contains(again, `"duplicate":true`) || !strings.Contains(again, `"erased":true,"reply":null`) {
 			r.t.Errorf("an erased message is answered with %s", again)
 		}
+		if _, err := client.Ask(r.t.Context(), r.Client, "1", actor.Key[person]("ann"), tell{Name: "Ann"}); err != client.ErrErased {
+			r.t.Errorf("a question whose reply is erased gets %v", err)
+		}
+		var repeats sync.WaitGroup // enough to share a batch
+		for range 20 {
+			repeats.Go(func() {
+				if ack, err := r.Client.Send(r.t.Context(), client.Message{Type: "person", Key: "ann", Name: "tell", ID: "1", Body: []byte(`{"name":"Ann"}`)}); !ack.Erased || !ack.Duplicate {
+					r.t.Errorf("a repeat gets %+v, %v", ack, err)
+				}
+			})
+		}
+		repeats.Wait()
 		r.want(http.StatusConflict, http.MethodDelete, ann, "2", nil)
 		r.want(http.StatusConflict, http.MethodPost, ann+"/tell", "gdpr", tell{})
 		r.wantState(3, person{Name: "Anne"})

@@ -11,6 +11,8 @@ export interface Ack<Reply = unknown> {
   /** Another call has had it applied, and this is that answer again. */
   duplicate: boolean;
   reply: Reply;
+  /** An erasure of the actor has since taken the reply, which is then null. */
+  erased?: boolean;
 }
 
 /** An actor's state after the turn at `position`. */

@@ -155,6 +155,8 @@ type Ack struct {
 	Token     ident.Token     `json:"token"`
 	Duplicate bool            `json:"duplicate"`
 	Reply     json.RawMessage `json:"reply"`
+	// Erased says that the turn had a reply, which an erasure of its actor has since taken.
+	Erased bool `json:"erased,omitempty"`
 	// TakenIn is the number of the [Attempt] that took the turn, if this is a duplicate, and that was the same sender's.
 	TakenIn uint64 `json:"taken_in,omitempty"`
 }

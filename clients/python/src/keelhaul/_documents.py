@@ -14,6 +14,7 @@ class Ack:
     token: int
     duplicate: bool
     reply: Any
+    erased: bool = False  # it had a reply, which an erasure has since taken
 
 
 @dataclass(frozen=True)
