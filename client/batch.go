@@ -206,6 +206,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		Token     ident.Token      `json:"token"`
 		Duplicate bool             `json:"duplicate"`
 		TakenIn   uint64           `json:"taken_in"`
+		Erased    bool             `json:"erased"`
 		Reply     jsontext.Value   `json:"reply"`
 		Code      api.Code         `json:"code"`
 		Detail    string           `json:"detail"`
@@ -224,7 +225,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 	}
 	for i, r := range document.Results {
 		if r.Status == http.StatusOK && r.Position > 0 {
-			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, TakenIn: r.TakenIn, Reply: []byte(r.Reply)}
+			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, TakenIn: r.TakenIn, Erased: r.Erased, Reply: []byte(r.Reply)}
 		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled, ActorOnly: r.ActorOnly, First: r.First}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem
 		} else {

@@ -65,6 +65,10 @@
 //
 // [Feed] yields every turn of a type that has an [actor.Feed], in pages that each have a cursor to resume from.
 //
+// # Erasing
+//
+// [Erase] takes an actor's data out of every answer, and then off the disks.
+//
 // # How it works
 //
 // Once there is room (room.go), a message joins its actor's line in the backlog

@@ -214,6 +214,9 @@ func (p *parts) addAck(ack api.Ack) {
 	b := strconv.AppendUint(append(p.last, `"position":`...), uint64(ack.Position), 10)
 	b = strconv.AppendUint(append(b, `,"token":`...), uint64(ack.Token), 10)
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), ack.Duplicate)
+	if ack.Erased {
+		b = append(b, `,"erased":true`...)
+	}
 	if ack.TakenIn != 0 {
 		b = strconv.AppendUint(append(b, `,"taken_in":`...), ack.TakenIn, 10)
 	}

@@ -107,8 +107,11 @@ func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
 func Answer(r *pb.Receipt) (api.Ack, error) {
 	if r.Refused {
 		refusal := api.Errorf(api.CodeRefused, "%s", r.Reply)
+		if r.Erased {
+			refusal.Detail = "the reason has been erased"
+		}
 		refusal.Position = ident.Position(r.Position)
 		return api.Ack{}, refusal
 	}
-	return api.Ack{Position: ident.Position(r.Position), Token: ident.Token(r.Token), Reply: r.Reply}, nil
+	return api.Ack{Position: ident.Position(r.Position), Token: ident.Token(r.Token), Reply: r.Reply, Erased: r.Erased}, nil
 }

@@ -62,7 +62,7 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 		return nil, err
 	}
 	if r.Position <= erased {
-		r.Reply = nil
+		r.Reply, r.Erased = nil, r.Erased || len(r.Reply) > 0
 	}
 	return r, nil
 }

@@ -14,7 +14,7 @@ import (
 // says where each field is. What a field may be is judged as it is for JSON, by the same code.
 //
 //	sends   = count, count × (type, key, message, id, after, body)
-//	results = count, count × (0 or 1 for a duplicate, position, token, taken_in, reply | 2, error)
+//	results = count, count × (0 or 1 for a duplicate, and 4 more if the reply is erased, position, token, taken_in, reply | 2, error)
 //
 // Numbers are unsigned varints, and every other field is its length and its bytes. Bodies, replies and errors are JSON.
 const FrameType = "application/vnd.keelhaul.batch.v1"
@@ -23,6 +23,8 @@ const (
 	frameApplied = iota
 	frameDuplicate
 	frameError
+
+	frameErased = 4 // is added to either of the first two
 )
 
 // BeginFrame starts one of so many sends or results.
@@ -48,6 +50,9 @@ func (r *Result) AppendFrame(frame []byte) (_, last []byte) {
 	} else {
 		if frame = append(frame, frameApplied); r.Ack.Duplicate {
 			frame[len(frame)-1] = frameDuplicate
+		}
+		if r.Ack.Erased {
+			frame[len(frame)-1] |= frameErased
 		}
 		for _, n := range [...]uint64{uint64(r.Ack.Position), uint64(r.Ack.Token), r.Ack.TakenIn} {
 			frame = binary.AppendUvarint(frame, n)
@@ -96,8 +101,8 @@ func DecodeResults(frame []byte, count int, tell func(int, Ack, *Error)) error {
 		var ack Ack
 		var failure *Error
 		switch kind := r.number(); kind {
-		case frameApplied, frameDuplicate:
-			ack = Ack{Duplicate: kind == frameDuplicate, Position: ident.Position(r.number()), Token: ident.Token(r.number()), TakenIn: r.number(), Reply: bytes.Clone(r.field())}
+		case frameApplied, frameDuplicate, frameApplied | frameErased, frameDuplicate | frameErased:
+			ack = Ack{Duplicate: kind&frameDuplicate != 0, Erased: kind&frameErased != 0, Position: ident.Position(r.number()), Token: ident.Token(r.number()), TakenIn: r.number(), Reply: bytes.Clone(r.field())}
 			r.broken = r.broken || ack.Position == 0
 		case frameError:
 			failure = new(Error)

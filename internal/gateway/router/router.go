@@ -99,7 +99,7 @@ func (r *Router) spawn(f func()) bool {
 func resultOf(a *pb.Answer) api.Result {
 	result := api.Result{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
 	if result.Err == nil {
-		result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, TakenIn: a.TakenIn, Reply: a.Json}
+		result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, TakenIn: a.TakenIn, Erased: a.Erased, Reply: a.Json}
 	}
 	return result
 }

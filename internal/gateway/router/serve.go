@@ -166,7 +166,7 @@ func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Ans
 
 // acknowledgement answers a send.
 func acknowledgement(ack api.Ack, err error) *pb.Answer {
-	return answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, TakenIn: ack.TakenIn, Json: ack.Reply}, err)
+	return answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, TakenIn: ack.TakenIn, Erased: ack.Erased, Json: ack.Reply}, err)
 }
 
 // answerOf completes a, or replaces it if there is an error.

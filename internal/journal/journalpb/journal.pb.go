@@ -2141,6 +2141,7 @@ type Receipt struct {
 	Request          uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`                                            // tells a gateway's own retry from a client's repeat
 	Refused          bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reply            []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
+	Erased           bool                   `protobuf:"varint,175,opt,name=erased,proto3" json:"erased,omitempty"`                                         // it had one
 	FingerprintRest  uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
 	NoAnswer         bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
 	unknownFields    protoimpl.UnknownFields
@@ -2231,6 +2232,13 @@ func (x *Receipt) GetReply() []byte {
 		return x.Reply
 	}
 	return nil
+}
+
+func (x *Receipt) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 func (x *Receipt) GetFingerprintRest() uint64 {
@@ -4144,7 +4152,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb8\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd1\x02\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
@@ -4153,7 +4161,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bidentity\x187 \x01(\fR\bidentity\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
-	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
+	"\x05reply\x18\a \x01(\fR\x05reply\x12\x17\n" +
+	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
 	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\x8f\x03\n" +
 	"\x05Count\x12\x12\n" +

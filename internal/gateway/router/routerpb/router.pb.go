@@ -1967,6 +1967,7 @@ type Answer struct {
 	FirstRefusal  *string                `protobuf:"bytes,55,opt,name=first_refusal,json=firstRefusal,proto3,oneof" json:"first_refusal,omitempty"` // with id_unverified, whose position, token and json are the first answer's
 	Duplicate     bool                   `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	TakenIn       uint64                 `protobuf:"varint,90,opt,name=taken_in,json=takenIn,proto3" json:"taken_in,omitempty"`
+	Erased        bool                   `protobuf:"varint,175,opt,name=erased,proto3" json:"erased,omitempty"`
 	Json          []byte                 `protobuf:"bytes,7,opt,name=json,proto3" json:"json,omitempty"` // a reply, a state or a history
 	Saved         uint32                 `protobuf:"varint,8,opt,name=saved,proto3" json:"saved,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
@@ -2068,6 +2069,13 @@ func (x *Answer) GetTakenIn() uint64 {
 		return x.TakenIn
 	}
 	return 0
+}
+
+func (x *Answer) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 func (x *Answer) GetJson() []byte {
@@ -2315,7 +2323,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xbe\x05\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xd7\x05\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2324,7 +2332,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\x04R\x05token\x12(\n" +
 	"\rfirst_refusal\x187 \x01(\tH\x00R\ffirstRefusal\x88\x01\x01\x12\x1c\n" +
 	"\tduplicate\x18\x06 \x01(\bR\tduplicate\x12\x19\n" +
-	"\btaken_in\x18Z \x01(\x04R\atakenIn\x12\x12\n" +
+	"\btaken_in\x18Z \x01(\x04R\atakenIn\x12\x17\n" +
+	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12\x12\n" +
 	"\x04json\x18\a \x01(\fR\x04json\x12\x14\n" +
 	"\x05saved\x18\b \x01(\rR\x05saved\x12!\n" +
 	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
