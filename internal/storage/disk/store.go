@@ -78,7 +78,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
 	_, writers := options.CompactionConcurrencyRange()
 	d.flusher = flusher{
-		drain: drain{tree: t, scratch: &d.scratch, tableBytes: uint64(options.TargetFileSizes[0]), writers: writers},
+		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
 	}

@@ -34,7 +34,10 @@ type Batch struct {
 	kinds   [4]uint64 // a bit for each that it writes
 	sliced  uint64    // and for each stripe but the last
 	deletes bool      // a span
-	views   []uint32  // scratch for [Table.Apply]
+
+	// Scratch for [Table.Apply].
+	views []uint32
+	ahead lookahead
 }
 
 // Add copies a write into the batch.
@@ -78,7 +81,7 @@ func (b *Batch) Load(data []byte) {
 func (b *Batch) Empty() bool { return b.count == 0 }
 
 // Reset empties the batch, and keeps its memory.
-func (b *Batch) Reset() { *b = Batch{data: b.data[:0], views: b.views} }
+func (b *Batch) Reset() { *b = Batch{data: b.data[:0], views: b.views, ahead: b.ahead} }
 
 // Writes yields them in order.
 func (b *Batch) Writes() iter.Seq[Write] {

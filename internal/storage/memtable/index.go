@@ -101,7 +101,17 @@ type place struct {
 	branch uint32
 }
 
-func (s *stripe) find(kind byte, key []byte) (p place) {
+// find is three steps, each of which begins with a cache miss: see [lookahead].
+func (s *stripe) find(kind byte, key []byte) place {
+	p := s.findLeaf(kind, key)
+	if p.leaf != nil {
+		p.slot = p.leaf.closest(key)
+		s.findSlot(&p, key)
+	}
+	return p
+}
+
+func (s *stripe) findLeaf(kind byte, key []byte) (p place) {
 	fences := s.fences(kind)
 	if len(fences) == 0 {
 		return p
@@ -116,17 +126,25 @@ func (s *stripe) find(kind byte, key []byte) (p place) {
 		}
 	}
 	p.leaf = s.leaf(fences[p.fence].leaf)
-	branches := p.leaf.branches[:p.leaf.count]
+	return p
+}
 
-	// Follow each branch that the key has, and otherwise the first. No row shares more with the key than the one at the end.
-	skipped := uint32(math.MaxUint32)
+// closest follows each branch that the key has, and otherwise the first. No row shares more with the key than the one at the end.
+func (l *leaf) closest(key []byte) (slot int) {
+	branches, skipped := l.branches[:l.count], uint32(math.MaxUint32)
 	for i := 1; i < len(branches); i++ {
 		if depth := branches[i] >> 8; depth <= skipped {
 			if skipped = depth; int(depth) < len(key) && key[depth] == byte(branches[i]) {
-				p.slot, skipped = i, math.MaxUint32
+				slot, skipped = i, math.MaxUint32
 			}
 		}
 	}
+	return slot
+}
+
+// findSlot goes from the closest row to the key's own place.
+func (s *stripe) findSlot(p *place, key []byte) {
+	branches := p.leaf.branches[:p.leaf.count]
 	closest := s.version(p.leaf.rows[p.slot]).key()
 	switch n := commonPrefix(key, closest); {
 	case n == len(key) && n == len(closest):
@@ -144,7 +162,6 @@ func (s *stripe) find(kind byte, key []byte) (p place) {
 			}
 		}
 	}
-	return p
 }
 
 func commonPrefix(a, b []byte) (n int) {
@@ -161,8 +178,7 @@ func commonPrefix(a, b []byte) (n int) {
 }
 
 // write sets or deletes a row. A deleted one keeps its place, since it must hide the row in the tree.
-func (s *stripe) write(kind byte, w Write, seq uint32, views []uint32) {
-	p := s.find(kind, w.Key)
+func (s *stripe) write(kind byte, p place, w Write, seq uint32, views []uint32) {
 	flags := byte(flagWasSet)
 	if w.Op == Delete {
 		flags = flagDeleted

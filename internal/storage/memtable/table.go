@@ -96,17 +96,18 @@ func (t *Table) number(b *Batch) (seq uint32) {
 
 // write applies what a batch has for the stripes from one up to another.
 func (t *Table) write(b *Batch, seq uint32, from, to int) {
-	rows := t.active.rows.Load()
+	rows, ahead := t.active.rows.Load(), &b.ahead
 	for w := range b.Writes() {
 		if seq++; w.Op != DeleteSpan {
 			if p := partOf(w.Key); from <= p.stripe() && p.stripe() < to {
-				rows[p.stripe()].write(p.kind(), w, seq, b.views)
+				ahead.add(&rows[p.stripe()], p.kind(), w, seq, b.views)
 			}
 		} else if bytes.Compare(w.Key, w.Value) < 0 {
 			pieces := t.active.deleted.add(Span{bytes.Clone(w.Key), bytes.Clone(w.Value)}, seq, b.views)
 			t.active.size.Add(int64(pieces)*t.deletionCost + int64(len(w.Key)+len(w.Value)))
 		}
 	}
+	ahead.apply(b.views)
 }
 
 // Sizes returns the memory of the active window, and of all that the table keeps.

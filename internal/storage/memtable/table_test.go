@@ -1,0 +1,32 @@
+package memtable
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+)
+
+// BenchmarkEvent writes a head, a receipt and a turn of one of 100,000 actors, in windows of 200 MiB.
+func BenchmarkEvent(b *testing.B) {
+	const window = 200 << 20
+	t, batch, value := New(window), new(Batch), make([]byte, 200)
+	var key []byte
+	for n := uint64(0); b.Loop(); n++ {
+		actor := rand.Uint64N(100_000)
+		key = binary.BigEndian.AppendUint16(append(key[:0], 0x20), uint16(actor*0x9e3779b97f4a7c15>>50))
+		key = strconv.AppendUint(append(key, "\x1ashipment/a-long-run-"...), actor, 10)
+		batch.Add(Set, key, value[:120])
+		key[0] = 0x21
+		batch.Add(Set, strconv.AppendUint(key, rand.Uint64(), 16), value[:50])
+		key[0] = 0x30
+		key = binary.BigEndian.AppendUint64(key, n)
+		if batch.Add(Set, key, value); n%32 == 0 {
+			t.Apply(batch)
+			batch.Reset()
+			if size, _ := t.Sizes(); size > window {
+				t = New(window)
+			}
+		}
+	}
+}
