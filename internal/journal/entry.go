@@ -11,8 +11,8 @@ import (
 // message's fields in any order. So each turn is encoded as it is taken, an entry is those bytes and then its
 // other fields, and a replica reads the turns where they lie. Entries of every release are read alike.
 
-// The numbers of Entry.turns and Turn.writes, in journal.proto.
-const turnsField, writesField protowire.Number = 6, 9
+// The numbers of Entry.turns, Turn.actor and Turn.writes, in journal.proto.
+const turnsField, actorField, writesField protowire.Number = 6, 1, 9
 
 // appendTurn adds a turn of that size to an entry's bytes, and says how many it took.
 func appendTurn(to *codec.Buffer, t *pb.Turn, size int) int {

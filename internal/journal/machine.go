@@ -152,6 +152,9 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 		}
 	}
 	for i := range a.reader.turns {
+		if next := a.reader.turns[i:]; i%warmedTogether == 0 {
+			a.tips.warm(next[:min(len(next), warmedTogether)])
+		}
 		t, err := a.reader.read(i)
 		if err != nil {
 			return fmt.Errorf("%w: a turn of a journal entry: %v", disk.ErrCorrupt, err)

@@ -17,6 +17,7 @@ type tip struct{ position, activation uint64 }
 type tips struct {
 	seeds      [2]maphash.Seed
 	young, old tipTable // the young become the old when they fill half of the room
+	warmed     uint64   // only so that the compiler keeps the reads
 
 	// The rest count the entries of one session, as Entry.serial does.
 	token      uint64
@@ -44,6 +45,24 @@ func (t *tips) enter(token, serial uint64) {
 
 // reachesBackTo reports whether it has the actor of every turn from an entry of this session on.
 func (t *tips) reachesBackTo(serial uint64) bool { return serial > t.allAfter }
+
+// warm has the processor fetch the tips of some encoded turns. Fetched together, they take little longer than one.
+func (t *tips) warm(turns [][]byte) {
+	slots := t.young.slots
+	if len(slots) == 0 || len(turns) == 1 {
+		return
+	}
+	var places [warmedTogether]uint64
+	for i, turn := range turns {
+		_, address, _, _ := cutField(turn, actorField)
+		places[i] = maphash.Bytes(t.seeds[0], address) & uint64(len(slots)-1)
+	}
+	for _, place := range places[:len(turns)] {
+		t.warmed += slots[place].key[0]
+	}
+}
+
+const warmedTogether = 32
 
 func (t *tips) get(k tipKey) (found tip, ok bool) {
 	if found, ok = t.young.get(k); !ok {

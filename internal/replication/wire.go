@@ -82,7 +82,7 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 // leaves only after its sync, so the number that it carries covers it.
 func (s *Store) post(to ident.Node, w *pb.Message) bool { return s.postBy(s.Transport, to, w) }
 
-// poster is the transport, or a cork on it.
+// poster is the transport, or a cork on it. Either queues a copy.
 type poster interface {
 	Post(ident.Node, transport.Kind, []byte) bool
 }
@@ -99,7 +99,9 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	if s.Observer != nil {
 		s.Observer.Sent(w)
 	}
-	return by.Post(to, transport.KindRaft, codec.Encode(w))
+	var buffer codec.Buffer
+	defer buffer.Release()
+	return by.Post(to, transport.KindRaft, buffer.Encode(w))
 }
 
 // receive routes a peer's message to its replica.

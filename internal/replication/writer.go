@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -22,6 +23,8 @@ type write struct {
 	readable *raftpb.Message   // released once this write and all before it are in the store
 	then     []*raftpb.Message // released once they are synced
 	synced   func()            // likewise run, under the group's lock
+
+	encoded []codec.Buffer // the entries, for as long as a batch has them
 
 	flushed chan struct{} // instead of all the above
 }
@@ -136,7 +139,8 @@ func (w *writer) begin() (r round, err error) {
 
 	r.batch = w.disk.DB.NewBatch()
 	mustSync := false
-	for _, wr := range r.writes {
+	for i := range r.writes {
+		wr := &r.writes[i]
 		wr.stage(r.batch)
 		mustSync = mustSync || wr.mustSync()
 	}
@@ -171,17 +175,27 @@ func (w *writer) acknowledgeLoop() {
 				})
 			}
 		}
-		r.batch.Close()
+		r.close()
 	}
 }
 
-func (wr write) stage(b *disk.Batch) {
+func (r round) close() {
+	r.batch.Close()
+	for _, wr := range r.writes {
+		for i := range wr.encoded {
+			wr.encoded[i].Release()
+		}
+	}
+}
+
+func (wr *write) stage(b *disk.Batch) {
 	if wr.g == nil {
 		return
 	}
 	shard := wr.g.shard
-	for _, e := range wr.entries {
-		putEntry(b, shard, wireEntry(e))
+	wr.encoded = make([]codec.Buffer, len(wr.entries))
+	for i, e := range wr.entries {
+		b.SetEntry(shard, e.GetIndex(), wr.encoded[i].Encode(wireEntry(e)))
 	}
 	if n := len(wr.entries); n > 0 {
 		b.DeleteEntries(shard, wr.entries[n-1].GetIndex()+1, wr.oldLast+1)

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -202,26 +203,20 @@ func (r *frameReader) makeRoom(size int) {
 
 // batch gathers frames for one write. The zero batch is empty and holds no memory.
 type batch struct {
-	earlier   [][]byte // a large batch is in parts, since to grow one buffer would copy it many times
-	inEarlier int
-	bytes     []byte
+	earlier   []codec.Buffer // a large batch is in parts, since to grow one buffer would copy it many times
+	last      codec.Buffer
+	bytes     int
 	claim     admission.Claim // for its answers
 	gone      []func()        // its frames'
 	frames    int
 	signalled bool
-	borrowed  *[borrowedBuffer]byte
 }
 
 func (b *batch) add(f frame) {
-	if b.borrowed == nil {
-		b.borrowed = spareBuffers.Get().(*[borrowedBuffer]byte)
-		b.bytes = b.borrowed[:0]
+	if len(b.last.Bytes()) > borrowedBuffer {
+		b.earlier, b.last = append(b.earlier, b.last), codec.Buffer{}
 	}
-	if size := headerSize + len(f.payload); len(b.bytes) > borrowedBuffer && len(b.bytes)+size > cap(b.bytes) {
-		b.earlier, b.inEarlier = append(b.earlier, b.bytes), b.size()
-		b.bytes = make([]byte, 0, max(size, 2*borrowedBuffer))
-	}
-	b.bytes = f.appendTo(b.bytes)
+	b.bytes += len(f.appendTo(b.last.Extend(headerSize + len(f.payload))[:0]))
 	if b.frames++; f.gone != nil {
 		b.gone = append(b.gone, f.gone)
 	}
@@ -243,7 +238,7 @@ func (b *batch) signal(writer signal) {
 	}
 }
 
-func (b *batch) size() int { return b.inEarlier + len(b.bytes) }
+func (b *batch) size() int { return b.bytes }
 
 // take empties b and returns what it held.
 func (b *batch) take() batch {
@@ -257,17 +252,17 @@ func (b batch) flush(w io.Writer, m *metrics) error {
 	if b.frames == 0 {
 		return nil
 	}
-	defer spareBuffers.Put(b.borrowed)
+	defer b.last.Release()
 	defer b.release()
 	m.writes.Inc()
 	m.frames.Add(float64(b.frames))
 	m.bytes.Add(float64(b.size()))
-	for i, part := range b.earlier {
-		b.earlier[i] = nil
-		if _, err := w.Write(part); err != nil {
+	for i := range b.earlier {
+		_, err := w.Write(b.earlier[i].Bytes())
+		if b.earlier[i].Release(); err != nil {
 			return err
 		}
 	}
-	_, err := w.Write(b.bytes)
+	_, err := w.Write(b.last.Bytes())
 	return err
 }
