@@ -13,14 +13,14 @@ var _ = guard([]safeguard{
 		file: "internal/journal",
 		find: `case !has && x.Stage != pb.Catalog_VOID:`, put: `case !BROKEN && !has && x.Stage != pb.Catalog_VOID:`,
 		pkg: "test/indexes", test: "TestTurnsUnderAHostThatLacksTheIndexAreNotMissed",
-		seed: 1,
+		seed: 4,
 	},
 	{
 		name: "index unready until it is built",
 		file: "internal/journal",
 		find: `if !slices.Contains(s.indexWork.unbuilt, index) {`, put: `if BROKEN || !slices.Contains(s.indexWork.unbuilt, index) {`,
 		pkg: "test/indexes", test: "TestBuildGoesOnThroughTurnsAndFailovers",
-		seed: 1,
+		seed: 8,
 	},
 	{
 		name: "index unbuilt after a failover in its build",
