@@ -36,7 +36,7 @@ func main() {
 		{"gte=eta-00500000&lt=eta-00600000", 1000},
 		{"eq=held&count=true", n / 500},
 		{"gte=eta-00500000&lt=eta-00600000&count=true", 30_000},
-		{"eq=delivered&count=true", n / 10},
+		{"eq=signed_for&count=true", n / 10},
 		{"eq=in_transit&count=true", n*6/10 - n/500 - n/1_000_000},
 	} {
 		var took []time.Duration
@@ -61,7 +61,7 @@ func statusOf(i int) string {
 	case i%500 == 4:
 		return "held"
 	case i%10 == 3:
-		return "delivered"
+		return "signed_for"
 	case i%10 < 3:
 		return fmt.Sprintf("eta-%08d", i)
 	}

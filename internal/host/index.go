@@ -15,7 +15,7 @@ import (
 // ReadIndex gives read an index of the shard in which some slices begin. Only the first
 // millisecond of that is a client's work. The rest takes the time that sends leave over.
 func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read func(*journal.IndexReader) error) error {
-	sh := h.shardOf(in.Start)
+	sh := h.find(in.Start) // not counted, or a client that waits for a build would slow that to a busy node's pace
 	if sh == nil {
 		return ErrNotHost
 	}
