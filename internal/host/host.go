@@ -121,7 +121,8 @@ type Host struct {
 
 	shards      atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	nFiring     atomic.Int64             // timers that have been taken from the disk
-	requests    atomic.Uint64            // for any shard
+	requests    atomic.Uint64            // for any shard, but for queries of indexes
+	routed      atomic.Uint64            // through this node, wherever to
 	nAllowances atomic.Int64             // actors that have timers firing
 	relay       *relay
 
@@ -318,7 +319,8 @@ func (h *Host) find(slice ident.Slice) *shard {
 
 // Hosts reports whether this node runs the actors of a slice.
 func (h *Host) Hosts(slice ident.Slice) bool {
-	sh := h.shardOf(slice)
+	h.routed.Add(1)
+	sh := h.find(slice)
 	return sh != nil && sh.session.Context().Err() == nil
 }
 

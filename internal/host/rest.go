@@ -7,7 +7,7 @@ import (
 )
 
 // Requests is how many requests of any kind this host has had. It shows when a node is idle.
-func (h *Host) Requests() uint64 { return h.requests.Load() }
+func (h *Host) Requests() uint64 { return h.requests.Load() + h.routed.Load() }
 
 // Forget drops every activation that has nothing to do.
 func (h *Host) Forget() {
