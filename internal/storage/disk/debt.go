@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
 const (
@@ -32,12 +33,14 @@ type debt struct {
 	tolerated int           // flushes on top of each other
 	reshaped  chan struct{} // a flush or a compaction has ended
 	depth     atomic.Int32
+	ahead     atomic.Bool  // half of the flushes that may come during a compaction have yet to
+	awaited   atomic.Int32 // by so many callers of [Disk.compact]
 	flushes   flushSizes
 }
 
 // Debt is how far compaction has fallen behind the writes, in flushes.
 //
-// The store never slows a write for it, since that woulstop Raft. But each flush that
+// The store never slows a write for it, since that would stop Raft. But each flush that
 // waits makes reads dearer, and those take the processor from compaction, so a debt
 // that is left alone feeds on itself. Whoever lets work in must heed it.
 func (d *debt) Debt() int { return int(d.depth.Load()) }
@@ -60,6 +63,7 @@ func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 // watch measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.
 func (d *debt) watch(t *tree, stop <-chan struct{}) {
+	defer d.ahead.Store(false) // the store closes only once its compactions have ended
 	for {
 		select {
 		case <-d.reshaped:
@@ -68,7 +72,20 @@ func (d *debt) watch(t *tree, stop <-chan struct{}) {
 		}
 		if d.failure.Err() == nil {
 			d.failure.failStore(d.flushes.weigh(t.db, d.tolerated))
-			d.depth.Store(max(int32(t.runs.Debt()), t.db.Metrics().Levels[0].Sublevels-int32(d.tolerated)))
+			excess := t.db.Metrics().Levels[0].Sublevels - int32(d.tolerated)
+			d.depth.Store(max(int32(t.runs.Debt()), excess))
+			d.ahead.Store(excess < -flushesMeanwhile/2)
+		}
+	}
+}
+
+// spread returns the pace for a table of a compaction. That follows the bytes applied, so that compaction takes a steady
+// share of the processors, and not all of one for seconds. It hurries well before there is a debt, which would slow clients.
+func (d *debt) spread(applied func() int64) func(bytes int) {
+	pace := runs.NewPace(applied)
+	return func(bytes int) {
+		if d.ahead.Load() && d.awaited.Load() == 0 {
+			pace(bytes)
 		}
 	}
 }
@@ -80,10 +97,10 @@ func (d *Disk) PaceBy(q *admission.Queue) { d.guard.queue.Store(q) }
 // pacedFile is a table being written. Pebble writes it a block at a time, without its locks.
 type pacedFile struct {
 	vfs.File
-	pace func()
+	pace func(bytes int)
 }
 
 func (f *pacedFile) Write(p []byte) (int, error) {
-	f.pace()
+	f.pace(len(p))
 	return f.File.Write(p)
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -49,4 +50,33 @@ func TestDebtRisesWhileCompactionIsStuckAndIsThenPaid(t *testing.T) {
 			t.Errorf("a debt of %d is left", debt)
 		}
 	})
+}
+
+func TestCompactionFollowsTheWritesUnlessItIsNeededSoon(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead          bool
+		awaited        int32
+		appliedPerStep int64
+		waits          bool
+	}{
+		"nothing is applied": {ahead: true, waits: true},
+		"much is applied":    {ahead: true, appliedPerStep: 8 << 20},
+		"a debt is near":     {},
+		"a purge waits":      {ahead: true, awaited: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var d debt
+			d.ahead.Store(c.ahead)
+			d.awaited.Store(c.awaited)
+			applied, began := int64(0), time.Now()
+			pace := d.spread(func() int64 { return applied })
+			for range 100 {
+				applied += c.appliedPerStep
+				pace(1 << 20)
+			}
+			if took := time.Since(began); c.waits && took < time.Second || !c.waits && took > 0 {
+				t.Errorf("if %s, 100 MiB take %v", name, took)
+			}
+		})
+	}
 }

@@ -150,7 +150,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.guard = newGuard(files, d.Fail, d.failed, syncs)
 	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
 	d.checkpoints.released.Store(new(make(chan struct{})))
-	d.guard.paceFlush = d.checkpoints.pace
+	d.guard.debt, d.guard.paceFlush = &d.debt, d.checkpoints.pace
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}

@@ -39,6 +39,7 @@ type guard struct {
 	reads    readWatch
 
 	tableSyncs tableSyncs
+	debt       *debt
 	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
 
 	mu      sync.Mutex
@@ -128,11 +129,15 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		return discardedFile{vfs.NewMemFile(nil)}, nil
 	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
-	switch c {
-	case "pebble-compaction", runs.Rewriting:
-		file = &pacedFile{file, (&admission.Slicer{Queue: g.queue.Load()}).Step}
+	switch slicer := (admission.Slicer{Queue: g.queue.Load()}); c {
+	case "pebble-compaction":
+		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
+		file = &pacedFile{file, func(bytes int) { spread(bytes); slicer.Step() }}
+	case runs.Rewriting:
+		file = &pacedFile{file, func(int) { slicer.Step() }}
 	case flushing:
-		file = &pacedFile{file, g.paceFlush(g.queue.Load())}
+		step := g.paceFlush(slicer.Queue)
+		file = &pacedFile{file, func(int) { step() }}
 	}
 	return file, err
 }

@@ -28,6 +28,8 @@ func (s *scratch) create(c vfs.DiskWriteCategory) (path string, _ *sstable.Write
 	if err != nil {
 		return "", nil, err
 	}
+	// Written out as it grows, or the log's fsyncs would wait behind all of it.
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: smallTable / 2, NoSyncOnClose: true})
 	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.options), nil
 }
 

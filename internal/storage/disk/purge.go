@@ -133,6 +133,8 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 // Pebble remembers a compaction that waits for its turn even if that is cancelled, and panics when
 // the turn comes. So the scheduler stops, for good, before Pebble hears of the cancellation.
 func (d *Disk) compact(ctx context.Context, s Span) error {
+	d.awaited.Add(1)
+	defer d.awaited.Add(-1)
 	compacting, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
