@@ -218,7 +218,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	// But Pebble reads the bottom level's filters only if asked to. That makes a miss five times as fast while
 	// they fit in the cache, and every read two to four times as slow once they do not (journal/189).
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
-	o.Levels[0].BlockSize = 8 << 10
+	o.Levels[0].BlockSize = 4 << 10 // a cold head costs its whole block
 	// A large row begins a block, however empty the last. Or to read its small neighbours would be to read it too.
 	o.Levels[0].BlockSizeThreshold = 1
 	o.TargetFileSizes[0] = buffer / 8
