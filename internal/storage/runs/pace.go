@@ -38,6 +38,12 @@ func (p *pacer) spend(ctx context.Context, bytes int64, merges int, applied func
 	}
 }
 
+// NewPace returns what spreads some other rewriting like one merge. It is called with the bytes that are about to be written.
+func NewPace(applied func() int64) func(bytes int) {
+	p := new(pacer)
+	return func(bytes int) { p.spend(context.Background(), int64(bytes), 1, applied) }
+}
+
 // pace lets merges hurry while they are behind, or a purge waits for its turns.
 func (s *Store) pace(ctx context.Context, bytes int64) {
 	if s.Debt() == 0 && !s.purging.Load() {
