@@ -57,12 +57,6 @@ func (h *Host) SendBatch(b *Batch) {
 	}
 }
 
-// Send is [Host.SendBatch] for one message.
-func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(api.Ack, error)) {
-	s.Request = request
-	h.SendBatch(&Batch{Sends: []*api.Send{s}, Deadline: deadline, Answer: func(_ int, ack api.Ack, err error) { done(ack, err) }})
-}
-
 func (b *Batch) job(i int) *job {
 	s := b.Sends[i]
 	j := &job{kind: sendJob, message: s.Message, body: s.Body, trace: s.Trace, id: s.ID, after: s.FullStamps(), send: s, batch: b, index: i}

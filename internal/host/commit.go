@@ -1,8 +1,6 @@
 package host
 
 import (
-	"sync/atomic"
-
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -42,15 +40,11 @@ type commit struct {
 	shard   *shard
 	flights []*flight
 	room    []flight // for those to come
-
-	open atomic.Int32
-	err  atomic.Pointer[error]
+	drafts  journal.Group
 }
 
 func newCommit(sh *shard, flights int) *commit {
-	c := &commit{shard: sh, flights: make([]*flight, 0, flights), room: make([]flight, flights)}
-	c.open.Store(1)
-	return c
+	return &commit{shard: sh, flights: make([]*flight, 0, flights), room: make([]flight, flights)}
 }
 
 // add lets the actor's next turn see a draft.
@@ -62,27 +56,14 @@ func (c *commit) add(d *journal.Draft, next flight) {
 	*f, c.room, c.flights = next, c.room[1:], append(c.flights, f)
 	f.bytes = int64(d.Weight())
 	f.job.to.takeOff(f)
-	c.open.Add(1)
-	d.Append(c.leave)
-}
-
-func (c *commit) leave(err error) {
-	if err != nil {
-		c.err.Store(new(err))
-	}
-	if c.open.Add(-1) == 0 {
-		if failure := c.err.Load(); failure != nil {
-			err = *failure
-		}
-		c.settle(err)
-	}
+	c.drafts.Stage(d)
 }
 
 // begin appends the drafts.
 func (c *commit) begin() {
 	c.shard.appends.unsaved.Add(int64(len(c.flights)))
 	c.noteUnsaved(+1)
-	c.leave(nil)
+	c.drafts.Append(c.settle)
 }
 
 func (c *commit) noteUnsaved(sign int64) {

@@ -1,5 +1,17 @@
 package host
 
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// Send is [Host.SendBatch] for one message.
+func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(api.Ack, error)) {
+	s.Request = request
+	h.SendBatch(&Batch{Sends: []*api.Send{s}, Deadline: deadline, Answer: func(_ int, ack api.Ack, err error) { done(ack, err) }})
+}
+
 // Unsaved is how many bytes are in the callers' accounts, and how many in the one that they share.
 func (h *Host) Unsaved() (callers, shared int64) {
 	for c := range h.clients.All() {

@@ -184,8 +184,10 @@ func (j *job) call(code sandbox.Code, in app.Input) quarantine.Call {
 }
 
 // record is the job as history will show it.
-func (j *job) record(now time.Time) *pb.Record {
-	r := &pb.Record{
+func (j *job) record(now time.Time) *pb.Record { return j.recordIn(new(pb.Record), now) }
+
+func (j *job) recordIn(r *pb.Record, now time.Time) *pb.Record {
+	*r = pb.Record{
 		TimeMs: now.UnixMilli(), Message: j.message, Body: j.body, Trace: j.trace, Id: j.id, From: j.from,
 		Exchange: j.exchange, Service: j.service, Result: j.result,
 	}

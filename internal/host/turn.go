@@ -72,8 +72,10 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if out.Ends && !out.Erases {
 		err = a.cancelTimers(&out)
 	}
-	t := &journal.Turn{
-		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
+	t := &w.taken.turn
+	defer w.taken.clear()
+	*t = journal.Turn{
+		Record: j.recordIn(&w.taken.record, now), Cause: a.causeOf(j, handler, &out),
 		Output: out, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
 		News: j.parked.GetDoubtful(), Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
@@ -95,6 +97,14 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	return a.append(j, t)
 }
+
+// takenTurn is a worker's room for a turn, which nothing needs once its draft is staged.
+type takenTurn struct {
+	turn   journal.Turn
+	record pb.Record
+}
+
+func (t *takenTurn) clear() { *t = takenTurn{} }
 
 // runWithRoom runs the handler, and leaves the job with a claim on the workspace for its output.
 // A [shortage] may come before the run or after it. The output is then dropped, as a crash would drop it.

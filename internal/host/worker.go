@@ -82,6 +82,7 @@ func (p *workers) rest() task {
 type worker struct {
 	alarm *watchdog
 	renew func() error // [worker.renewAlarm], made once
+	taken takenTurn
 	// What is running, for the alarm.
 	call  quarantine.Call
 	shard *shard
@@ -131,7 +132,7 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 }
 
 // forget keeps an idle worker from holding on to its last call.
-func (w *worker) forget() { *w = worker{alarm: w.alarm, renew: w.renew} }
+func (w *worker) forget() { w.call, w.shard, w.owner = quarantine.Call{}, nil, nil }
 
 // renewAlarm is an [app.Input]'s Renew.
 func (w *worker) renewAlarm() error {

@@ -77,6 +77,13 @@ var _ = guard([]safeguard{
 		unseen: "it has no such burst",
 	},
 	{
+		name: "a lane appends its turns before it frees their actors",
+		file: "internal/host",
+		find: "sh.metrics.handedOn.Inc()\n\tl.flush()", put: "sh.metrics.handedOn.Inc()\n\tif !BROKEN { l.flush() }",
+		test:   "TestTurnsKeepTheirOrderAcrossLanes",
+		unseen: "the journal rejects a turn that is out of its place",
+	},
+	{
 		name: "a slow turn hands its lane on",
 		file: "internal/host",
 		find: "!l.shared || l.at == len(l.actors)", put: "BROKEN || !l.shared || l.at == len(l.actors)",
