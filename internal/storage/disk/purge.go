@@ -87,6 +87,7 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	if err != nil || len(spans) == 0 {
 		return false, err
 	}
+	more = len(spans) == purgeSpans
 	begin.commitUnlogged()
 	if err := d.flusher.flush(); err != nil {
 		return false, err
@@ -125,7 +126,7 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	finish.commitUnlogged()
-	return len(spans) == purgeSpans, nil
+	return more, nil
 }
 
 // compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.
