@@ -52,6 +52,10 @@ Refusals are in no unsaved list, so they moved to the second stage, and readers 
 
 63 files had erased bytes before the purge, and none after. The second stage takes a commit for each actor, and looks in 19 partitions. We have not measured a store of many gigabytes.
 
+That was with history in Pebble. With history in sorted runs, the same script found 6 files that still had erased bytes two minutes into the purge. A purge takes 10,000 spans a round, an erasure asks for 28,
+and a miscount ended the purge after its first round. No test had that many. `TestPurgeGoesOnUntilEveryRequestIsMet` now has.
+Once that was fixed the purge took 45 s, 113 s of CPU and 10 GB on the three nodes, seven times as much as before. Probably each round rewrites the same large files again. We have not profiled it, or tried larger rounds.
+
 ## The simulator
 
 Four clerks write, erase, repeat and read two actors in every run. The check `erasure` holds each answer against the erasures that were acknowledged before it, and those that had been asked for.
