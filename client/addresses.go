@@ -17,6 +17,17 @@ type anyAddress struct {
 	within time.Duration // by half of which all have been begun
 }
 
+// firstAddressKey is under which a dial's context may say with which of the name's addresses to begin.
+type firstAddressKey struct{}
+
+// firstAddress goes round the addresses once the node has failed. A paused node's kernel still connects, and would win every dial.
+func (n *node) firstAddress() uint32 {
+	if !n.everLost.Load() {
+		return 0
+	}
+	return n.dials.Add(1)
+}
+
 func (a anyAddress) connect(ctx context.Context, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
@@ -48,10 +59,11 @@ func (a anyAddress) connect(ctx context.Context, address string) (net.Conn, erro
 		}
 	}
 
+	first, _ := ctx.Value(firstAddressKey{}).(uint32)
 	for begun, failed := 0, 0; ; {
 		var next <-chan time.Time
 		if begun < len(ips) {
-			go try(ips[begun])
+			go try(ips[(first+uint32(begun))%uint32(len(ips))])
 			begun, next = begun+1, time.After(min(addressHeadStart, a.within/2/time.Duration(len(ips))))
 		}
 		select {

@@ -30,3 +30,27 @@ func TestANameIsReachedPastItsDeadAddresses(t *testing.T) {
 		}
 	})
 }
+
+func TestDialsGoRoundANamesAddressesOnceItsNodeHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialled string
+		lookup := func(context.Context, string) ([]string, error) { return []string{"a", "b", "c"}, nil }
+		d := dialer{life: t.Context(), within: time.Second, dial: anyAddress{lookup, func(_ context.Context, _, address string) (net.Conn, error) {
+			conn, _ := net.Pipe()
+			dialled += address[:1]
+			return conn, nil
+		}, time.Second}.connect}
+		n := new(node)
+		for i := range 5 {
+			if i == 2 {
+				new(Client).blame(n, errSilent)
+			}
+			if _, err := d.plain("nodes:7700", n); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if dialled != "aabca" {
+			t.Errorf("it dialled %s", dialled)
+		}
+	})
+}

@@ -146,7 +146,7 @@ func (d *dialer) plain(address string, to *node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.within)
 	defer cancel()
 	began := time.Now()
-	conn, err := d.dial(ctx, address)
+	conn, err := d.dial(context.WithValue(ctx, firstAddressKey{}, to.firstAddress()), address)
 	if err != nil {
 		return nil, err
 	}

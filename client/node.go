@@ -25,7 +25,9 @@ type node struct {
 	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
 	unshared   atomic.Int32           // good answers to batches since a connection last gave a second
 	onlyJSON   atomic.Bool            // it, or a proxy on the way, has turned down a binary frame
-	spareAsks  chan struct{}          // a slot for each that is under way; see [maxSpareAsks]
+	everLost   atomic.Bool
+	dials      atomic.Uint32 // since then
+	spareAsks  chan struct{} // a slot for each that is under way; see [maxSpareAsks]
 
 	probing   bool
 	failures  int // probes in a row
@@ -155,6 +157,7 @@ func (c *Client) blame(n *node, err error) bool {
 	}
 	if !answered || problem.Code == api.CodeMinority {
 		n.up = false
+		n.everLost.Store(true)
 	}
 	c.routing.doubt()
 	return true

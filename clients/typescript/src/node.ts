@@ -1,7 +1,9 @@
 /** What only Node.js can do. */
 
+import { lookup } from "node:dns";
 import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request, type RequestOptions } from "node:https";
+import type { LookupFunction } from "node:net";
 import type { Duplex } from "node:stream";
 import { type Fetch, Silence } from "./exchange.js";
 
@@ -45,6 +47,8 @@ class Pool {
   readonly #waiting = new Set<() => void>();
   readonly #freedAt = new WeakMap<Duplex, number>();
   #handshakes = 0;
+  #everLost = false;
+  #dials = 0; // since then
 
   constructor(ca: () => string) {
     const agent = (this.#agent = new Agent({ keepAlive: true }));
@@ -58,9 +62,17 @@ class Pool {
       try {
         latest = ca() || latest; // with no text, Node would trust the system's authorities
       } catch {} // the file may be missing for a moment
-      return connect({ ...options, ca: latest } as RequestOptions, ...rest);
+      return connect({ ...options, ca: latest, lookup: this.#lookup } as RequestOptions, ...rest);
     };
   }
+
+  /** Goes round a name's addresses once it has failed. A paused node's kernel still connects, and would win every dial. */
+  readonly #lookup: LookupFunction = (host, options, done) =>
+    lookup(host, { ...options, all: true }, (error, all) => {
+      if (error) return done(error, []);
+      all.push(...all.splice(0, this.#everLost ? ++this.#dials % all.length : 0));
+      return options.all ? done(null, all) : done(null, all[0]!.address, all[0]!.family);
+    });
 
   request(
     url: string,
@@ -72,12 +84,14 @@ class Pool {
     signal.throwIfAborted();
     const began = performance.now();
     const giveUp = () => {
+      this.#everLost ||= signal.reason instanceof Silence;
       if (signal.reason instanceof Silence) this.#closeIdle(began);
       if (this.#waiting.delete(start)) fail(signal.reason);
     };
     const start = () => {
       try {
         const sent = request(url, { ...options, agent: this.#agent }).on("error", fail);
+        sent.once("response", ({ statusCode }) => (this.#everLost ||= statusCode === 503));
         if (!sent.reusedSocket) {
           this.#countHandshake(sent);
           // A write may fail after Node has taken its own listener off, and an error that nobody hears ends the process.

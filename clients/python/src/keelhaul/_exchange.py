@@ -148,6 +148,7 @@ class Node:
     ) -> None:
         self._address, self.identity = url, identity or Identity([url])
         self.url = urlsplit(url)
+        self.ever_lost, self._dials = False, itertools.count(1)
         if self.url.scheme not in ("http", "https") or not self.url.hostname:
             raise ValueError(f"{url!r} is not a node's address; write it like https://10.0.0.1:7700")
         self.max_idle = MAX_IDLE_CONNECTIONS
@@ -282,8 +283,20 @@ class Node:
         else:
             connection = HTTPConnection(self.url.netloc, timeout=patience)
         connection.response_class = _FinalResponse
+        if self.ever_lost:
+            connection._create_connection = self._dial_next  # type: ignore[attr-defined]
         connection.connect()
         return connection
+
+    def _dial_next(self, address: tuple[str, int], timeout: float, _source: None) -> socket.socket:
+        """Begin with the name's next address. A paused node's kernel still connects, and would win every dial."""
+        hosts = [str(found[4][0]) for found in socket.getaddrinfo(*address, type=socket.SOCK_STREAM)]
+        first = next(self._dials) % len(hosts)
+        *others, last = hosts[first:] + hosts[:first]
+        for host in others:
+            with suppress(OSError):
+                return socket.create_connection((host, address[1]), timeout)
+        return socket.create_connection((last, address[1]), timeout)
 
     def _take_idle(self) -> HTTPConnection | None:
         with self._lock:

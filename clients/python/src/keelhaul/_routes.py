@@ -102,6 +102,7 @@ class Routes:
     def lost(self, node: Node) -> None:
         """Keep calls from a node, so that a paused one costs each of them one time-out at most."""
         self._down.setdefault(node, _Down(time.monotonic() + FIRST_PROBE_GAP))
+        node.ever_lost = True
         node.close()  # its other connections are likely to be dead too
 
     def close(self) -> None:
