@@ -8,6 +8,9 @@
 
 **The cause.** A paused node's kernel still accepts connections, so it wins every dial, and no client remembers which address stayed silent. Python and TypeScript ask for the routes only at their 32nd attempt.
 
-**What is left to try.** After silence or `minority`, begin the next dial at the next address. JavaScript's own `fetch` offers no way to choose one, so TypeScript could do that only with `trusting`. We built no fix.
+**Fixed in part.** Once a URL has been silent or said `minority`, each dial begins at the next address. The Go and Python clients then got through in 2 s or less. Until that failure they keep the resolver's order, which puts unreachable families last.
+TypeScript's `trusting` does the same, but the script uses plain HTTP, so that has not been tried on a name with a paused node.
+
+**What is left.** JavaScript's own `fetch` offers no way to choose an address. And the command makes its first request without the Go client, so it still fails beside a paused node.
 
 **Test.** [The tester's script](../test/bugs/real/clients_keep_to_the_first_address_of_a_name/run.py), which is expected to fail, and depends on real time.

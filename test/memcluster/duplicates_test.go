@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -23,7 +24,8 @@ type deafConn struct {
 
 func (c deafConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if bytes.Contains(p[:n], []byte(`"duplicate"`)) && c.toLose.Add(-1) >= 0 {
+	answers := bytes.Contains(p[:n], []byte(`"duplicate"`)) || bytes.Contains(p[:n], []byte("Content-Type: "+api.FrameType))
+	if answers && c.toLose.Add(-1) >= 0 {
 		c.Close()
 		return 0, net.ErrClosed
 	}
