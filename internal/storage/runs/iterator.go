@@ -103,9 +103,15 @@ type Rows interface {
 // older makes a [source] of them.
 type older struct{ Rows }
 
-func (o older) seek(key []byte) (row, error) { return o.row(o.SeekGE(key)) }
-func (o older) next() (row, error)           { return o.row(o.Next()) }
-func (o older) value() ([]byte, error)       { return o.ValueAndErr() }
+func (o older) seek(key []byte) (row, error) {
+	if len(key) == 0 { // no row's is, and Pebble's own checks panic at that
+		key = []byte{0}
+	}
+	return o.row(o.SeekGE(key))
+}
+
+func (o older) next() (row, error)     { return o.row(o.Next()) }
+func (o older) value() ([]byte, error) { return o.ValueAndErr() }
 
 func (o older) row(found bool) (row, error) {
 	if !found {
