@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -71,8 +72,9 @@ func (d *debt) watch(t *tree, stop <-chan struct{}) {
 			return
 		}
 		if d.failure.Err() == nil {
-			d.failure.failStore(d.flushes.weigh(t.db, d.tolerated))
-			excess := t.db.Metrics().Levels[0].Sublevels - int32(d.tolerated)
+			depth, err := depthOf(t.db)
+			d.failure.failStore(errors.Join(err, d.flushes.weigh(t.db, d.tolerated)))
+			excess := int32(depth - d.tolerated)
 			d.depth.Store(max(int32(t.runs.Debt()), excess))
 			d.ahead.Store(excess < -flushesMeanwhile/2)
 		}
