@@ -41,12 +41,15 @@ type merger struct {
 	compact  func(context.Context, Span) error
 }
 
+func (d *Disk) merger() merger { return merger{d.DB.tree, &d.space, d.reshaped, d.compact} }
+
 // run returns when ctx ends, which only the disk's closing or failure may do.
 func (m merger) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		worked, err := m.step(ctx)
+		room := m.room()
+		worked, err := m.step(ctx, room)
 		if wake.Up(m.reshaped); !worked && err == nil {
-			err = m.rest(ctx)
+			err = m.rest(ctx, room)
 		}
 		if ctx.Err() == nil {
 			m.space.failure.failStore(err)
@@ -54,15 +57,15 @@ func (m merger) run(ctx context.Context) {
 	}
 }
 
-func (m merger) step(ctx context.Context) (worked bool, err error) {
-	t, room := m.tree, m.room()
-	if worked, err = t.runs.Step(ctx, room); err != nil {
-		return false, err
-	}
-	if unsaved := uint64(t.runs.Unsaved()); unsaved >= m.space.buffer || unsaved > 0 && room.Short {
+func (m merger) step(ctx context.Context, room runs.Room) (worked bool, err error) {
+	t := m.tree
+	if m.mustSave(room) {
 		return true, t.saveRuns()
 	}
-	if !t.beneath() || room.Bytes < int64(m.space.buffer) {
+	if worked, err = t.runs.Step(ctx, room); err != nil || !t.beneath() || room.Bytes < int64(m.space.buffer) {
+		return worked, err
+	}
+	if room.Pinned && uint64(room.Bytes) < t.db.Metrics().Table.Local.LiveSize {
 		return worked, nil
 	}
 	more, err := t.adopt(ctx)
@@ -74,9 +77,14 @@ func (m merger) step(ctx context.Context) (worked bool, err error) {
 	return true, err
 }
 
-func (m merger) rest(ctx context.Context) error {
+func (m merger) mustSave(room runs.Room) bool {
+	unsaved := uint64(m.tree.runs.Unsaved())
+	return unsaved >= m.space.buffer || unsaved > 0 && room.Short
+}
+
+func (m merger) rest(ctx context.Context, room runs.Room) error {
 	var due <-chan time.Time
-	if m.tree.runs.Unsaved() > 0 || m.tree.beneath() {
+	if m.tree.runs.Unsaved() > 0 || m.tree.beneath() || room.Pinned {
 		due = time.After(saveRunsAfter)
 	}
 	select {
@@ -89,10 +97,41 @@ func (m merger) rest(ctx context.Context) error {
 }
 
 // room allows a step half of what is free, since it writes before it frees, and a full disk stops the node.
+// A snapshot may be open for hours and keeps every file that it saw, so then the reserve is left alone.
 func (m merger) room() runs.Room {
 	usage, err := m.space.env.FS.GetDiskUsage(m.space.dir)
 	if err != nil {
 		return runs.Room{Bytes: math.MaxInt64}
 	}
-	return runs.Room{Bytes: int64(usage.AvailBytes / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer)}
+	free, pinned := usage.AvailBytes, m.tree.db.Metrics().Snapshots.Count > 0
+	if pinned {
+		free -= min(free, ampleFrom(usage, m.space.buffer))
+	}
+	return runs.Room{Bytes: int64(free / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer), Pinned: pinned}
+}
+
+// purge first waits for the adoption, since a run may hide a row beneath that Pebble takes to be live.
+func (m merger) purge(ctx context.Context, spans []Span) error {
+	var ours []runs.Span
+	for _, s := range spans {
+		ours = append(ours, runs.Span(s))
+	}
+	err := m.tree.runs.Purge(ctx, ours, func() error {
+		for {
+			switch room := m.room(); {
+			case m.mustSave(room):
+				if err := m.tree.saveRuns(); err != nil {
+					return err
+				}
+			case !m.tree.beneath() && room.Bytes >= int64(m.space.buffer/2):
+				return nil
+			case !wake.After(ctx, time.Second):
+				return ctx.Err()
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return m.tree.saveRuns()
 }

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
@@ -124,21 +122,4 @@ func (t *tree) beneath() bool {
 	v := t.runs.View()
 	defer v.Release()
 	return v.Beneath()
-}
-
-// purgeRuns first waits for the adoption, since a run may hide a row beneath that Pebble takes to be live.
-func (t *tree) purgeRuns(ctx context.Context, spans []Span) error {
-	for t.beneath() {
-		if !wake.After(ctx, time.Second) {
-			return ctx.Err()
-		}
-	}
-	var ours []runs.Span
-	for _, s := range spans {
-		ours = append(ours, runs.Span(s))
-	}
-	if err := t.runs.Purge(ctx, ours); err != nil {
-		return err
-	}
-	return t.saveRuns()
 }

@@ -93,10 +93,12 @@ func (s *Store) newMerge(kind int, runs stack) *merge {
 	return m
 }
 
-// Room says how much a step may write, and whether room is so short that files with few dead rows are worth rewriting.
+// Room says how much a step may write.
 type Room struct {
 	Bytes int64
-	Short bool
+	Short bool // so files with few dead rows are worth rewriting
+	// Pinned says that a view is held for long, so that a step may free nothing. A whole merge must then fit.
+	Pinned bool
 }
 
 // Step writes one file of the smallest merge that is due, or else rewrites one that is largely dead.
@@ -112,7 +114,7 @@ func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 	}
 	if s.plan(v); len(s.merges) > 0 {
 		m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
-		if min(m.bytes, s.cfg.FileBytes) <= room.Bytes {
+		if m.bytes <= room.Bytes || !room.Pinned && s.cfg.FileBytes <= room.Bytes {
 			return true, s.advance(ctx, v, m)
 		}
 	}

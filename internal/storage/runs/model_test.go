@@ -152,7 +152,7 @@ func TestRunsKeepToThePlainModel(t *testing.T) {
 					r.adopt()
 				case op < 13:
 					spans := []Span{d.span(), d.span(), d.span()}
-					must(t, r.Purge(t.Context(), spans))
+					must(t, r.Purge(t.Context(), spans, hasRoom))
 					if rewriting && !r.current.Load().beneath { // nothing has died since it began
 						r.checkPurged(spans)
 					}

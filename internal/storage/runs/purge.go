@@ -10,11 +10,15 @@ import (
 
 // Purge rewrites each file that has a dead row in these spans: one that has been cut out of its pieces, or replaced or deleted
 // by a newer run. The old files go once the list is saved, and older views are released. Calls must not overlap.
-func (s *Store) Purge(ctx context.Context, spans []Span) error {
+// It calls makeRoom before each file, which may save the list or wait.
+func (s *Store) Purge(ctx context.Context, spans []Span, makeRoom func() error) error {
 	s.purging.Store(true)
 	defer s.purging.Store(false)
 	spans, number := union(spans), s.purges.Add(1)
 	for ctx.Err() == nil {
+		if err := makeRoom(); err != nil {
+			return err
+		}
 		if worked, err := s.purgeOne(ctx, spans, number); !worked || err != nil {
 			return err
 		}

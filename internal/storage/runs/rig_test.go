@@ -16,6 +16,8 @@ import (
 
 var ample = Room{Bytes: math.MaxInt64}
 
+func hasRoom() error { return nil }
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

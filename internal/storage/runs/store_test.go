@@ -96,7 +96,7 @@ func TestDeletedSpansGiveTheirRoomBack(t *testing.T) {
 	}{{"b4", "b8", false, 16}, {"b4", "b8", true, 12}, {"b0", "bc", false, 4}, {"bc", "be", false, -1}, {"be", "bg", false, 0}} {
 		r.commit(Change{Deleted: []Span{{[]byte(c.start), []byte(c.end)}}}, nil)
 		if c.sixteenths > 0 {
-			r.settle(Room{ample.Bytes, c.short})
+			r.settle(Room{Bytes: ample.Bytes, Short: c.short})
 		}
 		if got := (16*r.size() + whole/2) / whole; c.sixteenths >= 0 && got != c.sixteenths {
 			t.Errorf("after %+v, %d sixteenths are left", c, got)
@@ -113,7 +113,7 @@ func TestAPurgeTakesReplacedValuesOutOfTheFiles(t *testing.T) {
 	}
 	r.commit(Change{}, first)
 	r.commit(Change{Deleted: []Span{{[]byte("b5/cut"), []byte("b5/cuu")}}}, rows{"b5/small": "", "b5/large": "", "b5/deleted": deletion})
-	must(t, r.Purge(t.Context(), []Span{{[]byte("b5/"), []byte("b50")}}))
+	must(t, r.Purge(t.Context(), []Span{{[]byte("b5/"), []byte("b50")}}, hasRoom))
 	r.commit(Change{}, nil)
 	for name, data := range r.contents() {
 		for key, secret := range secrets {
