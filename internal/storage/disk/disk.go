@@ -181,7 +181,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.watching.Go(d.checkpoints.run)
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
-	d.watching.Go(func() { d.untilStopped(merger{d.DB.tree, &d.space, d.reshaped, d.compact}.run) })
+	d.watching.Go(func() { d.untilStopped(d.merger().run) })
 	return d, nil
 }
 

@@ -92,7 +92,7 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	if err := d.flusher.flush(); err != nil {
 		return false, err
 	}
-	if err := d.DB.tree.purgeRuns(ctx, spans); err != nil {
+	if err := d.merger().purge(ctx, spans); err != nil {
 		return false, err
 	}
 	list := memtable.KindSpan(KindRunFile) // its old rows have the keys at the ends of the old files
