@@ -47,10 +47,10 @@ func (w *indexWork) add(c *pb.Catalog) {
 
 // declareIndexes is the last part of a fence. It commits nothing if the last host declared the same.
 func (s *Session) declareIndexes(ctx context.Context) error {
-	catalogs, err := s.catalogs()
+	groups, err := s.catalogs()
 	if err != nil {
 		return s.checked(err)
-	} else if len(catalogs)+len(s.Indexes) == 0 {
+	} else if len(groups) == 0 {
 		return nil
 	}
 	occupied, err := s.firstOccupied(s.desc.Range.Start)
@@ -58,52 +58,79 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 		return err
 	}
 	var rows []*pb.SliceRow
-	reopened := &pb.SliceRow{Kind: uint32(kindSweep), Name: s.progressOf(sweepIndexes).name()}
-	for slice := s.desc.Range.Start; slice < s.desc.Range.End; slice++ {
-		c, changed := redeclare(catalogs[slice], s.Indexes)
+	for _, g := range groups {
+		old := new(pb.Catalog)
+		if err := decode([]byte{byte(kindSweep)}, []byte(g.row), old); err != nil {
+			return s.checked(err)
+		} else if g.swept {
+			finishCatalog(old)
+		}
+		c, changed := redeclare(old, s.Indexes)
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
 			finishCatalog(c)
 		} else if changed {
-			reopened.Slices = append(reopened.Slices, uint32(slice))
+			rows = append(rows, &pb.SliceRow{Kind: uint32(kindSweep), Slices: g.slices, Name: s.progressOf(sweepIndexes).name()})
 		}
-		if s.indexWork.add(c); !changed {
-			continue
+		if s.indexWork.add(c); changed {
+			rows = append(rows, &pb.SliceRow{Kind: uint32(kindSweep), Slices: g.slices, Name: catalogName, Value: codec.Encode(c)})
 		}
-		value := codec.Encode(c)
-		at := slices.IndexFunc(rows, func(r *pb.SliceRow) bool { return bytes.Equal(r.Value, value) })
-		if at < 0 {
-			at, rows = len(rows), append(rows, &pb.SliceRow{Kind: uint32(kindSweep), Name: catalogName, Value: value})
-		}
-		rows[at].Slices = append(rows[at].Slices, uint32(slice))
 	}
-	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = append(rows, reopened) }) == nil {
+	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = rows }) == nil {
 		s.Close()
 		return ErrEnded
 	}
 	return nil
 }
 
-// catalogs reads those of the shard's slices, each with what the job has since finished.
-func (s *Session) catalogs() (map[ident.Slice]*pb.Catalog, error) {
-	all := map[ident.Slice]*pb.Catalog{}
-	err := walk(s.DB, span(kindSweep, s.desc.Range), func(it *disk.Iterator) (err error) {
-		for ok := it.First(); ok && err == nil; ok = it.NextPrefix() {
-			if slice := sliceOf(it.Key()); bytes.Equal(it.Key(), sliceRowKey(kindSweep, slice, catalogName)) {
-				all[slice] = new(pb.Catalog)
-				err = current(it, all[slice])
+// sliceCatalog is a slice's catalog as it is stored, and whether the job has since passed the slice and left nothing.
+type sliceCatalog struct {
+	row   string
+	swept bool
+}
+
+// catalogGroup is the slices that have the same. Nearly all of a shard's do, so a fence decodes only a few.
+type catalogGroup struct {
+	sliceCatalog
+	slices []uint32
+}
+
+// catalogs covers the shard's slices. It is empty if neither they nor the host know of any index.
+func (s *Session) catalogs() (groups []catalogGroup, _ error) {
+	all, progressName := s.desc.Range, s.progressOf(sweepIndexes).name()
+	err := walk(s.DB, span(kindSweep, all), func(it *disk.Iterator) error {
+		ok, last := it.First(), ""
+		if !ok && len(s.Indexes) == 0 {
+			return nil
+		}
+		var progress pb.Swept
+		for slice := all.Start; slice < all.End; slice++ {
+			var c sliceCatalog
+			for ; ok && sliceOf(it.Key()) == slice; ok = it.NextPrefix() {
+				value, err := it.Value()
+				switch r, _ := cutRow(it.Key(), value); {
+				case err != nil:
+					return err
+				case bytes.Equal(r.name, catalogName):
+					if last != string(value) {
+						last = string(value)
+					}
+					c.row = last
+				case bytes.Equal(r.name, progressName):
+					if progress.Reset(); decode(it.Key(), value, &progress) != nil {
+						return malformed(it.Key())
+					}
+					c.swept = progress.Passed && progress.Unreadable+progress.Waiting == 0
+				}
 			}
+			at := slices.IndexFunc(groups, func(g catalogGroup) bool { return g.sliceCatalog == c })
+			if at < 0 {
+				at, groups = len(groups), append(groups, catalogGroup{sliceCatalog: c})
+			}
+			groups[at].slices = append(groups[at].slices, uint32(slice))
 		}
-		return err
+		return nil
 	})
-	if err != nil || len(all) == 0 {
-		return nil, err
-	}
-	return all, s.progressOf(sweepIndexes).each(s.desc.Range, func(slice ident.Slice, row *pb.Swept) bool {
-		if c := all[slice]; c != nil && summarise(row).clean() {
-			finishCatalog(c)
-		}
-		return true
-	})
+	return slices.DeleteFunc(groups, func(g catalogGroup) bool { return g.row == "" && len(s.Indexes) == 0 }), err
 }
 
 // finishCatalog is for a slice in which every actor has the entries that it should.
@@ -114,9 +141,9 @@ func finishCatalog(c *pb.Catalog) {
 	}
 }
 
-// redeclare returns a catalog as a host with these indexes must have it. The old one may be nil.
+// redeclare returns a catalog as a host with these indexes must have it.
 func redeclare(old *pb.Catalog, declared []app.Index) (c *pb.Catalog, changed bool) {
-	c = &pb.Catalog{Indexes: old.GetIndexes()}
+	c = &pb.Catalog{Indexes: old.Indexes}
 	for _, x := range c.Indexes {
 		switch has := slices.ContainsFunc(declared, func(d app.Index) bool { return d.ID == x.Id }); {
 		case !has && x.Stage != pb.Catalog_VOID:

@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "index unbuilt after a failover in its build",
 		file: "internal/journal",
-		find: `c != nil && summarise(row).clean() {`, put: `c != nil && (BROKEN || summarise(row).clean()) {`,
+		find: `else if g.swept {`, put: `else if BROKEN || g.swept {`,
 		pkg: "test/indexes", test: "TestBuildGoesOnThroughTurnsAndFailovers",
 		unseen: "its builds are over in a few steps",
 	},
