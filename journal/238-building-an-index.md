@@ -31,3 +31,6 @@ Queries of indexes no longer count, and the same build took 46 s. Both ran on fo
 
 In the simulator the first node lacks one of two indexes in every other life, so shards void and rebuild it as faults move them. The checker holds each page and count against the states that the journals allow.
 With the voiding switched off it fails at seed 4, and with answers during a build at seed 8.
+
+**Left open:** a simulated run has no garbage collector, and seed 28, with nine nodes and five replicas, passes its 3 GiB at 63 s. Without indexes and their reader it ends soundly at 85 s.
+To decode each distinct catalog once in a fence, and not each slice's, did not mend that. The next suspect is the two rows in each of 16,384 slices, which every checksum and snapshot reads. It was not profiled.
