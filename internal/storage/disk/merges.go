@@ -62,19 +62,31 @@ func (m merger) step(ctx context.Context, room runs.Room) (worked bool, err erro
 	if m.mustSave(room) {
 		return true, t.saveRuns()
 	}
-	if worked, err = t.runs.Step(ctx, room); err != nil || !t.beneath() || room.Bytes < int64(m.space.buffer) {
+	if worked, err = t.runs.Step(ctx, room); err != nil || !t.beneath() || !m.mayAdopt(room) {
 		return worked, err
 	}
-	if room.Pinned && uint64(room.Bytes) < t.db.Metrics().Table.Local.LiveSize {
-		return worked, nil
+	adopted, more, err := t.adopt(ctx)
+	var dead []Span // Pebble may take long to drop these by itself, since nothing more is written there
+	if !more {
+		dead = runKinds
+	} else if room.Short && adopted.End != nil {
+		dead = []Span{adopted}
 	}
-	more, err := t.adopt(ctx)
-	for _, s := range runKinds { // nothing more is written there, which would make Pebble drop the last of them
-		if !more && err == nil {
+	for _, s := range dead {
+		if err == nil {
 			err = m.compact(ctx, s)
 		}
 	}
 	return true, err
+}
+
+// mayAdopt never lets the adoption touch the reserve. Under a snapshot there must be room for a second copy of all.
+func (m merger) mayAdopt(room runs.Room) bool {
+	if room.Pinned {
+		return uint64(room.Bytes) >= m.tree.db.Metrics().Table.Local.LiveSize
+	}
+	usage, err := m.space.env.FS.GetDiskUsage(m.space.dir)
+	return err != nil || usage.AvailBytes >= ampleFrom(usage, m.space.buffer)+m.space.buffer
 }
 
 func (m merger) mustSave(room runs.Room) bool {

@@ -99,8 +99,8 @@ func (t *tree) saveWith(paths ...string) runs.Save {
 func (t *tree) saveRuns() error { return t.runs.Commit(runs.Change{}, t.saveWith()) }
 
 // adopt moves some of the rows beneath into the runs.
-func (t *tree) adopt(ctx context.Context) (more bool, _ error) {
-	return t.runs.Adopt(ctx, func() (runs.Rows, error) {
+func (t *tree) adopt(ctx context.Context) (dropped Span, more bool, err error) {
+	more, err = t.runs.Adopt(ctx, func() (runs.Rows, error) {
 		it, _, err := rowsBeneath(t.db)
 		return it, err
 	}, func(adopted runs.Span) runs.Save {
@@ -110,12 +110,14 @@ func (t *tree) adopt(ctx context.Context) (more bool, _ error) {
 				return err
 			}
 			// From the kind's start, so that Pebble can drop the tables that two steps have shared.
-			if err := errors.Join(w.DeleteRange(adopted.Start[:1], adopted.End), w.Close()); err != nil {
+			dropped = Span{Start: adopted.Start[:1], End: adopted.End}
+			if err := errors.Join(w.DeleteRange(dropped.Start, dropped.End), w.Close()); err != nil {
 				return err
 			}
 			return t.saveWith(path)(changes)
 		}
 	})
+	return dropped, more, err
 }
 
 func (t *tree) beneath() bool {

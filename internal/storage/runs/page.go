@@ -57,7 +57,8 @@ type page struct {
 	used atomic.Bool // since the cache last passed it
 
 	// Of a root or an index.
-	heads   []uint64 // the start of each entry's key, so that most of a search stays within a few cache lines
+	prefix  []byte   // of all the entries' keys, as a busy actor's address is
+	heads   []uint64 // what follows that in each, so that most of a search stays within a few cache lines
 	entries []entry
 	below   []slots
 }
@@ -85,8 +86,11 @@ func indexPage(data []byte) *page {
 	for d := (decoder{rest: data}); len(d.rest) > 0; {
 		key := d.key()
 		end := len(data) - len(d.rest)
-		p.heads = append(p.heads, headOf(key))
 		p.entries = append(p.entries, entry{extent{int64(d.number()), int(d.number())}, uint32(end - len(key)), uint32(end), int(d.number())})
+	}
+	p.prefix = p.key(0)[:sharedPrefix(p.key(0), p.key(len(p.entries)-1))]
+	for i := range p.entries {
+		p.heads = append(p.heads, headOf(p.key(i)[len(p.prefix):]))
 	}
 	p.below = make([]slots, len(p.entries))
 	return p
@@ -107,7 +111,13 @@ func (p *page) key(i int) []byte { return p.data[p.entries[i].keyAt:p.entries[i]
 
 // find is the index of the first entry whose last key is at least that one.
 func (p *page) find(key []byte) int {
-	head, low, high := headOf(key), 0, len(p.heads)
+	rest, shares := bytes.CutPrefix(key, p.prefix)
+	if !shares && bytes.Compare(key, p.prefix) < 0 {
+		return 0
+	} else if !shares {
+		return len(p.heads)
+	}
+	head, low, high := headOf(rest), 0, len(p.heads)
 	for low < high {
 		if i := (low + high) / 2; p.heads[i] < head || p.heads[i] == head && bytes.Compare(p.key(i), key) < 0 {
 			low = i + 1
