@@ -1,6 +1,6 @@
 # Very many failing timers delay all others
 
-`failing_timers_delay_all_other_timers`. **Open.** It breaks P22 and P71. Version 9 has it too. Nothing is lost.
+`failing_timers_delay_all_other_timers`. **Fixed.** It broke P22 and P71. Version 9 has it too. Nothing is lost.
 
 **Who found it.** One of our testers.
 
@@ -8,6 +8,7 @@
 
 **The cause.** By reading only: each lap of `timers.watch` fires every failed timer of the shard again, and a sound one waits for the lap to end. A shard counts only 4,096 towards parking at a time, so the long laps go on for minutes.
 
-**What is left to try.** Retry failed timers in a scan of their own. We built no fix.
+**The fix.** Failed timers are retried by [a scan of their own](215-a-queue-for-late-timers.md) for each type. The tester's script, with 200,000 failing timers, then had a sound one 0.8 s late at worst.
+A sound timer of the same type can still wait with them, if it comes due among hundreds of their first tries.
 
-**Test.** [The tester's script](../test/bugs/real/failing_timers_delay_all_other_timers/run.py), which is expected to fail, and depends on real time.
+**Test.** `TestFailingTimersDelayNoOthers`, in virtual time, replaces that script. It allows 1 s where the script allowed 15, and has sound timers of both types.
