@@ -119,8 +119,10 @@ type Piece struct {
 func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 	from, number := p.From, p.Number
 	var old pb.Count
-	if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
-		return err
+	if d.actor.stranger != from {
+		if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
+			return err
+		}
 	}
 	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost + missing(old.Last, number)}
 	count.Gap, count.BehindGap = d.actor.gapBefore(p, &old)
@@ -186,8 +188,10 @@ const (
 // no earlier mail for this actor.
 func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, error) {
 	var count pb.Count
-	if _, err := a.lookup(kindReceived, from, &count); err != nil {
+	if found, err := a.lookup(kindReceived, from, &count); err != nil {
 		return Early, err
+	} else if !found {
+		a.stranger = from
 	}
 	recovered := number/seriesNumbers > count.Last/seriesNumbers || a.s.desc.Epoch > 0
 	switch {
