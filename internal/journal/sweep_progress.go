@@ -100,12 +100,13 @@ func (s *Session) progressOf(id sweepID) *sweepProgress {
 
 func (p *sweepProgress) name() []byte { return []byte{byte(p.id)} }
 
-// each visits the job's rows in some slices, for as long as visit says.
+// each visits the job's rows in some slices, for as long as visit says. A row is valid only during its visit.
 func (p *sweepProgress) each(r ident.Range, visit func(ident.Slice, *pb.Swept) bool) error {
 	return walk(p.s.DB, span(kindSweep, r), func(it *disk.Iterator) error {
+		row := new(pb.Swept)
 		for ok := it.First(); ok; ok = it.NextPrefix() {
-			slice, row := sliceOf(it.Key()), new(pb.Swept)
-			if !bytes.Equal(it.Key(), sliceRowKey(kindSweep, slice, p.name())) {
+			slice := sliceOf(it.Key())
+			if row.Reset(); !bytes.Equal(it.Key(), sliceRowKey(kindSweep, slice, p.name())) {
 				continue
 			} else if err := current(it, row); err != nil || !visit(slice, row) {
 				return err

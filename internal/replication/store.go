@@ -319,8 +319,9 @@ type Status struct {
 
 // Replicas reports on this node's replicas, by shard.
 func (s *Store) Replicas() []Status {
-	var list []Status
-	for _, g := range s.all() {
+	groups := s.all()
+	list := make([]Status, 0, len(groups))
+	for _, g := range groups {
 		list = append(list, g.status())
 	}
 	return list

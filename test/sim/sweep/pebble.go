@@ -64,14 +64,24 @@ var pebbleEdits = []seeded.Edit{
 	{File: "sstable/colblk_writer.go", Old: "make([]byte, len(blk)*16)", New: "make([]byte, len(blk))"},
 	{File: "sstable/block/compression.go", Old: "tempBufferInitialSize = 32 * 1024", New: "tempBufferInitialSize = 64"},
 	{File: "sstable/block/compression.go", Old: "tempBufferMaxReusedSize = 256 * 1024", New: "tempBufferMaxReusedSize = 1 << 30"},
-	// After a power cut, a file and what is synced of it share their bytes until it is written, as few are.
-	{File: "vfs/mem_fs.go", Old: "newNode.mu.syncedData = slices.Clone(newNode.mu.data)", New: "newNode.mu.syncedData, newNode.mu.shared = newNode.mu.data, true"},
-	{File: "vfs/mem_fs.go", Old: "syncedData []byte", New: "syncedData []byte\nshared bool"},
+	// A file's copy, what is synced of it and what is synced of the original share their bytes until one is written, as few are.
+	{File: "vfs/mem_fs.go", Old: "newNode.mu.data = slices.Clone(f.mu.syncedData)", New: `newNode.mu.data = slices.Clip(f.mu.syncedData)
+		if cfg.UnsyncedDataPercent > 0 && !bytes.Equal(f.mu.data, f.mu.syncedData) {
+			newNode.mu.data = slices.Clone(newNode.mu.data)
+		} else {
+			f.mu.syncedShared = true
+		}`},
+	{File: "vfs/mem_fs.go", Old: "f.n.mu.syncedData = append(", New: `if f.n.mu.syncedShared {
+			f.n.mu.syncedData, f.n.mu.syncedShared = nil, false
+		}
+		f.n.mu.syncedData = append(`},
+	{File: "vfs/mem_fs.go", Old: "newNode.mu.syncedData = slices.Clone(newNode.mu.data)", New: "newNode.mu.syncedData, newNode.mu.shared, newNode.mu.syncedShared = newNode.mu.data, true, true"},
+	{File: "vfs/mem_fs.go", Old: "syncedData []byte", New: "syncedData []byte\nshared, syncedShared bool"},
 	{File: "vfs/mem_fs.go", Old: "if f.pos+len(p) <= len(f.n.mu.data) {", New: "f.n.unshare()\nif f.pos+len(p) <= len(f.n.mu.data) {"},
 	{File: "vfs/mem_fs.go", Old: "for len(f.n.mu.data) < int(ofs)+len(p) {", New: "f.n.unshare()\nfor len(f.n.mu.data) < int(ofs)+len(p) {"},
 	{File: "vfs/mem_fs.go", Old: "func (f *memFile) Sync() error {", New: `func (f *memNode) unshare() {
 		if f.mu.shared {
-			f.mu.syncedData, f.mu.shared = slices.Clone(f.mu.data), false
+			f.mu.data, f.mu.shared = slices.Clone(f.mu.data), false
 		}
 	}
 
