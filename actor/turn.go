@@ -56,7 +56,8 @@ func (t *Turn[S]) Key() Key[S] { return t.key }
 // Position is the turn's number in the actor's history, counted from 1.
 func (t *Turn[S]) Position() uint64 { return uint64(t.position) }
 
-// Now is the hosting node's clock at the start of the turn. If most of the cluster's
+// Now is the hosting node's clock just before the turn, and after its message came. Turns that
+// run within a few milliseconds may share one reading. If most of the cluster's
 // machines contradict that clock, it is their time instead.
 func (t *Turn[S]) Now() time.Time { return t.now }
 

@@ -130,7 +130,11 @@ func (l *lane) next() (*job, moment) {
 			if !l.shared || l.clock.local.IsZero() {
 				l.clock = l.shard.now()
 			}
-			return j, l.clock
+			now := l.clock
+			if j.timer != "" { // Its turn reads a later time, from which its actor's next must not step back.
+				l.clock = moment{}
+			}
+			return j, now
 		}
 	}
 	return nil, moment{}

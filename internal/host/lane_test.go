@@ -145,3 +145,21 @@ func TestASendSharesTheRefusalOfItsPredecessorInABatch(t *testing.T) {
 		w.Must(answers[3].err)
 	})
 }
+
+// A timer's turn reads the clock for itself, where the others of a batch share one reading.
+func TestAnActorsTimeNeverStepsBackWithinABatch(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("a", note{Line: "set", In: time.Second, Then: &note{Line: "timer"}}).err)
+		time.Sleep(time.Second - 15*time.Millisecond)
+		w.beginBatch(keyed{"a", note{Line: "busy", Hang: 24 * time.Millisecond}})
+		time.Sleep(time.Millisecond)
+		w.beginBatch(keyed{"a", note{Line: "before", Hang: time.Millisecond}})
+		time.Sleep(20 * time.Millisecond)
+		w.beginBatch(keyed{"a", note{Line: "after"}})()
+		w.wantLines("a", "set", "busy", "before", "timer", "after")
+		history, err := w.host.Load().History(t.Context(), ident.Actor{Type: "diary", Key: "a"}, 1, 10)
+		if w.Must(err); history.Turns[4].TimeMs < history.Turns[3].TimeMs {
+			t.Errorf("the timer's turn was at %d, and the next at %d", history.Turns[3].TimeMs, history.Turns[4].TimeMs)
+		}
+	})
+}
