@@ -201,7 +201,7 @@ func (f *flight) record(i int, r api.Result) {
 func (f *flight) abandon() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.results = nil
+	f.results, f.memory = nil, nil // a send that stays in a mailbox must not keep the request and its connection
 }
 
 // ackBytes is room for a typical acknowledgement, apart from its reply.

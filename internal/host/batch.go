@@ -52,6 +52,7 @@ func (h *Host) SendBatch(b *Batch) {
 		}
 		parts[at].jobs.push(b.job(i))
 	}
+	b.Sends = nil // or one job in a slow mailbox would keep all their bodies
 	for _, p := range parts {
 		p.shard.acceptEach(admission.Client, p.jobs, func(j *job) ident.Actor { return j.send.Actor() })
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +45,7 @@ func (in *intake) admit(from ident.Node, arrivals []arrival, deadline time.Time)
 		for ; n < len(arrivals) && t.Cost < taskCost; n++ {
 			t.count(arrivals[n].send)
 		}
-		t.arrivals, arrivals = arrivals[:n], arrivals[n:]
+		t.arrivals, arrivals = slices.Clone(arrivals[:n]), arrivals[n:]
 		in.router.Queue.Submit(&t.Task)
 	}
 }

@@ -15,7 +15,7 @@ import (
 //
 // Those for this node's actors go to its host as a batch. Any that this does not settle goes on as a [call] of its own.
 func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.Result)) {
-	request := &sendRequest{router: r, sends: sends, deadline: deadline, began: time.Now(), done: done}
+	request := &sendRequest{router: r, deadline: deadline, began: time.Now(), done: done}
 	ready, drawn := r.Ready() == nil, r.Env.Rand.Uint64()
 	var local []arrival
 	for i, s := range sends {
@@ -24,7 +24,7 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
 		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
-			r.route(request.call(i, slice))
+			r.route(request.call(i, s, slice))
 		} else {
 			if local == nil {
 				local = make([]arrival, 0, len(sends)-i)
@@ -40,19 +40,18 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 // sendRequest is one call of [Router.Send].
 type sendRequest struct {
 	router          *Router
-	sends           []*api.Send
 	began, deadline time.Time
 	done            func(int, api.Result)
 }
 
-func (q *sendRequest) call(i int, slice ident.Slice) *call {
-	return &call{request: encodeSend(q.sends[i]), slice: slice, deadline: q.deadline, done: func(a *pb.Answer) { q.done(i, resultOf(a)) }}
+func (q *sendRequest) call(i int, s *api.Send, slice ident.Slice) *call {
+	return &call{request: encodeSend(s), slice: slice, deadline: q.deadline, done: func(a *pb.Answer) { q.done(i, resultOf(a)) }}
 }
 
 // answered implements [origin].
 func (q *sendRequest) answered(a *arrival, result api.Result, outcome pb.Outcome) {
 	if outcome != pb.Outcome_DONE {
-		c := q.call(int(a.place), a.slice)
+		c := q.call(int(a.place), a.send, a.slice)
 		c.tried = q.began
 		q.router.retry(c, q.router.routeOf(a.slice), q.router.Self, outcome)
 		return

@@ -22,6 +22,11 @@ type arrival struct {
 	slice  ident.Slice
 }
 
+func (a *arrival) finish(result api.Result, outcome pb.Outcome) {
+	a.origin.answered(a, result, outcome)
+	*a = arrival{}
+}
+
 // origin is where sends came from. Each is answered as soon as it has an answer, so a slow actor holds up no other's.
 type origin interface {
 	// answered has a result only if the outcome is DONE. It must not block.
@@ -29,6 +34,8 @@ type origin interface {
 }
 
 // sendTask is sends that wait in the admission queue as one, and then go to the host as one batch.
+//
+// One of them may keep it in a mailbox long after the others have stopped being counted. So it lets go of each that is answered.
 type sendTask struct {
 	admission.Task
 	router   *Router
@@ -91,7 +98,7 @@ func (t *sendTask) start(waited time.Duration, refusal *api.Error) {
 			sends = append(sends, a.send)
 		}
 	}
-	if len(sends) > 0 {
+	if clear(t.arrivals[len(sends):]); len(sends) > 0 {
 		t.batch.Sends, t.batch.Deadline, t.batch.Answer = sends, t.Deadline, t.answer
 		r.Host.SendBatch(&t.batch)
 	}
@@ -106,7 +113,7 @@ func (t *sendTask) answer(i int, ack api.Ack, err error) {
 	}
 	request := encodeSend(a.send) // another release may have had it
 	t.router.serveFirstAnswer(request, request.GetSend(), err, t.Deadline, func(first *pb.Answer) {
-		a.origin.answered(a, resultOf(first), first.Outcome)
+		a.finish(resultOf(first), first.Outcome)
 	})
 }
 
@@ -120,7 +127,7 @@ func (t *sendTask) end(a *arrival, ack api.Ack, err error) {
 		t.router.Host.NoteRefusal(t.Caller.Token)
 		t.refused.add(a.send, result.Err)
 	}
-	a.origin.answered(a, result, outcome)
+	a.finish(result, outcome)
 }
 
 // refusals are the 429s that a batch's sends have had. A successor shares its predecessor's, or the host would hold
