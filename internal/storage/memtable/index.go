@@ -117,21 +117,9 @@ func (s *stripe) findLeaf(kind byte, key []byte) (p place) {
 		return p
 	}
 	prefix := prefixOf(key)
-	reached := func(i int) bool {
-		f := &fences[i]
-		return f.prefix < prefix || f.prefix == prefix && bytes.Compare(s.version(f.key).key(), key) <= 0
-	}
-	// Slices mostly have about as many rows each. So the search begins where the key's would then be, and gallops from there.
-	p.fence = int(byte(prefix>>48)) * len(fences) / 256
-	end := p.fence + 1
-	for step := 1; p.fence > 0 && !reached(p.fence); step *= 2 {
-		p.fence, end = max(p.fence-step, 0), p.fence
-	}
-	for step := 1; end < len(fences) && reached(end); step *= 2 {
-		p.fence, end = end, min(end+step, len(fences))
-	}
-	for end-p.fence > 1 {
-		if middle := (p.fence + end) / 2; reached(middle) {
+	for end := len(fences); end-p.fence > 1; {
+		middle := (p.fence + end) / 2
+		if f := &fences[middle]; f.prefix < prefix || f.prefix == prefix && bytes.Compare(s.version(f.key).key(), key) <= 0 {
 			p.fence = middle
 		} else {
 			end = middle
