@@ -6,6 +6,7 @@ var _ = guard([]safeguard{
 		file: "internal/replication",
 		find: "tx.Meta = slices.Clone(kind.Resume.Meta)", put: "if !BROKEN {\ntx.Meta = slices.Clone(kind.Resume.Meta)\n}",
 		pkg: "internal/cluster/directory", test: "TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone",
+		unseen: "its disks do not damage what is synced",
 	},
 	{
 		name: "sync before the acknowledgement",
