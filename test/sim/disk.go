@@ -48,11 +48,7 @@ func (d *disk) edit(change func()) {
 func (d *disk) newMount() vfs.FS {
 	m := &mount{disk: d}
 	d.edit(func() {
-		var files vfs.FS = memdisk.Mount(d.files)
-		if seeded {
-			files = thriftyFS{files}
-		}
-		m.FS, d.mount = errorfs.Wrap(files, errorfs.InjectorFunc(m.before)), m
+		m.FS, d.mount = errorfs.Wrap(memdisk.Mount(d.files), errorfs.InjectorFunc(m.before)), m
 	})
 	return m
 }

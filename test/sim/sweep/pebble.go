@@ -1,15 +1,17 @@
 package main
 
 import (
+	_ "embed"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 // Pebble leaves its buffers to the collector, which a run that repeats does not have. So the
 // simulator is built with a copy of it that uses them again. The edits change only where bytes
-// are kept, so a seed runs as it would without. They need no locks: no goroutine is preempted.
+// are kept, and never what is read. They need no locks: no goroutine is preempted.
 
 const pebbleModule = "github.com/cockroachdb/pebble/v2"
 
@@ -64,28 +66,64 @@ var pebbleEdits = []seeded.Edit{
 	{File: "sstable/colblk_writer.go", Old: "make([]byte, len(blk)*16)", New: "make([]byte, len(blk))"},
 	{File: "sstable/block/compression.go", Old: "tempBufferInitialSize = 32 * 1024", New: "tempBufferInitialSize = 64"},
 	{File: "sstable/block/compression.go", Old: "tempBufferMaxReusedSize = 256 * 1024", New: "tempBufferMaxReusedSize = 1 << 30"},
-	// A file's copy, what is synced of it and what is synced of the original share their bytes until one is written, as few are.
-	{File: "vfs/mem_fs.go", Old: "newNode.mu.data = slices.Clone(f.mu.syncedData)", New: `newNode.mu.data = slices.Clip(f.mu.syncedData)
-		if cfg.UnsyncedDataPercent > 0 && !bytes.Equal(f.mu.data, f.mu.syncedData) {
-			newNode.mu.data = slices.Clone(newNode.mu.data)
-		} else {
-			f.mu.syncedShared = true
-		}`},
-	{File: "vfs/mem_fs.go", Old: "f.n.mu.syncedData = append(", New: `if f.n.mu.syncedShared {
-			f.n.mu.syncedData, f.n.mu.syncedShared = nil, false
+}
+
+//go:embed pages.go.txt
+var pages string
+
+const memFS = "vfs/mem_fs.go"
+
+// fileEdits keep a file in memory as pages, which it shares with what is synced of it and with its copies.
+var fileEdits = []seeded.Edit{
+	{File: "vfs/pages.go", New: pages},
+	{File: memFS, Old: "data       []byte", New: "data contents"},
+	{File: memFS, Old: "syncedData []byte", New: "syncedData contents"},
+	{File: memFS, Old: "n.mu.data = data", New: "n.mu.data.writeAt(data, 0)"},
+	{File: memFS, Old: "return f.(*memFile).n.mu.data, nil", New: "return nil, ErrUnsupported"},
+	{File: memFS, Old: `"%8d  ", len(f.mu.data)`, New: `"%8d  ", f.mu.data.size`},
+	{File: memFS, Old: "size:    int64(len(f.n.mu.data))", New: "size: int64(f.n.mu.data.size)"},
+	// Reads, writes and syncs.
+	{File: memFS, Old: "f.pos >= len(f.n.mu.data)", New: "f.pos >= f.n.mu.data.size"},
+	{File: memFS, Old: "copy(p, f.n.mu.data[f.pos:])", New: "f.n.mu.data.readAt(p, f.pos)"},
+	{File: memFS, Old: "off >= int64(len(f.n.mu.data))", New: "off >= int64(f.n.mu.data.size)"},
+	{File: memFS, Old: "copy(p, f.n.mu.data[off:])", New: "f.n.mu.data.readAt(p, int(off))"},
+	{File: memFS, New: "f.n.mu.data.writeAt(p, f.pos)", Old: `if f.pos+len(p) <= len(f.n.mu.data) {
+		n := copy(f.n.mu.data[f.pos:f.pos+len(p)], p)
+		if n != len(p) {
+			panic("stuff")
 		}
-		f.n.mu.syncedData = append(`},
-	{File: "vfs/mem_fs.go", Old: "newNode.mu.syncedData = slices.Clone(newNode.mu.data)", New: "newNode.mu.syncedData, newNode.mu.shared, newNode.mu.syncedShared = newNode.mu.data, true, true"},
-	{File: "vfs/mem_fs.go", Old: "syncedData []byte", New: "syncedData []byte\nshared, syncedShared bool"},
-	{File: "vfs/mem_fs.go", Old: "if f.pos+len(p) <= len(f.n.mu.data) {", New: "f.n.unshare()\nif f.pos+len(p) <= len(f.n.mu.data) {"},
-	{File: "vfs/mem_fs.go", Old: "for len(f.n.mu.data) < int(ofs)+len(p) {", New: "f.n.unshare()\nfor len(f.n.mu.data) < int(ofs)+len(p) {"},
-	{File: "vfs/mem_fs.go", Old: "func (f *memFile) Sync() error {", New: `func (f *memNode) unshare() {
-		if f.mu.shared {
-			f.mu.data, f.mu.shared = slices.Clone(f.mu.data), false
+	} else {
+		if grow := f.pos - len(f.n.mu.data); grow > 0 {
+			f.n.mu.data = append(f.n.mu.data, make([]byte, grow)...)
 		}
+		f.n.mu.data = append(f.n.mu.data[:f.pos], p...)
+	}`},
+	{File: memFS, New: "f.n.mu.data.writeAt(p, int(ofs))", Old: `for len(f.n.mu.data) < int(ofs)+len(p) {
+		f.n.mu.data = append(f.n.mu.data, 0)
 	}
 
-	func (f *memFile) Sync() error {`},
+	n := copy(f.n.mu.data[int(ofs):int(ofs)+len(p)], p)
+	if n != len(p) {
+		panic("stuff")
+	}`},
+	{File: memFS, Old: "f.n.mu.syncedData = append(f.n.mu.syncedData[:0], f.n.mu.data...)", New: "f.n.mu.syncedData.share(f.n.mu.data)"},
+	// A loss of power.
+	{File: memFS, Old: "newNode.mu.data = slices.Clone(f.mu.syncedData)", New: "newNode.mu.data.share(f.mu.syncedData)"},
+	{File: memFS, Old: "i < len(f.mu.data)", New: "i < f.mu.data.size"},
+	{File: memFS, Old: "block := f.mu.data[i:min(i+blockSize, len(f.mu.data))]", New: "block := make([]byte, blockSize)"},
+	{File: memFS, Old: "grow := i + len(block) - len(newNode.mu.data); grow > 0", New: "false"},
+	{File: memFS, Old: "newNode.mu.data = append(newNode.mu.data, make([]byte, grow)...)"},
+	{File: memFS, Old: "copy(newNode.mu.data[i:], block)", New: "newNode.mu.data.writeAt(block[:f.mu.data.readAt(block, i)], i)"},
+	{File: memFS, Old: "newNode.mu.syncedData = slices.Clone(newNode.mu.data)", New: "newNode.mu.syncedData.share(newNode.mu.data)"},
+	// A file counts its names: those in folders, and those in what is synced of folders.
+	{File: memFS, Old: "type memNode struct {", New: "type memNode struct {\nnames int"},
+	{File: memFS, Old: "&memNode{isDir: f.isDir}", New: "&memNode{isDir: f.isDir, names: 2}"},
+	{File: memFS, Old: "\t\t\tn := &memNode{}", New: "n := &memNode{names: 1}\ndir.children[frag].unlink()"},
+	{File: memFS, Old: "oserror.ErrExist,\n\t\t\t\t}\n\t\t\t}", New: "oserror.ErrExist,\n}\n}\nn.names++"},
+	{File: memFS, Old: "name\")\n\t\t\t}\n\t\t\tdir.children[frag] = n", New: "name\")\n}\ndir.children[frag].unlink()\ndir.children[frag] = n"},
+	{File: memFS, Old: "return errNotEmpty\n\t\t\t}", New: "return errNotEmpty\n}\nchild.unlink()"},
+	{File: memFS, Old: "f.n.syncedChildren = maps.Clone(f.n.children)", New: "f.n.syncChildren()"},
+	{File: memFS, Old: "\tf.n = nil", New: "f.n.freeIfUnused()\nf.n = nil"},
 }
 
 // copyPebble puts the edited module in dir, and returns a go.mod that takes it from there.
@@ -98,7 +136,7 @@ func copyPebble(dir string) (goMod string, err error) {
 	if err := os.CopyFS(dir, os.DirFS(source)); err != nil {
 		return "", err
 	}
-	files, err := seeded.Apply(dir, pebbleEdits)
+	files, err := seeded.Apply(dir, slices.Concat(pebbleEdits, fileEdits))
 	if err != nil {
 		return "", err
 	}
