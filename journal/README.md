@@ -238,6 +238,25 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [212](212-version-11-on-a-quiet-machine.md) Version 11 and the feed, measured on a quiet machine.
 - [213](213-an-order-that-was-carried-out.md) An order that was carried out, and reported as failed.
 
+## The engine, indexes and erasure
+
+- [214](214-lanes.md) The batch is the host's unit of work.
+- [215](215-a-queue-for-late-timers.md) A queue for each type's late timers.
+- [222](222-a-memtable-that-keeps-each-row-once.md) A memtable that keeps each row once.
+- [226](226-history-and-receipts-in-sorted-runs.md) History and receipts in sorted runs.
+- [227](227-finding-an-id-in-the-runs.md) Finding an id in the runs.
+- [230](230-sends-in-batches-from-gateway-to-host.md) Sends go from the gateway to the host in batches.
+- [231](231-a-refusal-costs-milliseconds.md) A refusal costs milliseconds.
+- [232](232-a-busy-actors-backlog.md) The Go client sends a busy actor's backlog in proportion.
+- [234](234-no-cache-of-decoded-states.md) 234. No cache of decoded states.
+- [235](235-the-handlers-path.md) 235. The handler's path.
+- [237](237-where-an-index-lies.md) Where an index lies.
+- [238](238-building-an-index.md) Building an index, whoever hosts.
+- [239](239-a-page-from-every-shard.md) One page from every shard.
+- [240](240-an-erasure-is-a-turn.md) An erasure is a turn.
+- [241](241-a-types-own-retention.md) A type's own retention.
+- [242](242-ids-after-an-actors-end.md) Ids after an actor's end.
+
 ## Bugs
 
 The reviews and attacks come first, and then one entry for each bug that they found: how it showed, its cause, the fix, the test and the cost.
@@ -549,6 +568,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_node_overwrites_newer_item`](bug-old-node-overwrites-newer-item.md) An old host overwrote an item that it could not read.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
+- [`old_value_is_misread`](bug-old-value-is-misread.md) An old value is misread after its type has changed.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
@@ -699,6 +719,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
+- [`settle_trusts_a_bare_success`](bug-settle-trusts-a-bare-success.md) `settle` trusts a bare success.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
@@ -757,6 +778,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
 - [`stray_crash_starts_a_sandbox_for_each`](bug-stray-crash-starts-a-sandbox-for-each.md) A crash that no call repeated started a sandbox for each handler.
+- [`stricter_unmarshaler_calls_an_id_reused`](bug-stricter-unmarshaler-calls-an-id-reused.md) A stricter release called a redelivery's id reused.
 - [`stuck_actors_delay_a_go_clients_others`](bug-stuck-actors-delay-a-go-clients-others.md) Thousands of stuck actors delayed a Go client's other messages.
 - [`stuck_actors_hold_up_their_shard`](bug-stuck-actors-hold-up-their-shard.md) Stuck actors held up the healthy ones of their shard.
 - [`stuck_actors_stop_a_go_client`](bug-stuck-actors-stop-a-go-client.md) Messages to stuck actors filled a Go client, and stopped its others.
@@ -833,6 +855,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
+- [`wrong_vouch_spreads_a_table`](bug-wrong-vouch-spreads-a-table.md) A wrong vouch spread the wrong table.
 - [`zero_under_replicated_stops_the_cluster`](bug-zero-under-replicated-stops-the-cluster.md) With no shard under-replicated, stopping a node stopped the cluster.
 - [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.
 - [`zone_that_cannot_call_out_keeps_its_mail`](bug-zone-that-cannot-call-out-keeps-its-mail.md) Nodes that can call only each other keep their shards, and their mail.
