@@ -42,25 +42,3 @@ func (t *tempo) window() int {
 	}
 	return quietGatherAt
 }
-
-// pacedLog is a [Log] that sends its node's entries in batches.
-type pacedLog interface{ Gathers(propose func()) bool }
-
-// worthAnEntry is how many bytes wait for no batch.
-const worthAnEntry = 8 << 10
-
-// awaitsBatch reports whether the next entry should stay open, since it could not leave yet anyway. It needs the lock.
-func (s *Session) awaitsBatch() bool {
-	log, paced := s.Log.(pacedLog)
-	if !paced || s.due || s.waiting[0].bytes >= worthAnEntry {
-		return false
-	}
-	s.gathering = s.gathering || log.Gathers(func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.gathering, s.due = false, true
-		s.propose()
-		s.due = false
-	})
-	return s.gathering
-}

@@ -89,15 +89,14 @@ type Session struct {
 	indexWork   indexWork
 	tail        feedTail
 
-	mu             sync.Mutex
-	backupEpoch    uint64
-	serial         uint64      // of the last entry proposed
-	waiting        []*batch    // not yet proposed
-	opened         []time.Time // when each batch that is not settled was begun
-	inFlight       int
-	headless       uint64 // that of Meta, after the entries proposed
-	tempo          tempo
-	gathering, due bool // see [Session.awaitsBatch]
+	mu          sync.Mutex
+	backupEpoch uint64
+	serial      uint64      // of the last entry proposed
+	waiting     []*batch    // not yet proposed
+	opened      []time.Time // when each batch that is not settled was begun
+	inFlight    int
+	headless    uint64 // that of Meta, after the entries proposed
+	tempo       tempo
 }
 
 // batch is an entry and those who wait for it.
@@ -270,7 +269,7 @@ func (s *Session) await(ctx context.Context, done <-chan *pb.Meta) *pb.Meta {
 
 // propose runs under the lock, which is what keeps entries in order.
 func (s *Session) propose() {
-	for len(s.waiting) > 0 && s.inFlight < s.tempo.window() && !s.awaitsBatch() {
+	for len(s.waiting) > 0 && s.inFlight < s.tempo.window() {
 		b := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()

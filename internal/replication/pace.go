@@ -37,38 +37,7 @@ type pacer struct {
 	applied     uint64        // the highest so far
 	pause       time.Duration // from began until the next batch may start
 	timer       *time.Timer
-
-	gatherers []func() // to be asked for their proposals when the next batch is due
-	asking    bool
 }
-
-// gathers reports whether a proposal would now have to wait. If so it calls propose, on
-// another goroutine, just before the next batch starts.
-func (p *pacer) gathers(propose func()) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.asking || time.Since(p.began) >= p.pause {
-		return false
-	}
-	p.gatherers = append(p.gatherers, propose)
-	p.review()
-	return true
-}
-
-// ask runs without the lock, and without any group's.
-func (p *pacer) ask(gatherers []func()) {
-	for _, propose := range gatherers {
-		propose()
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.asking, p.pause = false, 0
-	p.review()
-}
-
-// Gathers reports whether a proposal would now wait for the node's next batch. If so, it calls propose just before
-// that leaves. The caller can then put all that has come meanwhile into one entry.
-func (l *Lead) Gathers(propose func()) bool { return l.g.store.pacer.gathers(propose) }
 
 // add notes a proposal that has been queued, and returns its number.
 func (p *pacer) add(bytes int) (serial uint64) {
@@ -101,7 +70,7 @@ func (p *pacer) done(serial uint64) {
 
 // review starts a batch if one is due, and otherwise sets the timer for it. It needs the lock.
 func (p *pacer) review() {
-	if p.asking || p.last == p.newest && p.gatherers == nil {
+	if p.last == p.newest {
 		return
 	}
 	now := time.Now()
@@ -111,11 +80,6 @@ func (p *pacer) review() {
 	}
 	if p.timer != nil {
 		p.timer.Stop()
-	}
-	if p.asking = p.gatherers != nil; p.asking {
-		go p.ask(p.gatherers)
-		p.gatherers = nil
-		return
 	}
 	p.first, p.last, p.bytes, p.began, p.pause = p.last+1, p.newest, 0, now, maxBatchWait
 	if p.applied >= p.first { // it went along with something else
