@@ -31,3 +31,6 @@ Against a cluster that costs nothing (`BenchmarkGo`), a message took 3.3 µs of 
 The whole load took 14 µs an event, against 17. A quarter of that is the 2% of events that are reads, through `net/http`.
 
 One goroutine needed 6 µs to make and offer an event there, so the benchmark now has one for each 100,000 a second, or when saturating one for each eight cores. A lock by shipment keeps the ledger's order and the client's the same.
+
+**We have not shown that the load can offer 300,000 a second.** These changes were timed together against their parent on 32 cores, on a machine whose processors waited some 200 s in each run of 24.
+The rate was 58,000, 54,000 and 48,000 against 39,000, 67,000 and 53,000, and one hot actor's was 23,000 to 25,000 against 23,000 to 28,000. That shows no gain. Repeat it on a quiet machine.
