@@ -69,6 +69,12 @@ func TestASendIsNotHeldForAPredecessorThatMayHaveBeenRefused(t *testing.T) {
 
 // Each large send is a task of its own, so its refusal is known before the next is handed on.
 func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
+	for first := 0; first < 700<<10; first += 60 << 10 { // with some of these, the mailbox still has room for a small send
+		t.Run(fmt.Sprint(first), func(t *testing.T) { refuseAPredecessor(t, first) })
+	}
+}
+
+func refuseAPredecessor(t *testing.T, first int) {
 	memcluster.Run(t, []actor.Definition{actor.Define("sleeper", actor.On[nap]("nap"))}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 1`)
 		var batch api.Batch
@@ -77,6 +83,7 @@ func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
 			batch.Sends = append(batch.Sends, api.Send{Type: "sleeper", Key: key, Message: "nap", ID: id, After: after, Body: body})
 		}
 		add("another", "7", "", 0)
+		add("busy", "first", "", first)
 		for i := range 8 { // more than one mailbox may hold
 			add("busy", fmt.Sprint(i), "", 700<<10)
 		}
@@ -90,7 +97,9 @@ func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
 		defer response.Body.Close()
 		var answer struct{ Results []struct{ Status int } }
 		c.Must(json.NewDecoder(response.Body).Decode(&answer))
-		if got := fmt.Sprint(answer.Results[8:]); got != "[{429} {429} {200} {429}]" {
+		if answer.Results[9].Status == http.StatusOK {
+			t.Log("the actor made room in time, so the predecessor was not refused")
+		} else if got := fmt.Sprint(answer.Results[9:]); got != "[{429} {429} {200} {429}]" {
 			t.Errorf("the last results are %s", got)
 		}
 	})
