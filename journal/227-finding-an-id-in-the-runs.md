@@ -21,6 +21,21 @@ About 1 in 750 absent keys passes one. The host's own filter is gone, with its 3
 - **Find each run's filter first, and only then look in them:** from 3.7-4.7 µs to 1.8-2.2. The cost was three cache misses for each run, one after another. Now they overlap.
 - **Look once whether an actor has any bar.** A message from the Go client makes two searches, one for its id and one for a bar against it. After 128 of those an activation makes one seek, and mostly never searches for a bar again.
 
+  This, and an index page's skipping of the prefix that its keys share, were not measured by themselves.
+
+## What it costs
+
+`BenchmarkManyIDs` times a host's search and its making of the rows, for one actor. One run each; the machine was far busier for the runs, so their figures are too high by some unknown part.
+
+| µs a turn | The host's filter: first 2,000 turns; later | The runs' filters |
+| --- | --- | --- |
+| 400,000 random ids | 35; 3.5 | 5.7; 4.9 |
+| 3 million | 73; 2.5 | 17; 10.6 |
+| 6 million, whose filters outgrow this cache | 93; 5.4 | 25; 14 |
+| Ids that count up | 3-5; 1.1-1.5 | 4-10; 2.8-7.5 |
+
+So a new host is quick at once, but **one that has long had the actor was quicker with its own filter.** On three real nodes, one hot actor with random ids took 34,500 and 28,600 events a second for 25 s, against 28,900 and 27,700 before.
+
 ## Wrong guesses
 
 We meant to land the runs first, and take the host's filter out later. It reads ranges backwards, which costs the runs two seeks a step, and the deep benchmark went from 77 to 105 µs an event. They landed together.
