@@ -74,7 +74,7 @@ func TestBugNewerDiskForksAVouchedMajority(t *testing.T) {
 		for _, givenUp := range []int{1, 5, 50} { // against the five that are written since
 			for name, back := range map[string]func(*rig.Node){"restart": (*rig.Node).Restart, "reboot": (*rig.Node).Reboot} {
 				t.Run(fmt.Sprintf("%d nodes, %d entries, %s", nodes, givenUp, name), func(t *testing.T) {
-					inWorld(t, rig.Config{Nodes: nodes, Replicas: nodes}, func(t *testing.T, w *world) {
+					withAndWithoutBackstops(t, rig.Config{Nodes: nodes, Replicas: nodes}, func(t *testing.T, w *world) {
 						older, newer := w.Nodes[:nodes-1], w.Nodes[nodes-1]
 						copies := w.copyAll()
 						w.write(givenUp, 100, "given up")

@@ -16,7 +16,7 @@ import (
 // Three machines and their copies begin the same boot, and each side commits a write of its own. One copy is then moved
 // among the originals while it runs. As their numbers were drawn, none of the three is behind a mark. They must not go on together.
 func TestBugRivalLifeGoesOnRunning(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	withAndWithoutBackstops(t, three, func(t *testing.T, w *world) {
 		w.set(w.Prefer(w.Nodes[0], rig.Shard), 0, []byte("before"))
 		var originals []*vfs.MemFS
 		for i, n := range w.Nodes {

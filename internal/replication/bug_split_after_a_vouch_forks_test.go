@@ -15,7 +15,7 @@ func TestBugSplitAfterAVouchForks(t *testing.T) {
 	for name, afterSplit := range map[string]int{"written to": 3, "just born": 0} {
 		t.Run(name, func(t *testing.T) {
 			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 2 << 10 }}
-			inWorld(t, config, func(t *testing.T, w *world) {
+			withAndWithoutBackstops(t, config, func(t *testing.T, w *world) {
 				first, newer := w.Nodes[0], w.Nodes[2]
 				copies := w.copyAll()
 				w.write(1, at+100, "given up")

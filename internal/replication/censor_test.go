@@ -22,15 +22,20 @@ func (censor) Appended(replication.State, []*raftpb.Entry) {}
 func (censor) Applied(replication.GroupID, *raftpb.Entry)  {}
 
 func censored(config rig.Config, edit func(*pb.Message)) rig.Config {
-	config.Tune = func(c *replication.Config) { c.Observer = censor(edit) }
+	tune := config.Tune
+	config.Tune = func(c *replication.Config) {
+		if c.Observer = censor(edit); tune != nil {
+			tune(c)
+		}
+	}
 	return config
 }
 
 // withAndWithoutBackstops also plays a story in which no leader overrules a log that has forked from its own,
-// and followers do not speak to each other. Either would hide that another safeguard is broken.
+// no message has a log's sum, and followers do not speak to each other. Each would hide that another safeguard is broken.
 func withAndWithoutBackstops(t *testing.T, config rig.Config, story func(*testing.T, *world)) {
 	bare := censored(config, func(w *pb.Message) {
-		if w.Overrules = false; w.Balloting {
+		if w.Overrules, w.LogSum = false, 0; w.Balloting {
 			w.From = 0 // so the receiver drops it unread
 		}
 	})
