@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -15,7 +16,7 @@ func TestBugSplitAfterAVouchForks(t *testing.T) {
 	for name, afterSplit := range map[string]int{"written to": 3, "just born": 0} {
 		t.Run(name, func(t *testing.T) {
 			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 2 << 10 }}
-			withAndWithoutBackstops(t, config, func(t *testing.T, w *world) {
+			inWorld(t, config, func(t *testing.T, w *world) {
 				first, newer := w.Nodes[0], w.Nodes[2]
 				copies := w.copyAll()
 				w.write(1, at+100, "given up")
@@ -40,6 +41,9 @@ func TestBugSplitAfterAVouchForks(t *testing.T) {
 				w.write(200, 1, "since")
 				newer.Restart()
 				w.givesWay(newer, w.Nodes[:2]...)
+				if err := newer.Disk.Err(); strings.Contains(err.Error(), "in some other way") {
+					t.Errorf("only the logs' sums showed it, and not the vouch: %v", err)
+				}
 			})
 		})
 	}
