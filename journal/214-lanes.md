@@ -42,6 +42,30 @@ Each step against its parent, in turn, on a machine of 32 cores that ran nothing
 
 That is 8% of the CPU at the median, and no clear gain in rate. At light load each pair is a little worse, though the ranges overlap.
 
+On one core a node, the same stages fell from about 18 µs an event to about 11, by one profile each. **The aim of 8 is missed.** Of what is left, mail takes 2 µs,
+finding the actor in its shard's map 1.5, and the quarantine's note 1. The last two are mostly misses of the cache.
+
+**Three later steps have no measurement of their own,** since no quiet machine was free:
+
+- "Append a lane's turns under one lock". Before it each turn still took the session's lock, which was 1% of the CPU.
+- "Spare a turn its repeated hashes and look-ups".
+- "Read a new sender's count once". The second read was a quarter of the lanes' time in a fan-in.
+
+We also tried reading a byte of each actor's state before a batch begins, so that those misses overlap. Equal runs then differed by more than it could gain, so it is not in.
+
+## One hot actor, and mail
+
+**100,000 turns a second for one actor is missed by far,** as the table shows. Its one lane took about 21 µs a turn on one core: 8 to look up ids, 4 in the handler, 4 in the journal's draft,
+and 4 in the host. The goal allows 10. The store has since changed how it looks up ids.
+
+Mail still goes as one delivery for each pair of actors. A batch of 64 turns sends about two pieces to each node, which seemed too few to be worth batching.
+In one run on three one-core nodes, where a client sent one actor 23,450 messages a second:
+
+| | Took | Of that client's rate |
+| --- | --- | --- |
+| Mail from one actor to 100,000 | 6.2 s | 69% |
+| From 100,000 to one, with the timers that send it | 9.5 s | 45%, where the goal is half |
+
 ## What went wrong
 
 - The first version had a commit count its drafts down, and never up. So turns were answered before they were saved, and 42 tests failed.
