@@ -45,6 +45,8 @@ After a kill of three nodes of one core, which had taken 300,000 events, one was
 | One write after another | 3.6-3.8 |
 | 24 at a time, with their leaves and rows read first in a tight loop | **1.8-1.9** |
 
+On three real nodes that gain [was lost in the noise](223-huge-pages.md).
+
 ## Wrong guesses
 
 - We expected 1.2 µs for the first version. Its two misses a row each cost thrice what we had thought, which also led to [huge pages](223-huge-pages.md).

@@ -126,7 +126,11 @@ func TestPurgeOutwaitsASnapshot(t *testing.T) {
 		writeOut(t, d, erase)
 		must(t, d.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 		time.Sleep(2 * firstPurge)
-		view.Close()
+		pending := false // a later compaction may happen to take the value, but only the request makes sure of it
+		must(t, d.purgeRequests(func([]byte, Span) bool { pending = true; return false }))
+		if view.Close(); !pending {
+			t.Error("the purge counts as done, though a snapshot has kept the old value")
+		}
 		time.Sleep(time.Minute)
 		if inAnyFile(t, files, testDir) {
 			t.Error("the old value is still there")
