@@ -12,7 +12,7 @@ A fixed rate was the other option. It would be too slow for some load, and no br
 | | |
 | --- | --- |
 | Unpaced | 290, 464, 737 |
-| Paced | 344, 329 |
+| Paced | 344, 329, 360 |
 
 CPU was the same. The noise is larger than any difference, and so short a run compacts little. It needs the whole load over a deep store.
 
