@@ -50,7 +50,7 @@ func (t *Transport) newStream(c *conn, k Kind) *stream {
 
 func (s *stream) Read(b []byte) (int, error) {
 	for len(s.unread) == 0 {
-		f, err := s.frames.next()
+		f, err := s.frames.nextInPlace()
 		if err != nil {
 			return 0, err
 		}
@@ -63,7 +63,9 @@ func (s *stream) Read(b []byte) (int, error) {
 		s.unread = f.payload
 	}
 	n := copy(b, s.unread)
-	s.unread = s.unread[n:]
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		s.frames.giveBack() // few streams are read to their end
+	}
 	return n, nil
 }
 

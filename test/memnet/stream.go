@@ -1,12 +1,12 @@
 package memnet
 
 import (
-	"bytes"
 	"io"
 	"math/bits"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -34,9 +34,10 @@ type conn struct {
 	retries int         // of flight[0]
 	unread  int         // bytes sent that the peer has not read
 
-	arrived       bytes.Buffer
-	eof           bool  // the peer closed its end
-	err           error // this end was closed or broken
+	arrived       [][]byte // and not wholly read
+	consumed      int      // of arrived[0]
+	eof           bool     // the peer closed its end
+	err           error    // this end was closed or broken
 	reads, writes deadline
 }
 
@@ -67,8 +68,8 @@ func (c *conn) Read(b []byte) (int, error) {
 		case c.reads.passed():
 			return 0, c.opError("read", os.ErrDeadlineExceeded)
 		case c.process.frozen:
-		case c.arrived.Len() > 0:
-			n, _ := c.arrived.Read(b)
+		case len(c.arrived) > 0:
+			n := c.consume(b)
 			if c.peer.unread >= window {
 				c.peer.changed.Broadcast()
 			}
@@ -109,7 +110,7 @@ func (c *conn) Close() error {
 	defer c.changed.L.Unlock()
 	if c.err == nil {
 		// Like TCP, tell the peer if what it sent was never read.
-		c.send(segment{fin: c.arrived.Len() == 0, reset: c.arrived.Len() > 0})
+		c.send(segment{fin: len(c.arrived) == 0, reset: len(c.arrived) > 0})
 	}
 	c.end(net.ErrClosed)
 	return nil
@@ -166,7 +167,7 @@ func (c *conn) transmit() {
 			break
 		}
 		s := c.flight[0]
-		c.flight, c.retries = c.flight[1:], 0
+		c.flight, c.retries = slices.Delete(c.flight, 0, 1), 0
 		c.peer.receive(s)
 	}
 	c.schedule()
@@ -191,16 +192,28 @@ func (c *conn) receive(s segment) {
 		c.eof = true
 	case c.err != nil:
 		c.send(segment{reset: true})
-	default:
-		c.arrived.Write(s.data)
-		if len(s.data) > 0 {
-			spares[power(len(s.data))].Put(new(s.data))
-		}
+	case len(s.data) > 0:
+		c.arrived = append(c.arrived, s.data)
 	}
 	c.changed.Broadcast()
 }
 
-// spares holds the buffers of segments that have arrived, by size, since the simulator collects no garbage.
+// consume fills b with as much as has arrived.
+func (c *conn) consume(b []byte) (n int) {
+	whole := 0
+	for _, data := range c.arrived {
+		copied := copy(b[n:], data[c.consumed:])
+		if n, c.consumed = n+copied, c.consumed+copied; c.consumed < len(data) {
+			break
+		}
+		spares[power(len(data))].Put(new(data))
+		whole, c.consumed = whole+1, 0
+	}
+	c.arrived = slices.Delete(c.arrived, 0, whole)
+	return n
+}
+
+// spares holds the buffers of segments that have been read, by size, since the simulator collects no garbage.
 var spares [bits.UintSize]sync.Pool
 
 func power(size int) int { return bits.Len(uint(size - 1)) }

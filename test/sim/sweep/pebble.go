@@ -66,6 +66,29 @@ var pebbleEdits = []seeded.Edit{
 	{File: "sstable/colblk_writer.go", Old: "make([]byte, len(blk)*16)", New: "make([]byte, len(blk))"},
 	{File: "sstable/block/compression.go", Old: "tempBufferInitialSize = 32 * 1024", New: "tempBufferInitialSize = 64"},
 	{File: "sstable/block/compression.go", Old: "tempBufferMaxReusedSize = 256 * 1024", New: "tempBufferMaxReusedSize = 1 << 30"},
+	// So their properties and their writer's buffer weigh more than their rows. Loaded serves only to print them.
+	{File: "sstable/properties.go", Old: "p.Loaded = make(map[uintptr]struct{})"},
+	{File: "sstable/properties.go", Old: "p.Loaded[f.Offset] = struct{}{}"},
+	{File: "sstable/properties.go", Old: "m := make(map[string][]byte)", New: "m := accumulated\nclear(m)"},
+	{File: "sstable/accumulated.go", New: "package sstable\nvar accumulated = map[string][]byte{}"},
+	{File: "sstable/rowblk/rowblk_iter.go", Old: "\ti.key = i.key[:len(i.key):len(i.key)]\n"},
+	{File: "objstorage/objstorageprovider/vfs_writable.go", Old: "bufio.NewWriter(file)", New: "newWriter(file)"},
+	{File: "objstorage/objstorageprovider/vfs_writable.go", Old: "w.bw = nil\n\tw.file = nil\n\treturn err\n}", New: `writers = append(writers, w.bw)
+		w.bw, w.file = nil, nil
+		return err
+	}
+
+	var writers []*bufio.Writer
+
+	func newWriter(file vfs.File) (w *bufio.Writer) {
+		last := len(writers) - 1
+		if last < 0 {
+			return bufio.NewWriter(file)
+		}
+		w, writers = writers[last], writers[:last]
+		w.Reset(file)
+		return w
+	}`},
 }
 
 //go:embed pages.go.txt
