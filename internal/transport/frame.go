@@ -99,6 +99,15 @@ type frameReader struct {
 
 // next returns the next frame, whose payload belongs to the caller.
 func (r *frameReader) next() (frame, error) {
+	f, err := r.nextInPlace()
+	if headerSize+len(f.payload) <= borrowedBuffer { // a larger frame had a buffer to itself
+		f.payload = bytes.Clone(f.payload)
+	}
+	return f, err
+}
+
+// nextInPlace returns a payload that is valid until the reader is used again.
+func (r *frameReader) nextInPlace() (frame, error) {
 	if err := r.fill(headerSize); err != nil {
 		return frame{}, err
 	}
@@ -129,9 +138,6 @@ func (r *frameReader) next() (frame, error) {
 		cluster: ident.Cluster(binary.BigEndian.Uint64(b[18:])),
 		history: ident.History(binary.BigEndian.Uint64(b[26:])),
 		payload: b[headerSize:],
-	}
-	if size <= borrowedBuffer { // a larger frame had a buffer to itself
-		f.payload = bytes.Clone(f.payload)
 	}
 	return f, nil
 }
@@ -167,6 +173,7 @@ func (r *frameReader) fill(size int) error {
 		n, err := r.from.Read(r.unread[have:cap(r.unread)])
 		r.unread, r.busy = r.unread[:have+n], have+n >= ownBuffer
 		if n == 0 && err != nil {
+			r.giveBack() // there may be no other read
 			if err == io.EOF && have > 0 {
 				return io.ErrUnexpectedEOF
 			}
@@ -193,11 +200,19 @@ func (r *frameReader) makeRoom(size int) {
 		}
 		r.unread = append(r.borrowed[:0], r.unread...)
 	default:
-		r.unread = append(r.own[:0], r.unread...)
-		if r.borrowed != nil {
-			spareBuffers.Put(r.borrowed)
-			r.borrowed = nil
-		}
+		r.giveBack()
+	}
+}
+
+// giveBack moves the unread bytes to the reader's own buffer, if they fit, and returns the borrowed one.
+func (r *frameReader) giveBack() {
+	if len(r.unread) > ownBuffer {
+		return
+	}
+	r.unread = append(r.own[:0], r.unread...)
+	if r.borrowed != nil {
+		spareBuffers.Put(r.borrowed)
+		r.borrowed = nil
 	}
 }
 
