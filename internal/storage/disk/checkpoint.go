@@ -58,8 +58,9 @@ type checkpointer struct {
 	disk *Disk
 	wake chan struct{} // a segment or a flush has ended
 
-	busy  chan struct{} // held while start is used, which may mean waiting for the disk
-	start replayStart   // as last written, and perhaps not yet flushed
+	busy    chan struct{} // held while start is used, which may mean waiting for the disk
+	start   replayStart   // as last written, and perhaps not yet flushed
+	hurried wal.Position  // the last start for which it has asked for a flush
 
 	released atomic.Pointer[chan struct{}] // closed at the next release
 }
@@ -108,23 +109,28 @@ func (c *checkpointer) run() {
 }
 
 // step follows the log at a distance of one to two segments. By then a healthy group has
-// truncated its entries, and there is next to nothing to spill.
+// truncated its entries, and there is next to nothing to spill. But a segment that a large
+// batch has bloated would put on the brake as soon as the next ended, so that one goes at once.
 func (c *checkpointer) step() error {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
 	d := c.disk
-	present := d.DB.log.Durable().Segment
-	to := min(present-1, c.start.from.Segment+segmentsPerBuffer)
-	if to < present-1 {
+	goal, bloat := d.DB.log.Durable().Segment, d.DB.log.Bloat()
+	if bloat == 0 || c.length()+bloat < maxSegments {
+		goal--
+	}
+	to := min(goal, c.start.from.Segment+segmentsPerBuffer)
+	if to < goal {
 		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
 	}
 	if err := c.advance(wal.Position{Segment: to}, c.pace(d.guard.queue.Load())); err != nil {
 		return err
 	}
 	err := c.release()
-	if err == nil && c.length() >= maxSegments {
-		err = d.flusher.flush()
-		wake.Up(c.wake)
+	// It must not wait for the flush: one that is under way may free segments much sooner.
+	if c.length()+d.DB.log.Bloat() >= maxSegments && c.hurried != c.start.from {
+		c.hurried = c.start.from
+		d.flusher.begin()
 	}
 	return err
 }

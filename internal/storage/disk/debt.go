@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -72,9 +71,9 @@ func (d *debt) watch(t *tree, stop <-chan struct{}) {
 			return
 		}
 		if d.failure.Err() == nil {
-			depth, err := depthOf(t.db)
-			d.failure.failStore(errors.Join(err, d.flushes.weigh(t.db, d.tolerated)))
-			excess := int32(depth - d.tolerated)
+			level, err := d.flushes.weigh(t.db, d.tolerated)
+			d.failure.failStore(err)
+			excess := int32(depthOf(level) - d.tolerated)
 			d.depth.Store(max(int32(t.runs.Debt()), excess))
 			d.ahead.Store(excess < -flushesMeanwhile/2)
 		}

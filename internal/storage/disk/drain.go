@@ -31,6 +31,8 @@ func (d *drain) absorb(w *memtable.Window, logged func() error) error {
 	tables := make([]*Table, len(kinds))
 	var writing errgroup.Group
 	writing.SetLimit(d.writers)
+	synced := make(chan error, 1)
+	go func() { synced <- logged() }() // beside the tables' own fsyncs
 	for i, kind := range kinds {
 		writing.Go(func() (err error) {
 			if tables[i] = d.tree.newTable(flushing); inRuns([]byte{kind}) {
@@ -40,10 +42,7 @@ func (d *drain) absorb(w *memtable.Window, logged func() error) error {
 			return err
 		})
 	}
-	if err := writing.Wait(); err != nil {
-		return err
-	}
-	if err := logged(); err != nil {
+	if err := errors.Join(writing.Wait(), <-synced); err != nil {
 		return err
 	}
 	return d.tree.ingest(tables, false)

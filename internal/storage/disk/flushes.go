@@ -67,14 +67,14 @@ func (s *flushSizes) inherit(db *pebble.DB) error {
 }
 
 // weigh adds up the largest writes of the flushes in each pile that is deeper than tolerated, and keeps the
-// greatest sum. It forgets the flushes that have left level 0.
-func (s *flushSizes) weigh(db *pebble.DB, tolerated int) error {
+// greatest sum. It forgets the flushes that have left level 0, and returns the tables that are there.
+func (s *flushSizes) weigh(db *pebble.DB, tolerated int) (tables, error) {
 	s.mu.Lock()
 	known := slices.Clone(s.flushes) // first, so that the list of tables is no older
 	s.mu.Unlock()
 	levels, err := db.SSTables()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	count := len(known)
 	known = slices.DeleteFunc(known, func(f flushed) bool { return !f.isIn(levels[0]) })
@@ -94,5 +94,5 @@ func (s *flushSizes) weigh(db *pebble.DB, tolerated int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.flushes = append(known, s.flushes[count:]...)
-	return nil
+	return levels[0], nil
 }

@@ -43,9 +43,9 @@ type merger struct {
 
 func (d *Disk) merger() merger { return merger{d.DB.tree, &d.space, d.reshaped, d.compact} }
 
-// run returns when ctx ends, which only the disk's closing or failure may do.
+// run returns when the disk fails or ctx ends, which only its closing or failure may do.
 func (m merger) run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && m.space.failure.Err() == nil {
 		room := m.room()
 		worked, err := m.step(ctx, room)
 		if wake.Up(m.reshaped); !worked && err == nil {

@@ -107,11 +107,12 @@ type tables []pebble.SSTableInfo
 func pilesOf(level tables) (piles []tables) {
 	slices.SortFunc(level, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	var last Span
-	for _, t := range level {
+	first := 0 // of the last pile's tables
+	for i, t := range level {
 		if s := spanOf(t); len(piles) > 0 && overlap(s, last) {
-			piles[len(piles)-1], last = append(piles[len(piles)-1], t), cover(last, s)
+			piles[len(piles)-1], last = level[first:i+1:i+1], cover(last, s)
 		} else {
-			piles, last = append(piles, tables{t}), s
+			piles, first, last = append(piles, level[i:i+1:i+1]), i, s
 		}
 	}
 	return piles

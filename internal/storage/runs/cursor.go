@@ -2,6 +2,7 @@ package runs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -23,6 +24,8 @@ type fileCursor struct {
 	ahead   []byte // the file's bytes from aheadAt on
 	aheadAt int64
 	room    []byte // for a block that was compressed
+
+	largeValues *pageBuffer // or nil, for each to have memory of its own
 }
 
 // seek moves to the first row whose key is at least that one.
@@ -114,7 +117,7 @@ func (c *fileCursor) nextBlock() (found bool, err error) {
 // value is valid until the next move.
 func (c *fileCursor) value() ([]byte, error) {
 	if c.form == formLarge {
-		return c.file.read(c.large())
+		return c.file.readInto(cmp.Or(c.largeValues, new(pageBuffer)), c.large())
 	}
 	return c.stored, nil
 }

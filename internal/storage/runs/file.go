@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -67,12 +68,17 @@ func (f *file) readAt(b []byte, offset int64) error {
 }
 
 // read returns a page's bytes, in memory of their own.
-func (f *file) read(at extent) ([]byte, error) {
-	raw := make([]byte, at.size)
-	if err := f.readAt(raw, at.offset); err != nil {
+func (f *file) read(at extent) ([]byte, error) { return f.readInto(new(pageBuffer), at) }
+
+// A pageBuffer holds one page at a time.
+type pageBuffer struct{ raw, decoded []byte }
+
+func (f *file) readInto(b *pageBuffer, at extent) ([]byte, error) {
+	b.raw = slices.Grow(b.raw[:0], at.size)[:at.size]
+	if err := f.readAt(b.raw, at.offset); err != nil {
 		return nil, err
 	}
-	return f.unseal(at.offset, raw, new([]byte))
+	return f.unseal(at.offset, b.raw, &b.decoded)
 }
 
 // cached is read by way of the cache.

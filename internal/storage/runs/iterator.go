@@ -20,10 +20,11 @@ type row struct {
 // merger goes through the newest row of each key in some sources, deletions included.
 // It ends at the first error, since the row that could not be read may hide another's.
 type merger struct {
-	heap  []ranked // the least key first, and of equal keys the newest
-	last  []byte
-	steps int
-	err   error
+	heap    []ranked // the least key first, and of equal keys the newest
+	last    []byte
+	steps   int
+	cursors *cursors // nil until it has runs
+	err     error
 }
 
 type ranked struct {
@@ -32,7 +33,19 @@ type ranked struct {
 	rank int // higher if newer
 }
 
-func (m *merger) reset() { m.heap, m.err = m.heap[:0], nil }
+func (m *merger) reset() {
+	if m.heap, m.err = m.heap[:0], nil; m.cursors != nil {
+		m.cursors.takeBack()
+	}
+}
+
+// release ends the life of the last key and value.
+func (m *merger) release() {
+	if m.cursors != nil {
+		m.cursors.release()
+	}
+	m.heap, m.cursors = nil, nil
+}
 
 func (m *merger) valid() bool { return len(m.heap) > 0 && m.err == nil }
 
@@ -51,10 +64,11 @@ func (m *merger) add(s source, rank int, from []byte) {
 }
 
 func (m *merger) addRuns(runs stack, s Span) {
-	cursors := make([]runCursor, len(runs))
+	if m.cursors == nil && len(runs) > 0 {
+		m.cursors = spareCursors.Get().(*cursors)
+	}
 	for i, r := range runs {
-		cursors[i].run, cursors[i].limit = r, s.End
-		m.add(&cursors[i], i, s.Start)
+		m.add(m.cursors.take(r, s.End), i, s.Start)
 	}
 }
 
@@ -258,6 +272,7 @@ func (it *Iterator) Error() error { return it.rows.err }
 
 // Close releases the iterator, and returns [Iterator.Error].
 func (it *Iterator) Close() (err error) {
+	it.rows.release()
 	if it.view.Release(); it.beneath != nil {
 		err = it.beneath.Close()
 	}

@@ -126,6 +126,7 @@ func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
 	// A deletion must stay for as long as an older row may lie under it.
 	keepDeletions := v.beneath || len(v.kinds[m.kind].numbered(math.MinInt64, m.oldest-1)) > 0
 	var rows merger
+	defer rows.release()
 	f, err := s.rewrite(func(w *fileWriter) error {
 		for rows.addRuns(inputs, Span{Start: m.from}); rows.valid() && !w.full(); rows.next() {
 			top, size := rows.top(), w.file.size

@@ -100,17 +100,16 @@ type fileWriter struct {
 	category vfs.DiskWriteCategory
 	out      vfs.File
 	err      error // the first
-	pending  []byte
 
-	last               []byte
-	block, index, root []byte
-	blocks             int      // in index
-	hashes             []uint64 // of the section's keys
-	plain              int      // blocks to go before compression is tried again
+	*writeBuffers // until it is finished
+	last          []byte
+	blocks        int // in index
+	plain         int // blocks to go before compression is tried again
 }
 
 func (s *Store) newFileWriter(category vfs.DiskWriteCategory) *fileWriter {
-	return &fileWriter{category: category, file: &file{store: s, number: s.lastFile.Add(1), seed: s.cfg.Seed(), purged: s.purges.Load()}}
+	f := &file{store: s, number: s.lastFile.Add(1), seed: s.cfg.Seed(), purged: s.purges.Load()}
+	return &fileWriter{category: category, file: f, writeBuffers: spareWriters.Get().(*writeBuffers)}
 }
 
 func (w *fileWriter) full() bool {
@@ -212,6 +211,10 @@ func (w *fileWriter) flush() {
 
 // finish returns no file if it was given no row.
 func (w *fileWriter) finish() (*file, error) {
+	defer func() {
+		w.writeBuffers.release()
+		w.writeBuffers = nil
+	}()
 	if w.last == nil {
 		return nil, nil
 	}

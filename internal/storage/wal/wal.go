@@ -253,6 +253,14 @@ func (l *Log) Length() int {
 	return int(r.weigh(r.released, latest)/r.SegmentBytes) + 1
 }
 
+// Bloat is how much more the latest ended segment will count for in [Log.Length] once another has ended.
+func (l *Log) Bloat() int {
+	present, r := l.Durable().Segment, l.ring
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(0, int(r.weigh(max(r.released, present-1), present)/r.SegmentBytes)-1)
+}
+
 // Size is about how much room the segments take, released ones included.
 func (l *Log) Size() int64 { return l.ring.size() }
 
