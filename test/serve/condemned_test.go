@@ -3,6 +3,7 @@ package serve_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,8 +16,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -372,44 +371,58 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 // damageTurns inverts a byte at a fraction of the rows that each turn leaves: its id.
 // Elsewhere one block may hold a small row of nearly every one of so few actors.
 //
-// It goes by a condemned store's manifest. Its folder may also hold tables
-// that a compaction had replaced, or was still writing, and whose damage harms nothing.
+// It goes by a condemned store's manifest. Its folder may also hold files
+// that a merge had replaced, or was still writing, and whose damage harms nothing.
 func damageTurns(t *testing.T, n *cluster.Node, at float64) {
 	stores, err := disk.ListCondemned(vfs.Default, n.Data())
 	must.Do(t, err)
 	remains, err := stores[0].Open()
 	must.Do(t, err)
-	sizes, err := remains.Tables()
-	remains.Close()
+	list, err := remains.Rows().NewIter(disk.Span{Start: []byte{disk.KindRunFile}, End: []byte{disk.KindRunFile + 1}})
 	must.Do(t, err)
-	var table string
-	var start, length uint64
-	for name := range sizes {
-		if s, l := keptIDsIn(t, filepath.Join(stores[0].Path, name)); l > length {
-			table, start, length = name, s, l
+	var file string
+	var rows []uint64
+	var size int
+	for ok := list.First(); ok; ok = list.Next() {
+		name := fmt.Sprintf("%06d.run", binary.BigEndian.Uint64(list.Key()[1:]))
+		listing, err := list.Value()
+		must.Do(t, err)
+		data, err := os.ReadFile(filepath.Join(stores[0].Path, name))
+		must.Do(t, err)
+		if offsets := keptIDsIn(listing, data); len(offsets) > len(rows) {
+			file, rows, size = name, offsets, len(data)
 		}
 	}
-	if length == 0 {
-		t.Fatal("no table has ids")
+	must.Do(t, list.Close())
+	if remains.Close(); len(rows) == 0 {
+		t.Fatal("no file has ids")
 	}
-	damage(t, n, table, (float64(start)+at*float64(length))/float64(sizes[table]))
+	damage(t, n, file, float64(rows[int(at*float64(len(rows)))])/float64(size))
 }
 
-// keptIDsIn finds the blocks of a table that hold the journal's second kind of row.
-func keptIDsIn(t *testing.T, path string) (start, length uint64) {
-	const kind = disk.KindJournal + 1
-	f, err := vfs.Default.Open(path)
-	must.Do(t, err)
-	readable, err := sstable.NewSimpleReadable(f)
-	must.Do(t, err)
-	table, err := sstable.NewReader(t.Context(), readable, sstable.ReaderOptions{Merger: &pebble.Merger{Name: "keelhaul.greatest"}})
-	must.Do(t, err)
-	defer table.Close()
-	start, err = table.EstimateDiskUsage([]byte{0}, []byte{kind}, sstable.NoReadEnv)
-	must.Do(t, err)
-	length, err = table.EstimateDiskUsage([]byte{kind}, []byte{kind + 1}, sstable.NoReadEnv)
-	must.Do(t, err)
-	return start, length
+// keptIDsIn lists the offsets of a file's blocks, without its filters and indexes, if they hold the journal's second kind of row.
+// See package runs for both formats.
+func keptIDsIn(listing, file []byte) (offsets []uint64) {
+	r := bytes.NewBuffer(listing)
+	number := func() uint64 {
+		n, _ := binary.ReadUvarint(r)
+		return n
+	}
+	_, size, root, _, _ := number(), number(), number(), number(), number()
+	if r.Bytes()[0] != disk.KindReceipt {
+		return nil
+	}
+	const trailer = 5
+	var at uint64
+	for r = bytes.NewBuffer(file[size-root:]); r.Len() > trailer; {
+		r.Next(int(number()))
+		index, indexSize, filterSize := number(), number(), number()
+		for ; at < index-filterSize; at++ {
+			offsets = append(offsets, at)
+		}
+		at = index + indexSize
+	}
+	return offsets
 }
 
 func TestClusterOfOneTakesItsDiskBack(t *testing.T) {
