@@ -18,7 +18,7 @@ Those 13 nodes shared three cores with an audit. They kept every promise, but mi
 **Simulated seeds have turns of 8 MiB,** from 2,000,000 to 2,999,999, where every large plot tries the limit of a turn. `make sim` runs eight of them, for about a minute of one processor. No other seed has changed.
 Of the first 40, 31 had such a plot and all kept every promise. The largest needed 2.3 GiB, of the 3 that a run may have without a collector.
 We first tried all kinds of large plot, four times as often. One seed of 30 then needed 3.4 GiB, and kept every promise when given that.
-The room for this came from [less garbage](../test/sim/thrift.go), and from a copy of Pebble that [uses its buffers again](../test/sim/sweep/pebble.go). Seeds 94 and 4081 had outgrown the limit, and fell to 2.0 GiB.
+The room for this came from less garbage, and from a copy of Pebble that [uses its buffers again](../test/sim/sweep/pebble.go). Seeds 94 and 4081 had outgrown the limit, and fell to 2.0 GiB.
 A row of 8 MiB is still too large for a small node's cache, so every read beside it makes a copy.
 
 **The doctor's and the console's tests pass on a disk that is over 90% full.** Their nodes have file systems of their own, given root. On a disk that was 91% full both failed before, and pass now.

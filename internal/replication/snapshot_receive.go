@@ -159,7 +159,7 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging) error {
 		var chunk pb.Chunk
 		s.Queue.Yield()
 		stop := s.watchRoom(st, d, stage.heldBytes)
-		err := st.read(&chunk, func() error { return stage.add(&chunk) })
+		err := st.read(chunkInPlace{&chunk}, func() error { return stage.add(&chunk) })
 		if stop(); err != nil {
 			return err
 		}
@@ -171,6 +171,11 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging) error {
 	}
 	return nil
 }
+
+// chunkInPlace leaves a chunk's rows in its frame, which a stream reads into memory of its own.
+type chunkInPlace struct{ *pb.Chunk }
+
+func (c chunkInPlace) UnmarshalVT(frame []byte) error { return c.UnmarshalVTUnsafe(frame) }
 
 // watchRoom breaks a stream off if there is no more room for its copy, of which so many bytes have come.
 func (s *Store) watchRoom(st *stream, d Descriptor, bytes int) (stop func()) {

@@ -1,10 +1,10 @@
 package replication
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 
@@ -102,13 +102,14 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		verdict <- err
 	})
 
-	chunk, size := new(pb.Chunk), 0
+	chunk, size := spareChunks.Get().(*gatheredChunk), 0
+	defer chunk.release()
 	var sendErr error
 	slicer := admission.Slicer{Queue: s.Queue}
 	err = scan(view, g.machine.Spans(rows.desc), nil, func(key, value []byte) bool {
 		slicer.Step()
 		if size += len(key) + len(value); size < chunkBytes {
-			chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value))
+			chunk.Keys, chunk.Values = append(chunk.Keys, chunk.keep(key)), append(chunk.Values, chunk.keep(value))
 			return true
 		}
 		// The last row, which may be large, is sent from where it lies.
@@ -118,7 +119,8 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 			sendErr = st.write(chunk)
 			release()
 		}
-		chunk, size = new(pb.Chunk), 0
+		chunk.empty()
+		size = 0
 		return sendErr == nil
 	})
 	// Rows that could not be read must never arrive as a shorter snapshot.
@@ -130,6 +132,30 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		return err
 	}
 	return <-verdict
+}
+
+// A gatheredChunk is one whose memory serves for the next, and for the next snapshot's.
+type gatheredChunk struct {
+	pb.Chunk
+	bytes []byte
+}
+
+var spareChunks = sync.Pool{New: func() any { return new(gatheredChunk) }}
+
+func (c *gatheredChunk) keep(b []byte) []byte {
+	c.bytes = append(c.bytes, b...)
+	return c.bytes[len(c.bytes)-len(b):]
+}
+
+func (c *gatheredChunk) empty() {
+	clear(c.Keys)
+	clear(c.Values)
+	c.Keys, c.Values, c.Last, c.bytes = c.Keys[:0], c.Values[:0], false, c.bytes[:0]
+}
+
+func (c *gatheredChunk) release() {
+	c.empty()
+	spareChunks.Put(c)
 }
 
 // awaitVerdict waits for as long as the receiver says that it is at work. See [Store.overfull] for the limit.

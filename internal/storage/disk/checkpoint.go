@@ -67,6 +67,16 @@ type checkpointer struct {
 
 func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
 
+// clearWay keeps compactions back while the brake is on, or about to be. Each would make the flush wait for
+// two fsyncs of the manifest. But reads must not grow dear by that, and near [stallDepth] a flush may need a compaction.
+func (c *checkpointer) clearWay() {
+	d := c.disk
+	braking := c.length()+d.DB.log.Bloat() >= brakeSegments
+	d.compactions.pause(braking && d.Debt() < 2*maxGathered && d.db.Metrics().Levels[0].Sublevels < stallDepth/2)
+}
+
+func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= maxSegments }
+
 // pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long, or the memtable nearly full.
 func (c *checkpointer) pace(q *admission.Queue) func() {
 	slicer := admission.Slicer{Queue: q}
@@ -115,8 +125,8 @@ func (c *checkpointer) step() error {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
 	d := c.disk
-	goal, bloat := d.DB.log.Durable().Segment, d.DB.log.Bloat()
-	if bloat == 0 || c.length()+bloat < maxSegments {
+	goal := d.DB.log.Durable().Segment
+	if d.DB.log.Bloat() == 0 || !isLong(d.DB.log) {
 		goal--
 	}
 	to := min(goal, c.start.from.Segment+segmentsPerBuffer)
@@ -127,8 +137,9 @@ func (c *checkpointer) step() error {
 		return err
 	}
 	err := c.release()
+	c.clearWay()
 	// It must not wait for the flush: one that is under way may free segments much sooner.
-	if c.length()+d.DB.log.Bloat() >= maxSegments && c.hurried != c.start.from {
+	if isLong(d.DB.log) && c.hurried != c.start.from {
 		c.hurried = c.start.from
 		d.flusher.begin()
 	}

@@ -111,7 +111,7 @@ func (g *guard) open(verb, path string, open func() (vfs.File, error)) (vfs.File
 	switch {
 	case holdsRows(path):
 		return &tableFile{guardedFile: guarded}, nil
-	case strings.HasPrefix(g.PathBase(path), "MANIFEST-"):
+	case strings.HasSuffix(path, copySuffix):
 		return afterTables{guarded}, nil
 	}
 	return guarded, nil

@@ -29,6 +29,7 @@ func openPebble(dir string, options *pebble.Options) (db *pebble.DB, s *schedule
 type scheduler struct {
 	db         pebble.DBForCompaction
 	held       atomic.Bool
+	paused     atomic.Bool
 	running    atomic.Int64
 	wake, stop chan struct{}
 	stopping   sync.Once
@@ -47,6 +48,13 @@ func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
 func (s *scheduler) start() {
 	s.held.Store(false)
 	wake.Up(s.wake)
+}
+
+// pause lets no compaction begin, until it is called with false.
+func (s *scheduler) pause(paused bool) {
+	if s.paused.Swap(paused) && !paused {
+		wake.Up(s.wake)
+	}
 }
 
 // Unregister returns once no further compaction can begin. It may be called again.
@@ -89,7 +97,7 @@ func (s *scheduler) reserve() bool {
 	}
 	for {
 		n := s.running.Load()
-		if s.held.Load() || n >= int64(s.db.GetAllowedWithoutPermission()) {
+		if s.held.Load() || s.paused.Load() || n >= int64(s.db.GetAllowedWithoutPermission()) {
 			return false
 		}
 		if s.running.CompareAndSwap(n, n+1) {

@@ -17,7 +17,7 @@ const (
 	// smallTable is the size up to which an fsync costs its latency, and not its bytes.
 	smallTable = 1 << 20
 	// maxTableSyncs bounds the open files, and what an fsync of the log may find queued before it.
-	maxTableSyncs = 16
+	maxTableSyncs = 32
 )
 
 // tableSyncs is the fsyncs that run in the background.
@@ -69,7 +69,7 @@ func (f *tableFile) Close() error {
 	return nil
 }
 
-// afterTables is a manifest, or its copy.
+// afterTables is a manifest's copy. The manifest itself gets only what that already has, so it need not wait again.
 type afterTables struct{ *guardedFile }
 
 func (f afterTables) Write(p []byte) (int, error) {

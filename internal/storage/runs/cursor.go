@@ -2,7 +2,6 @@ package runs
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 )
 
@@ -25,7 +24,7 @@ type fileCursor struct {
 	aheadAt int64
 	room    []byte // for a block that was compressed
 
-	largeValues *pageBuffer // or nil, for each to have memory of its own
+	peers *cursors // or nil
 }
 
 // seek moves to the first row whose key is at least that one.
@@ -117,7 +116,7 @@ func (c *fileCursor) nextBlock() (found bool, err error) {
 // value is valid until the next move.
 func (c *fileCursor) value() ([]byte, error) {
 	if c.form == formLarge {
-		return c.file.readInto(cmp.Or(c.largeValues, new(pageBuffer)), c.large())
+		return c.file.readInto(c.peers.largeBuffer(), c.large())
 	}
 	return c.stored, nil
 }

@@ -5,10 +5,11 @@ import "sync"
 // Most iterators read a few rows and many files are small, so their buffers would cost more than their work. They are used again.
 var (
 	spareCursors = sync.Pool{New: func() any { return new(cursors) }}
+	sparePages   = sync.Pool{New: func() any { return new(pageBuffer) }}
 	spareWriters = sync.Pool{New: func() any { return new(writeBuffers) }}
 )
 
-// maxSpare bounds a buffer in those pools, which no budget counts.
+// maxSpare bounds a writer's spare buffer, which no budget counts.
 const maxSpare = 1 << 20
 
 func emptied(b []byte) []byte {
@@ -20,9 +21,9 @@ func emptied(b []byte) []byte {
 
 // cursors are those of one merger. It reads one value at a time, so they share a buffer for the large ones.
 type cursors struct {
-	all         []*runCursor
-	taken       int
-	largeValues pageBuffer
+	all   []*runCursor
+	taken int
+	large *pageBuffer // nil until one is read, so that readers of small rows keep no large buffer alive
 }
 
 func (cs *cursors) take(r *run, limit []byte) *runCursor {
@@ -31,8 +32,19 @@ func (cs *cursors) take(r *run, limit []byte) *runCursor {
 	}
 	c := cs.all[cs.taken]
 	cs.taken++
-	c.run, c.limit, c.largeValues = r, limit, &cs.largeValues
+	c.run, c.limit, c.peers = r, limit, cs
 	return c
+}
+
+// largeBuffer gives a new one each time to a cursor that is nobody's.
+func (cs *cursors) largeBuffer() *pageBuffer {
+	if cs == nil {
+		return new(pageBuffer)
+	}
+	if cs.large == nil {
+		cs.large = sparePages.Get().(*pageBuffer)
+	}
+	return cs.large
 }
 
 // takeBack leaves them nothing but their buffers.
@@ -45,7 +57,10 @@ func (cs *cursors) takeBack() {
 
 func (cs *cursors) release() {
 	cs.takeBack()
-	cs.largeValues = pageBuffer{emptied(cs.largeValues.raw), emptied(cs.largeValues.decoded)}
+	if cs.large != nil {
+		sparePages.Put(cs.large)
+		cs.large = nil
+	}
 	spareCursors.Put(cs)
 }
 

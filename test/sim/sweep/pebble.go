@@ -66,6 +66,8 @@ var pebbleEdits = []seeded.Edit{
 	{File: "sstable/colblk_writer.go", Old: "make([]byte, len(blk)*16)", New: "make([]byte, len(blk))"},
 	{File: "sstable/block/compression.go", Old: "tempBufferInitialSize = 32 * 1024", New: "tempBufferInitialSize = 64"},
 	{File: "sstable/block/compression.go", Old: "tempBufferMaxReusedSize = 256 * 1024", New: "tempBufferMaxReusedSize = 1 << 30"},
+	{File: "sstable/colblk/uints.go", Old: "max(len(b.elems)<<1, 32)", New: "max(len(b.elems)<<1, 4)"},
+	{File: "internal/bytealloc/bytealloc.go", Old: "chunkAllocMinSize = 512", New: "chunkAllocMinSize = 64"},
 	// So their properties and their writer's buffer weigh more than their rows. Loaded serves only to print them.
 	{File: "sstable/properties.go", Old: "p.Loaded = make(map[uintptr]struct{})"},
 	{File: "sstable/properties.go", Old: "p.Loaded[f.Offset] = struct{}{}"},
