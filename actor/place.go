@@ -250,7 +250,7 @@ func perhapsNewer(err error) error {
 	} else if unknown, ok := errors.AsType[*frozen.UnknownField](err); ok {
 		return fmt.Errorf("%v; if a later release added it, %w, or to roll back declare it here too", unknown, app.ErrNewer)
 	} else if changed, ok := errors.AsType[*frozen.Changed](err); ok {
-		return fmt.Errorf("%v, and %w", changed, app.ErrNewer)
+		return fmt.Errorf("%v; once you have made either change, %w", changed, app.ErrNewer)
 	}
 	return err
 }

@@ -35,6 +35,8 @@ func TestRefusedSendsPauseAsLongAsTheNodeAsks(t *testing.T) {
 				last = w.send(w.Context(), keyOn(0, i+1000), "a", client.InOrder)
 			}
 			w.send(w.Context(), keyOn(0, 1), "b", client.InOrder).want(nil).within(c.least)
+			time.Sleep(prompt)
+			w.sendToAll("c") // the pause is only for those that were refused
 			if took := last.want(nil).took; took < c.least || took > c.most {
 				w.Errorf("the last of %d came back after %v", c.refused, took)
 			}

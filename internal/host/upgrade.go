@@ -14,7 +14,7 @@ import (
 // the shard getting another host, and every new host retries what is parked.
 
 func (h *Host) errOutdated(a ident.Actor, why error) error {
-	err := api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it: %v", a, h.Name, why)
+	err := api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it, or has changed its types: %v", a, h.Name, why)
 	err.ActorOnly = true
 	return err
 }

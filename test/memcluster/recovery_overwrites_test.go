@@ -34,11 +34,15 @@ func TestRecoveryOverwritesAReplicaBeyondTheLogOnlyIfTold(t *testing.T) {
 }
 
 // recoverSound confirms the plan of an operator who knows that no node is a copy, and that no member is left elsewhere.
-func recoverSound(c *memcluster.Cluster, n *memcluster.Node) (plan api.Recovery, err error) {
+func recoverSound(c *memcluster.Cluster, n *memcluster.Node) (api.Recovery, error) {
 	request := api.Recover{MembersGone: true}
 	for _, n := range c.Nodes {
 		request.Overwrite = append(request.Overwrite, n.Config.Name)
 	}
+	return confirmRecovery(c, n, request)
+}
+
+func confirmRecovery(c *memcluster.Cluster, n *memcluster.Node, request api.Recover) (plan api.Recovery, err error) {
 	ask := func() (int, []byte) {
 		body, _ := json.Marshal(request)
 		return lastCopyAsk(c, n, "POST", "/v1/cluster/recover", "", string(body))

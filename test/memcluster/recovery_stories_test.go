@@ -227,7 +227,7 @@ func (s *recoveryStory) recover(survivors []*memcluster.Node) {
 	var err error
 	for range 12 {
 		var plan api.Recovery
-		plan, err = recoverSound(s.Cluster, survivors[0])
+		plan, err = s.recoverAsAsked(survivors[0])
 		s.t.Logf("plan: %+v %v", plan, err)
 		if err == nil && plan.Confirm == "" {
 			s.vouchForWaiting(survivors)
@@ -245,6 +245,22 @@ func (s *recoveryStory) recover(survivors []*memcluster.Node) {
 		time.Sleep(5 * time.Second)
 	}
 	s.t.Fatalf("the recovery does not end: %v", err)
+}
+
+// recoverAsAsked passes --overwrite only for the nodes that a refusal names. No survivor was removed, so none may need --members-gone.
+func (s *recoveryStory) recoverAsAsked(n *memcluster.Node) (api.Recovery, error) {
+	var request api.Recover
+	for {
+		plan, err := confirmRecovery(s.Cluster, n, request)
+		named := slices.IndexFunc(s.Nodes, func(other *memcluster.Node) bool {
+			return strings.Contains(fmt.Sprint(err), "pass --overwrite "+other.Config.Name) && !slices.Contains(request.Overwrite, other.Config.Name)
+		})
+		if named < 0 {
+			return plan, err
+		}
+		s.t.Log(err)
+		request.Overwrite = append(request.Overwrite, s.Nodes[named].Config.Name)
+	}
 }
 
 // vouchForWaiting ends the wait of a node that has rebooted and cannot ask the lost ones what it promised them.

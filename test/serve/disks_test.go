@@ -154,13 +154,16 @@ func TestCrashOfAllIsNotTakenForOldDisks(t *testing.T) {
 	}
 }
 
-// corruptTables restarts a node so that its rows are in tables, and damages those.
-func corruptTables(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
+// corruptTables restarts a node so that its rows are in tables, and damages those with that suffix.
+func corruptTables(t *testing.T, c *cluster.Cluster, n *cluster.Node, suffix string) {
 	n.Kill()
 	must.Do(t, n.Start())
 	awaitWhole(t, c)
 	n.Kill()
-	tables, _ := filepath.Glob(filepath.Join(n.Data(), "store-v*", "*.sst"))
+	tables, _ := filepath.Glob(filepath.Join(n.Data(), "store-v*", "*"+suffix))
+	if len(tables) == 0 {
+		t.Fatalf("the story failed: no file ends in %s", suffix)
+	}
 	for _, path := range tables {
 		table, err := os.ReadFile(path)
 		must.Do(t, err)
@@ -172,10 +175,15 @@ func corruptTables(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 	must.Do(t, n.Start())
 }
 
-func TestCorruptFileStopsTheNodeWhichIsThenRebuilt(t *testing.T) {
+func TestCorruptFileStopsTheNodeWhichIsThenRebuilt(t *testing.T) { corruptAndRebuild(t, ".sst") }
+
+// History and receipts are in files of their own.
+func TestCorruptRunStopsTheNodeWhichIsThenRebuilt(t *testing.T) { corruptAndRebuild(t, ".run") }
+
+func corruptAndRebuild(t *testing.T, suffix string) {
 	c, fees := start(t, cluster.Config{})
 	n := c.Nodes[0]
-	corruptTables(t, c, n)
+	corruptTables(t, c, n, suffix)
 	awaitFailure(t, n, "the disk is corrupt")
 	fees.send(c.Nodes[1])
 
@@ -189,7 +197,7 @@ func TestCorruptFileStopsTheNodeWhichIsThenRebuilt(t *testing.T) {
 func TestCorruptClusterOfOneRefusesToStartEmpty(t *testing.T) {
 	c, _ := start(t, cluster.Config{Nodes: 1})
 	n := c.Nodes[0]
-	corruptTables(t, c, n)
+	corruptTables(t, c, n, ".sst")
 	awaitFailure(t, n, "restore the folder from a backup")
 	must.Do(t, n.Start())
 	awaitFailure(t, n, "as an earlier run found")

@@ -57,16 +57,26 @@ func TestRecklessRecoveries(t *testing.T) {
 }
 
 // recoverOn confirms the plan that a node makes, if it has any. It vouches for waiting disks first, since none of these is a copy.
-func (s *simulation) recoverOn(m *machine, request api.Recover) (plan api.Recovery, _ error) {
+// It passes a flag only once a refusal asks for it, and no node may ask for --members-gone unless a plan has removed it.
+func (s *simulation) recoverOn(m *machine, removed bool) (plan api.Recovery, _ error) {
 	if err := s.vouchAll(m); err != nil {
 		return plan, err
 	}
-	request.MembersGone = true
-	for _, other := range s.machines {
-		request.Overwrite = append(request.Overwrite, other.name)
-	}
-	if err := s.request(http.MethodPost, m.url()+"/v1/cluster/recover", 10*time.Second, request, &plan); err != nil || plan.Confirm == "" {
-		return plan, err
+	var request api.Recover
+	for plan.Confirm == "" {
+		err := s.request(http.MethodPost, m.url()+"/v1/cluster/recover", 10*time.Second, request, &plan)
+		asksFor := func(flag string) bool { return err != nil && strings.Contains(err.Error(), "pass "+flag) }
+		behind := slices.IndexFunc(s.machines, func(other *machine) bool { return asksFor("--overwrite " + other.name) })
+		switch {
+		case behind >= 0 && !slices.Contains(request.Overwrite, s.machines[behind].name):
+			request.Overwrite = append(request.Overwrite, s.machines[behind].name)
+		case asksFor("--members-gone") && !request.MembersGone:
+			if request.MembersGone = true; !removed {
+				s.fail(fmt.Errorf("no plan has removed %s, and yet: %w", m.name, err))
+			}
+		case err != nil || plan.Confirm == "":
+			return plan, err
+		}
 	}
 	request.Confirm = plan.Confirm
 	err := s.request(http.MethodPost, m.url()+"/v1/cluster/recover", 10*time.Second, request, &plan)
@@ -92,6 +102,7 @@ type reckless struct {
 	chronicle
 	rand    *rand.Rand
 	down    map[*machine]bool
+	removed []string // by any plan
 	choices int
 }
 
@@ -219,7 +230,8 @@ func (r *reckless) recoverAndAbandon() {
 func (r *reckless) recover(m *machine) error {
 	f := founding{parent: r.view(m).History, asked: time.Now()}
 	var err error
-	f.plan, err = r.recoverOn(m, api.Recover{})
+	f.plan, err = r.recoverOn(m, slices.Contains(r.removed, m.name))
+	r.removed = slices.Concat(r.removed, f.plan.Retire, f.plan.Replace)
 	// An answer that is lost may be of a plan that was carried out.
 	if history := r.view(m).History; history != f.parent && f.plan.Confirm != "" {
 		f.done, r.choices = time.Now(), r.choices+min(len(f.plan.GivesUp), 1)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,12 +70,18 @@ func TestASendIsNotHeldForAPredecessorThatMayHaveBeenRefused(t *testing.T) {
 
 // Each large send is a task of its own, so its refusal is known before the next is handed on.
 func TestSuccessorsInABatchShareARefusalAtOnce(t *testing.T) {
+	var refusals atomic.Int32
 	for first := 0; first < 700<<10; first += 60 << 10 { // with some of these, the mailbox still has room for a small send
-		t.Run(fmt.Sprint(first), func(t *testing.T) { refuseAPredecessor(t, first) })
+		t.Run(fmt.Sprint(first), func(t *testing.T) { refuseAPredecessor(t, first, &refusals) })
 	}
+	t.Cleanup(func() { // as the cases run in parallel
+		if refusals.Load() == 0 {
+			t.Error("the story failed: no predecessor was refused")
+		}
+	})
 }
 
-func refuseAPredecessor(t *testing.T, first int) {
+func refuseAPredecessor(t *testing.T, first int, refusals *atomic.Int32) {
 	memcluster.Run(t, []actor.Definition{actor.Define("sleeper", actor.On[nap]("nap"))}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 1`)
 		var batch api.Batch
@@ -99,7 +106,10 @@ func refuseAPredecessor(t *testing.T, first int) {
 		c.Must(json.NewDecoder(response.Body).Decode(&answer))
 		if answer.Results[9].Status == http.StatusOK {
 			t.Log("the actor made room in time, so the predecessor was not refused")
-		} else if got := fmt.Sprint(answer.Results[9:]); got != "[{429} {429} {200} {429}]" {
+			return
+		}
+		refusals.Add(1)
+		if got := fmt.Sprint(answer.Results[9:]); got != "[{429} {429} {200} {429}]" {
 			t.Errorf("the last results are %s", got)
 		}
 	})

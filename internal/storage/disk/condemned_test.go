@@ -21,13 +21,15 @@ import (
 const storedRows = 60
 
 // filled is a disk with rows in two tables and in its log, as a power cut leaves it.
-func filled(t *testing.T) *vfs.MemFS {
+func filled(t *testing.T) *vfs.MemFS { return filledUnder(t, "") }
+
+func filledUnder(t *testing.T, prefix string) *vfs.MemFS {
 	files := vfs.NewCrashableMem()
 	d := mustOpen(t, files)
 	defer d.Close()
 	enrol(t, d)
 	for i := range storedRows {
-		must(t, put(d, fmt.Sprintf("row %02d", i), noise(3000)))
+		must(t, put(d, fmt.Sprintf("%srow %02d", prefix, i), noise(3000)))
 		if i == 19 || i == 39 {
 			checkpoint(t, d)
 		}
@@ -156,8 +158,14 @@ func TestDiskThatMayHaveForgottenAVoteIsNotTakenBack(t *testing.T) {
 // Whichever file is damaged, reading the remains changes nothing. They never pass for sound
 // unless they are, or lack only syncs that peers would notice, and have no hole that reads as empty.
 func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
+	for name, prefix := range map[string][]byte{"tables": nil, "runs": {KindPartition}} {
+		t.Run(name, func(t *testing.T) { damageEachFile(t, string(prefix)) })
+	}
+}
+
+func damageEachFile(t *testing.T, prefix string) {
 	synctest.Test(t, func(t *testing.T) {
-		image, outcomes := filled(t), map[string]int{}
+		image, outcomes := filledUnder(t, prefix), map[string]int{}
 		try := func(what string, damage func(vfs.FS)) {
 			files := powerCut(image)
 			damage(files)
@@ -170,7 +178,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			failed := 0
 			for i := range storedRows {
 				found := false
-				if err := get(remains.rows, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
+				if err := get(remains.rows, fmt.Appendf(nil, "%srow %02d", prefix, i), func([]byte) error { found = true; return nil }); err != nil {
 					failed++
 				} else if synced := uint64(i+2) <= remains.Syncs; found != synced {
 					t.Errorf("%s: at sync %d, row %d is there: %v", what, remains.Syncs, i, found)
@@ -179,7 +187,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			switch sound := remains.Verify() == nil; {
 			case sound && failed > 0:
 				t.Errorf("%s: it passes for sound, and %d rows cannot be read", what, failed)
-			case sound && strings.Contains(what, ".sst"):
+			case sound && holdsRows(strings.Fields(what)[0]):
 				t.Errorf("%s: it passes for sound", what)
 			case sound:
 				outcomes["sound"]++
@@ -197,7 +205,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			for at := 0.0; at < 1; at += 1.0 / 16 {
 				try(fmt.Sprint(name, " flipped at ", at), func(files vfs.FS) { flip(t, files, testStore+name, at) })
 			}
-			for at := 0.98; at < 1 && strings.HasSuffix(name, ".sst"); at += 0.0004 { // its index, filter and footer
+			for at := 0.98; at < 1 && holdsRows(name); at += 0.0004 { // its index, filter and footer
 				try(fmt.Sprint(name, " flipped at ", at), func(files vfs.FS) { flip(t, files, testStore+name, at) })
 			}
 		}
@@ -235,9 +243,14 @@ func TestDamagedLogHidesTheLogsAfterIt(t *testing.T) {
 
 func TestStoreWithoutItsManifestIsCondemnedWithAllItsTables(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := filled(t)
+		files := filledUnder(t, string([]byte{KindPartition}))
 		must(t, mustOpen(t, files).Close()) // so that the log holds no sync to miss the others
-		tables := contents(t, files, testStore, ".sst")
+		withRows := func() map[string]string {
+			all := contents(t, files, testStore, "")
+			maps.DeleteFunc(all, func(name, _ string) bool { return !holdsRows(name) })
+			return all
+		}
+		tables := withRows()
 		for name := range contents(t, files, testStore, "") {
 			if strings.HasPrefix(name, "marker.manifest") || strings.HasPrefix(name, "MANIFEST-") {
 				must(t, files.Remove(testStore+name))
@@ -252,7 +265,7 @@ func TestStoreWithoutItsManifestIsCondemnedWithAllItsTables(t *testing.T) {
 		})), "n1"); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("it opens with %v", err)
 		}
-		if left := contents(t, files, testStore, ".sst"); !maps.Equal(left, tables) {
+		if left := withRows(); !maps.Equal(left, tables) {
 			t.Fatalf("%d of its %d tables are left", len(left), len(tables))
 		}
 	})

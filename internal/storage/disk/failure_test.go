@@ -58,8 +58,12 @@ func TestEachWriteMayFail(t *testing.T) {
 						return err
 					}
 					saved, announced = append(saved, key), d.Syncs()
-					if i%3 == 0 {
-						_ = d.flusher.flush() // if it fails, so must the next write
+					if i%3 != 0 {
+						continue
+					}
+					if err := d.flusher.flush(); err != nil {
+						wantError(t, put(d, "later", nil), "the disk is full")
+						return err
 					}
 				}
 				return nil

@@ -2,14 +2,21 @@ package frozen
 
 import (
 	"math/big"
+	"reflect"
 	"testing"
 )
 
-// checkedFate is what a program that has declared nothing makes of a value from cluster version 10. Its writer must be able to read it.
+// checkedFate is what a program that has declared nothing makes of a value from cluster versions 8 to 10 alike. Its writer must be able to read it.
 func checkedFate(t *testing.T, value, into any) (int, error) {
 	t.Helper()
-	_, _, data := saved(t, value)
-	return checkedFateOf(data, into)
+	from8, from9, from10 := saved(t, value)
+	got, err := checkedFateOf(from10, into)
+	for i, data := range [][]byte{from8, from9} {
+		if earlier, why := checkedFateOf(data, reflect.New(reflect.TypeOf(into).Elem()).Interface()); earlier != got {
+			t.Errorf("%#v as a %T fares as %d (%v), but from version %d as %d (%v)", value, into, got, err, 8+i, earlier, why)
+		}
+	}
+	return got, err
 }
 
 func checkedFateOf(data []byte, into any) (int, error) {
