@@ -121,8 +121,13 @@ func config(t testing.TB, f *fake) gateway.Config {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f, Schemas: f, Disks: f}
+	return gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: types, Actors: f, Cluster: f, Operator: f, Schemas: f, Disks: f, Indexes: noIndexes{}}
 }
+
+// noIndexes is a cluster in which no host has an index.
+type noIndexes struct{ gateway.Indexes }
+
+func (noIndexes) ConfirmNoIndex(context.Context, string, string) error { return nil }
 
 // call makes a request such as "GET /healthz". Headers come as name, value, ...
 func call(h http.Handler, line, body string, headers ...string) *httptest.ResponseRecorder {

@@ -4,15 +4,18 @@ import (
 	"context"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
 // Indexes queries all shards. Its errors are [*api.Error].
 type Indexes interface {
 	QueryIndex(ctx context.Context, x app.Index, values app.IndexRange, cursor string, limit int) (api.IndexPage, error)
 	CountIndex(ctx context.Context, x app.Index, values app.IndexRange) (api.IndexCount, error)
+	ConfirmNoIndex(ctx context.Context, typ, name string) error
 }
 
 // foundCost is the memory that a query takes for each actor that it may return: some places that the merge drops, and the one that it keeps.
@@ -109,9 +112,17 @@ func (rs *indexRoutes) checkIndex(x *exchange) (app.Index, *api.Error) {
 		return app.Index{}, bad
 	}
 	_, name, _ := indexPath(x)
-	index, ok := typ.Index(name)
-	if !ok {
-		return index, api.Errorf(api.CodeNotFound, "%s has no index %.64q; this node's program has %q", typ.Name, name, typ.Indexes)
+	if index, ok := typ.Index(name); ok {
+		return index, nil
+	} else if len(name) <= limits.Name && utf8.ValidString(name) {
+		// Clients take a 404 as final, and in a rolling deploy other nodes may be building the index.
+		ctx, cancel := x.workContext()
+		defer cancel()
+		if err := x.memory.grow(requestCost); err != nil {
+			return index, err
+		} else if err := rs.Indexes.ConfirmNoIndex(ctx, typ.Name, name); err != nil {
+			return index, problemOf(err)
+		}
 	}
-	return index, nil
+	return app.Index{}, api.Errorf(api.CodeNotFound, "%s has no index %.64q; this node's program has %q", typ.Name, name, typ.Indexes)
 }

@@ -44,3 +44,17 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 	}
 	return readError(err)
 }
+
+// ConfirmNoIndex is for a node whose program lacks an index. It fails if this one has any of that name.
+// Otherwise it returns the end of the slices that it has answered for.
+func (h *Host) ConfirmNoIndex(x app.Index, in ident.Range) (ident.Slice, error) {
+	sh := h.find(in.Start)
+	if sh == nil {
+		return 0, ErrNotHost
+	} else if typ := h.Types[x.Type]; typ != nil {
+		if _, ok := typ.Index(x.Name); ok {
+			return 0, api.Errorf(api.CodeUnavailable, "%s runs a build that has the index %s, and the node that you asked does not; finish the deploy, and retry", h.Name, x)
+		}
+	}
+	return min(in.End, sh.session.Range().End), nil
+}

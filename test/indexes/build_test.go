@@ -33,6 +33,19 @@ func TestIndexIsAddedAndChangedByRollingDeploys(t *testing.T) {
 	})
 }
 
+func TestNodeThatLacksAnIndexSaysToRetryWhileAHostHasIt(t *testing.T) {
+	inYard(t, nil, func(y *yard) {
+		old := y.Nodes[0]
+		y.wantError(old, "box/port?eq=NLRTM", http.StatusNotFound, "has no index")
+		y.deploy(build{byPort}, y.Nodes[1])
+		y.wantError(old, "box/port?eq=NLRTM", http.StatusServiceUnavailable, "n2 runs a build that has")
+		y.wantError(old, "box/prot?eq=NLRTM", http.StatusNotFound, "has no index")
+		y.wantError(old, "box/%ff", http.StatusNotFound, "has no index")
+		y.deploy(nil, y.Nodes[1])
+		y.wantError(old, "box/port?eq=NLRTM", http.StatusNotFound, "has no index")
+	})
+}
+
 func TestTurnsUnderAHostThatLacksTheIndexAreNotMissed(t *testing.T) {
 	inYard(t, build{byPort}, func(y *yard) {
 		y.fill(200, 0)

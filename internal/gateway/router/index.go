@@ -42,6 +42,18 @@ func (r *Router) CountIndex(ctx context.Context, x app.Index, values app.IndexRa
 	return api.IndexCount{Count: count.Load()}, err
 }
 
+// ConfirmNoIndex fails unless every shard's host says that its program has no such index.
+func (r *Router) ConfirmNoIndex(ctx context.Context, typ, name string) error {
+	shards, err := r.shardRanges()
+	if err != nil {
+		return err
+	}
+	q := indexQuery{router: r, index: app.Index{Type: typ, Name: name}}
+	return inParallel(ctx, shards, func(ctx context.Context, in ident.Range) error {
+		return q.ask(ctx, in, func(work *pb.IndexRead) { work.Absence = true }, func(ident.Range, *pb.IndexAnswer) {})
+	})
+}
+
 // QueryIndex returns a page of the actors that have some values.
 //
 // It first finds the page's places, for which the shards read only entries. Then it has the
@@ -179,6 +191,10 @@ func (r *Router) serveIndex(request *pb.Request, deadline time.Time, done func(*
 	x, values := app.Index{Type: request.Type, Name: work.Name, ID: work.Id}, app.IndexRange{From: work.From, To: work.To}
 	in := ident.Range{Start: start, End: max(ident.Slice(min(work.End, ident.Slices)), start+1)}
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
+		if work.Absence {
+			end, err := r.Host.ConfirmNoIndex(x, in)
+			return answerOf(&pb.Answer{Index: &pb.IndexAnswer{End: uint32(end)}}, err)
+		}
 		answer := new(pb.IndexAnswer)
 		return answerOf(&pb.Answer{Index: answer}, r.Host.ReadIndex(ctx, x, in, func(reader *journal.IndexReader) (err error) {
 			if answer.End = uint32(reader.Slices.End); work.Count {
