@@ -1726,7 +1726,8 @@ type IndexRead struct {
 	// An app.IndexRange.
 	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
 	To   []byte `protobuf:"bytes,5,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	// It asks for one of three things.
+	// It asks for one of four things.
+	Absence       bool     `protobuf:"varint,165,opt,name=absence,proto3" json:"absence,omitempty"` // that the host's program has no index of that name, whatever the id
 	Count         bool     `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	Limit         uint32   `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`  // of the first places
 	After         []byte   `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`   // a journal.IndexPlace that those follow
@@ -1798,6 +1799,13 @@ func (x *IndexRead) GetTo() []byte {
 		return x.To
 	}
 	return nil
+}
+
+func (x *IndexRead) GetAbsence() bool {
+	if x != nil {
+		return x.Absence
+	}
+	return false
 }
 
 func (x *IndexRead) GetCount() bool {
@@ -2302,13 +2310,14 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\bFeedPage\x123\n" +
 	"\x06bounds\x18\x01 \x01(\v2\x1b.keelhaul.router.FeedBoundsR\x06bounds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\"\xcb\x01\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\xe6\x01\n" +
 	"\tIndexRead\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\rR\x03end\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x13\n" +
-	"\x02to\x18\x05 \x01(\fH\x00R\x02to\x88\x01\x01\x12\x14\n" +
+	"\x02to\x18\x05 \x01(\fH\x00R\x02to\x88\x01\x01\x12\x19\n" +
+	"\aabsence\x18\xa5\x01 \x01(\bR\aabsence\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\bR\x05count\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x14\n" +
 	"\x05after\x18\b \x01(\fR\x05after\x12\x16\n" +

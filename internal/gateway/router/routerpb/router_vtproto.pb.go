@@ -1611,6 +1611,18 @@ func (m *IndexRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Absence {
+		i--
+		if m.Absence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Places) > 0 {
 		for iNdEx := len(m.Places) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Places[iNdEx])
@@ -2748,6 +2760,9 @@ func (m *IndexRead) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Absence {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6718,6 +6733,26 @@ func (m *IndexRead) UnmarshalVT(dAtA []byte) error {
 			m.Places = append(m.Places, make([]byte, postIndex-iNdEx))
 			copy(m.Places[len(m.Places)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Absence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11548,6 +11583,26 @@ func (m *IndexRead) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Places = append(m.Places, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Absence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
