@@ -287,6 +287,7 @@ func (s *Session) propose() {
 		}
 		b.command.Encode(e)
 		s.Log.Propose(b.command.Bytes(), func(result any, err error) { s.settle(b, result, err) })
+		b.command.DropLarge()
 	}
 }
 

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,10 +35,13 @@ func (wr write) mustSync() bool { return wr.hard != nil || len(wr.entries) > 0 }
 // maxUnsynced is how many rounds may wait for the disk before the writer does too.
 const maxUnsynced = 64
 
+// roundBytes bounds a round's entries, of which there are three more copies on their way into the store.
+const roundBytes = 8 << 20
+
 // writer makes the log writes of all groups durable. Its queue is bounded by what
 // followers let in (see fetch.go), and what leaders' journals propose.
 //
-// It has two stages. The first puts all that is queued into the store, as one round,
+// It has two stages. The first puts what is queued into the store, a round at a time,
 // and does not wait for the sync. The second waits, and releases the votes and
 // acknowledgements, this replica's own too. So only synced copies count toward a majority.
 //
@@ -59,7 +63,6 @@ type writer struct {
 // round is the writes that share a batch.
 type round struct {
 	writes []write
-	batch  *disk.Batch
 	sync   *disk.Pending // nil if none of them needs one
 }
 
@@ -131,24 +134,41 @@ func (w *writer) writeLoop() {
 	}
 }
 
-// begin puts all that is queued into the store.
+// begin puts the next round into the store.
 func (w *writer) begin() (r round, err error) {
 	w.mu.Lock()
-	r.writes, w.queue = w.queue, nil
+	r.writes, w.queue = cutRound(w.queue)
+	if len(w.queue) > 0 {
+		wake.Up(w.wake)
+	}
 	w.mu.Unlock()
 
-	r.batch = w.disk.DB.NewBatch()
+	batch := w.disk.DB.NewBatch()
+	defer r.unstage(batch) // the store has its own copies, so these need not wait for the sync
 	mustSync := false
 	for i := range r.writes {
 		wr := &r.writes[i]
-		wr.stage(r.batch)
+		wr.stage(batch)
 		mustSync = mustSync || wr.mustSync()
 	}
 	if mustSync {
-		r.sync, err = w.disk.Begin(r.batch)
+		r.sync, err = w.disk.Begin(batch)
 		return r, err
 	}
-	return r, r.batch.Commit()
+	return r, batch.Commit()
+}
+
+// cutRound takes one write, and as many more as keep their entries within [roundBytes].
+func cutRound(queue []write) (first, rest []write) {
+	bytes := 0
+	for i := range queue {
+		for _, e := range queue[i].entries {
+			if bytes += len(e.Data); bytes > roundBytes && i > 0 {
+				return slices.Clone(queue[:i]), slices.Clone(queue[i:]) // or each would keep the other's entries in memory
+			}
+		}
+	}
+	return queue, nil
 }
 
 func (w *writer) acknowledgeLoop() {
@@ -175,12 +195,11 @@ func (w *writer) acknowledgeLoop() {
 				})
 			}
 		}
-		r.close()
 	}
 }
 
-func (r round) close() {
-	r.batch.Close()
+func (r round) unstage(b *disk.Batch) {
+	b.Close()
 	for _, wr := range r.writes {
 		for i := range wr.encoded {
 			wr.encoded[i].Release()

@@ -70,6 +70,13 @@ func (b *Buffer) Release() {
 	b.b = nil
 }
 
+// DropLarge empties a buffer that is too large to be reused. Its bytes stay valid for whoever still refers to them.
+func (b *Buffer) DropLarge() {
+	if b.b != nil && cap(*b.b) > 1<<mostShift {
+		b.b = nil
+	}
+}
+
 func take(size int) *[]byte {
 	if size > 1<<mostShift {
 		return new(make([]byte, 0, size+1<<leastShift)) // so that a few more bytes need no second copy

@@ -23,6 +23,13 @@ const countSize, entryHeaderSize = 4, 24
 // follows its split. Batches that race each other may reach the log and the memtable in different
 // orders, but nobody lets those write the same row.
 func (s *Store) commit(b *Batch) wal.Position {
+	size := countSize + b.Len()
+	for _, w := range b.entries {
+		size += entryHeaderSize + len(w.value)
+	}
+	if f := s.flusher; f != nil && int64(size) > f.window/2 {
+		defer f.admitLarge()()
+	}
 	s.admit()
 	if len(b.entries) > 0 {
 		if s.brake != nil {
@@ -36,10 +43,6 @@ func (s *Store) commit(b *Batch) wal.Position {
 		return wal.Position{}
 	}
 	defer s.commits.begin().Done()
-	size := countSize + b.Len()
-	for _, w := range b.entries {
-		size += entryHeaderSize + len(w.value)
-	}
 	at := s.log.Append(size, b.encode)
 	s.apply(b, at)
 	return at

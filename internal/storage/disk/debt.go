@@ -19,6 +19,9 @@ const (
 	flushesMeanwhile = 4
 
 	debtPoll = 20 * time.Millisecond
+
+	// maxLullWait is short, because writes may be waiting too.
+	lullPoll, maxLullWait = 2 * time.Millisecond, 500 * time.Millisecond
 )
 
 // flushesGathered is how many lie on top of each other before they are compacted. A compaction
@@ -34,7 +37,7 @@ type debt struct {
 	reshaped  chan struct{} // a flush or a compaction has ended
 	depth     atomic.Int32
 	ahead     atomic.Bool  // half of the flushes that may come during a compaction have yet to
-	awaited   atomic.Int32 // by so many callers of [Disk.compact]
+	awaited   atomic.Int32 // by so many callers of [Disk.compact] and [debt.awaitLull]
 	flushes   flushSizes
 }
 
@@ -57,6 +60,16 @@ func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// awaitLull hurries the compactions that are under way, and waits a while for their end. One holds about six
+// copies of a large row, and a flush four. A store for which that row is most of a window has no room for both.
+func (d *debt) awaitLull(s *scheduler) {
+	d.awaited.Add(1)
+	defer d.awaited.Add(-1)
+	for polls := maxLullWait / lullPoll; polls > 0 && s.running.Load() > 0; polls-- {
+		time.Sleep(lullPoll)
 	}
 }
 

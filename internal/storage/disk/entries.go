@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -148,7 +149,7 @@ func (x *entryIndex) note(w entryWrite, at wal.Position, b *Batch) {
 	switch {
 	case w.end != 0:
 	case inTree:
-		b.Set(entryKey(w.shard, w.index), w.value)
+		b.rows.Lend(memtable.Write{Op: memtable.Set, Key: entryKey(w.shard, w.index), Value: w.value})
 	default:
 		logged.crc = crc32.Checksum(w.value, castagnoli)
 	}

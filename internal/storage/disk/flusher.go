@@ -30,6 +30,10 @@ type flusher struct {
 	busy   chan struct{}                 // held for a flush or an eviction
 	freed  atomic.Pointer[chan struct{}] // closed at the end of the next
 	ended  chan<- struct{}               // offered a value after each flush
+
+	large    chan struct{} // held for a large write
+	hasLarge atomic.Bool   // there was one since the last flush
+	giveWay  func()        // to the compactions that are under way
 }
 
 // crowded reports whether windows that are only kept for snapshots should go.
@@ -43,10 +47,22 @@ func (f *flusher) pressed() bool {
 
 // admit comes before each write, and waits while the memtable is full. That of a failed disk is never
 // flushed, but nothing is synced there either, and its node is about to stop.
-func (f *flusher) admit() {
+func (f *flusher) admit() { f.await(func(total int64) bool { return total >= 2*f.window }) }
+
+// admitLarge comes before a write that is itself much of a window, or more. Those go one at a time, or all would
+// see the same room. And none joins a crowded memtable, since a drain holds three more copies of the row that it is at.
+func (f *flusher) admitLarge() (done func()) {
+	f.large <- struct{}{}
+	f.await(f.crowded)
+	f.hasLarge.Store(true)
+	return func() { <-f.large }
+}
+
+// await waits while the memtable's size is too much, which must imply that it is crowded.
+func (f *flusher) await(tooMuch func(total int64) bool) {
 	for f.failure.Err() == nil {
 		freed := *f.freed.Load()
-		if f.measure() < 2*f.window {
+		if !tooMuch(f.measure()) {
 			return
 		}
 		select {
@@ -112,6 +128,9 @@ func (f *flusher) alone(work func() error) {
 }
 
 func (f *flusher) flushWindow() error {
+	if f.hasLarge.Swap(false) {
+		f.giveWay()
+	}
 	s := f.store
 	w := s.recent.Freeze(func(b *memtable.Batch) {
 		if reach := s.commits.reached(); reach.Segment != 0 {

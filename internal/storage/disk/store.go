@@ -81,6 +81,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
+		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) },
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher

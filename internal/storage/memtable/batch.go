@@ -30,6 +30,7 @@ type Write struct {
 type Batch struct {
 	data  []byte
 	count uint32
+	lent  []lentWrite
 
 	kinds   [4]uint64 // a bit for each that it writes
 	sliced  uint64    // and for each stripe but the last
@@ -38,6 +39,19 @@ type Batch struct {
 	// Scratch for [Table.Apply].
 	views []uint32
 	ahead lookahead
+}
+
+// A lentWrite comes before what data has from that offset on.
+type lentWrite struct {
+	Write
+	at int
+}
+
+// Lend adds a write without copying it, and leaves it out of [Batch.Bytes]. So it is for a
+// batch that has been logged already. The write must not change until the batch is applied.
+func (b *Batch) Lend(w Write) {
+	b.lent = append(b.lent, lentWrite{w, len(b.Bytes())})
+	b.note(w.Op, w.Key)
 }
 
 // Add copies a write into the batch.
@@ -49,7 +63,7 @@ func (b *Batch) Add(op Op, key, value []byte) {
 	}
 	b.data = data
 	b.note(op, key)
-	binary.LittleEndian.PutUint32(data[countAt:], b.count)
+	binary.LittleEndian.PutUint32(data[countAt:], b.count-uint32(len(b.lent)))
 }
 
 func (b *Batch) note(op Op, key []byte) {
@@ -86,7 +100,14 @@ func (b *Batch) Reset() { *b = Batch{data: b.data[:0], views: b.views, ahead: b.
 // Writes yields them in order.
 func (b *Batch) Writes() iter.Seq[Write] {
 	return func(yield func(Write) bool) {
-		for rest := b.Bytes()[batchHeader:]; len(rest) > 0; {
+		for rest, lent := b.Bytes()[batchHeader:], b.lent; len(rest)+len(lent) > 0; {
+			if len(lent) > 0 && lent[0].at == len(b.data)-len(rest) {
+				if !yield(lent[0].Write) {
+					return
+				}
+				lent = lent[1:]
+				continue
+			}
 			w := Write{Op: Op(rest[0])}
 			if w.Key, rest = cutBytes(rest[1:]); w.Op != Delete {
 				w.Value, rest = cutBytes(rest)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 
@@ -131,7 +132,7 @@ func (w *fileWriter) add(key, value []byte, deleted bool) error {
 	if deleted {
 		form, value = formDeleted, nil
 	} else if len(value) > largeValue {
-		at, _ := w.page(value, true)
+		at := w.largePage(value)
 		form, value = formLarge, appendNumbers(nil, uint64(at.offset), uint64(at.size))
 	}
 	if len(w.block) == 0 {
@@ -194,6 +195,24 @@ func (w *fileWriter) page(data []byte, compress bool) (at extent, shrunk bool) {
 		w.flush()
 	}
 	return at, shrunk
+}
+
+// largePage adds a value's page. A very large one goes out in pieces, unless its beginning promises that it will shrink.
+func (w *fileWriter) largePage(value []byte) extent {
+	if len(value) <= maxSpare || len(s2.Encode(nil, value[:writeSize])) < writeSize-writeSize/8 {
+		at, _ := w.page(value, true)
+		return at
+	}
+	at := extent{w.file.size, len(value) + trailerSize}
+	for piece := range slices.Chunk(value, writeSize) { // a file may change the bytes that it is given
+		w.pending = append(w.pending, piece...)
+		w.flush()
+	}
+	w.pending = append(w.pending, 0)
+	w.pending = binary.LittleEndian.AppendUint32(w.pending, crc32.Update(w.file.checksum(at.offset, value), castagnoli, w.pending))
+	w.file.size = at.end()
+	w.flush()
+	return at
 }
 
 func (w *fileWriter) flush() {

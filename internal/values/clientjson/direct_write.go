@@ -22,7 +22,10 @@ var writers = sync.Pool{New: func() any { return new(writer) }}
 func (s *schema) writeDirectly(v reflect.Value) (data []byte) {
 	w := writers.Get().(*writer)
 	if w.b = w.b[:0]; w.value(s.root, v) {
-		data = bytes.Clone(w.b)
+		data = w.b
+	}
+	if cap(w.b) <= 64<<10 || cap(data)-len(data) > len(data)/8 { // budgets count only the length
+		data = bytes.Clone(data)
 	}
 	if cap(w.b) <= 64<<10 {
 		writers.Put(w)
