@@ -62,9 +62,9 @@ func (m Memory) Store() int64 {
 // Heap is what Go's collector is to keep within, if the store is part of its heap. Garbage
 // fills any limit, and a burst passes it by what is allocated during a collection. So
 // the collector's share, and the code, are kept out of its sight. That share has room for
-// two bursts where the node can afford it. A small one cannot: the largest turns need that memory.
+// two bursts where the node can afford it. A small one has room for one, and the largest turns need the rest.
 func (m Memory) Heap() int64 {
-	garbage := max(m.cache(garbageShare), min(2*burst, int64(m)/6))
+	garbage := max(m.cache(garbageShare), min(2*burst, int64(m)/6), burst-max(KeptMemory-int64(m), 0))
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 
