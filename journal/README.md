@@ -242,7 +242,12 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 
 - [214](214-lanes.md) The batch is the host's unit of work.
 - [215](215-a-queue-for-late-timers.md) A queue for each type's late timers.
+- [218](218-a-turn-encoded-once.md) A turn is encoded once.
+- [219](219-cold-heads-unread.md) Replicas skip the read of a cold head.
+- [220](220-one-entry-a-shard-for-each-batch.md) One entry a shard for each batch.
 - [222](222-a-memtable-that-keeps-each-row-once.md) A memtable that keeps each row once.
+- [223](223-huge-pages.md) Huge pages for the heap.
+- [224](224-pacing-compaction-and-cold-heads.md) Pacing compaction, and cold heads.
 - [226](226-history-and-receipts-in-sorted-runs.md) History and receipts in sorted runs.
 - [227](227-finding-an-id-in-the-runs.md) Finding an id in the runs.
 - [230](230-sends-in-batches-from-gateway-to-host.md) Sends go from the gateway to the host in batches.
@@ -256,6 +261,11 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [240](240-an-erasure-is-a-turn.md) An erasure is a turn.
 - [241](241-a-types-own-retention.md) A type's own retention.
 - [242](242-ids-after-an-actors-end.md) Ids after an actor's end.
+- [243](243-the-new-store-checked.md) The new store, checked by somebody else.
+- [245](245-the-simulator-after-the-new-store.md) The simulator after the new store.
+- [246](246-a-review-of-the-tests-after-the-new-engine.md) A review of the tests after the new engine.
+- [248](248-indexes-and-erasure-from-outside.md) Indexes, erasure and retention, tried from outside.
+- [249](249-fewer-copies-of-the-largest-turns.md) Fewer copies of the largest turns.
 
 ## Bugs
 
@@ -668,6 +678,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`replaced_machine_outwaits_its_successor`](bug-replaced-machine-outwaits-its-successor.md) A machine that was replaced takes the seat if its successor stays away.
 - [`replaced_pods_are_slow_to_meet`](bug-replaced-pods-are-slow-to-meet.md) Replaced pods were slow to meet.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
+- [`replayed_erasure_pays_twice`](bug-replayed-erasure-pays-twice.md) A replayed erasure pays twice.
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
 - [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md) A new cluster never serves if most founders restart during `init`.
 - [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
