@@ -46,3 +46,8 @@ The second row alone mended seed 9,000,079, which had failed in two courses of s
 
 The margin is not wide: a tenth or so of the memory, and a second of the wait. Both have one more cause. With any index declared, [each of the 16,384 slices has a catalog](238-building-an-index.md).
 In a cluster of six shards that is 150 KB a shard, over half of each of those snapshots, and every checksum reads it. One row for a range of slices would end that, but needs a new argument for splits, restores and recoveries.
+
+## A crash in `make sabotage`
+
+One test of test/sim died once, with "concurrent map writes" on a map that is local to a function of Pebble's. That looked like memory that our new code had corrupted. But `make sabotage` ran that test
+in the simulator's own program, on all processors. Its edited Pebble has free lists without locks, and a flush now writes its tables side by side. The test has an ordinary program now. We found this by reading, and did not reproduce the crash.

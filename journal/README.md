@@ -262,6 +262,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [241](241-a-types-own-retention.md) A type's own retention.
 - [242](242-ids-after-an-actors-end.md) Ids after an actor's end.
 - [243](243-the-new-store-checked.md) The new store, checked by somebody else.
+- [244](244-the-request-path-under-faults.md) The rewritten request path, under faults.
 - [245](245-the-simulator-after-the-new-store.md) The simulator after the new store.
 - [246](246-a-review-of-the-tests-after-the-new-engine.md) A review of the tests after the new engine.
 - [248](248-indexes-and-erasure-from-outside.md) Indexes, erasure and retention, tried from outside.

@@ -37,6 +37,10 @@ func (s safeguard) testPackage() string {
 	return cmp.Or(s.pkg, s.file)
 }
 
+// simulator names the program for seeded runs. The tests of test/sim must not share it, since its
+// edited Pebble is safe only on one thread.
+const simulator = "seeded-sim"
+
 func (b bench) program(pkg string) string { return filepath.Join(b.dir, path.Base(pkg)+".test") }
 
 func (b bench) build(chosen []safeguard) error {
@@ -48,8 +52,8 @@ func (b bench) build(chosen []safeguard) error {
 	for _, s := range chosen {
 		tests = append(tests, "./"+s.testPackage())
 	}
-	simulator := []string{"run", "./test/sim/sweep", "-overlay", overlay, "-build", b.program("test/sim")}
-	for _, args := range [][]string{tests, simulator} {
+	sweep := []string{"run", "./test/sim/sweep", "-overlay", overlay, "-build", b.program(simulator)}
+	for _, args := range [][]string{tests, sweep} {
 		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("the sabotaged code does not build: %w\n%s", err, output)
 		}
@@ -161,7 +165,7 @@ func (b bench) simulate(broken string, seed uint64) (violated checker.Verdicts, 
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	_, err = b.run(broken, "test/sim", dir, []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"},
+	_, err = b.run(broken, simulator, dir, []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"},
 		"-test.run=^TestOne$", "-seed", fmt.Sprint(seed), "-out", ".")
 
 	var verdicts checker.Verdicts
