@@ -265,6 +265,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [244](244-the-request-path-under-faults.md) The rewritten request path, under faults.
 - [245](245-the-simulator-after-the-new-store.md) The simulator after the new store.
 - [246](246-a-review-of-the-tests-after-the-new-engine.md) A review of the tests after the new engine.
+- [247](247-the-new-engine-measured.md) The new engine, measured against its goals.
 - [248](248-indexes-and-erasure-from-outside.md) Indexes, erasure and retention, tried from outside.
 - [249](249-fewer-copies-of-the-largest-turns.md) Fewer copies of the largest turns.
 
