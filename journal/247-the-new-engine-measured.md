@@ -2,7 +2,7 @@
 
 ## The problem
 
-Entries 214 to 235 rewrote the engine, and measured its steps apart. This is their sum, against 3d76f26 and the goals of issue 45.
+Entries 214 to 235 rewrote the engine, and measured its steps apart. This is their sum, against 3d76f26 and our goals.
 **An event costs about two fifths less CPU, a lone caller waits no longer, and every goal with a number that we measured is missed.** No run had a wrong answer, and none is left out. All are in `bench/results/new-engine.jsonl`.
 
 ## Method
