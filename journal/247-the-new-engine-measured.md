@@ -3,7 +3,7 @@
 ## The problem
 
 Entries 214 to 235 rewrote the engine, and measured its steps apart. This is their sum, against 3d76f26 and our goals.
-**An event costs about two fifths less CPU, a lone caller waits no longer, and every goal with a number that we measured is missed.** No run had a wrong answer, and none is left out. All are in `bench/results/new-engine.jsonl`.
+**An event costs about a third less CPU, a lone caller waits no longer, and every goal with a number that we measured is missed.** No run had a wrong answer, and none is left out. All but those of the last section are in `bench/results/new-engine.jsonl`.
 
 ## Method
 
@@ -86,3 +86,17 @@ Now, by `SECS=4 bench/compare.sh postgres batching`, on 12 cores with TLS:
 | Zipf | 41, 42 | 5.3, 7.1 | 7.8, 6.0 | 34, 39, 35 |
 
 The old nodes were driven by the new `bench/peers/run.sh`, and their ratios above use the same round's PostgreSQL. The Go client's load is one process here too, which may be what limits the first two rows.
+
+## After the last fixes
+
+`make bench` saturated, in two more sittings, each on a fresh machine. No answer was wrong.
+
+| Sitting | | CPU an event, µs | Thousands a second | p99, ms | p99 at 20,000 a second |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 3d76f26 | 227, 231, 209 | 101, 96, 109 | 70, 74, 61 | 10.2, 11.7, 9.3 |
+| 3 | 95ec48a3 | 149, 147, 146 | 106, 108, 109 | 38, 41, 41 | 9.8, 8.7, 7.9 |
+| 4 | 95ec48a3 | 141, 136, 141 | 116, 117, 113 | 52, 43, 32 | 8.4, 8.6, 8.8 |
+| 4 | The same with huge pages | 135, 131, 133 | 113, 115, 113 | 61, 64, 31 | 7.5, 7.3, 7.7 |
+
+That is more CPU than the first sitting's 123 to 128, and we suspected the loss of huge pages. They explain only 4%. The rest is the machine or the late fixes, which we have not told apart.
+Huge pages again had the worse p99 at saturation, in two pairs of three, but the better one at a fixed rate in all three. So they deserve a trial on the zone's model.
