@@ -20,7 +20,7 @@ import (
 
 func (c *cli) benchCommand() *cobra.Command {
 	config := bench.Config{Workload: bench.Default()}
-	var part, start, out string
+	var part, start, out, ledger string
 	var mix map[string]int
 	var records *recorder
 	cmd := &cobra.Command{
@@ -41,6 +41,14 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 			if err != nil {
 				return usageError{err}
 			}
+			if ledger != "" {
+				file, err := os.Create(ledger)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				config.Ledger = file
+			}
 			result, err := runBench(cmd.Context(), config)
 			if err != nil {
 				return err
@@ -51,6 +59,8 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.IntVar(&config.Rate, "rate", 0, "events a second, over all parts (default: saturate)")
+	flags.IntVar(&config.RiseFrom, "rise-from", 0, "warm up at this rate, and rise evenly from it to --rate")
+	flags.DurationVar(&config.Rise, "rise", 0, "how much of the measured time that rise takes")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "the measured time")
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "load before the measured time")
 	flags.StringVar(&config.Via, "via", config.Via, "client (the Go client), http (a request an event, to each --url in turn), batch (of a hundred, likewise) or balancer (a request an event, to a random --url)")
@@ -77,8 +87,9 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags.StringVar(&start, "start", "", "when all parts start, in Unix seconds or RFC 3339")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait without progress, after the load")
 	flags.StringVar(&out, "out", "", "also write the full result, as JSON, to this file")
+	flags.StringVar(&ledger, "ledger", "", "write all that was acknowledged to this file, for 'bench check'")
 	records = newRecorder(cmd)
-	cmd.AddCommand(c.benchPreloadCommand(), c.benchMergeCommand(), c.benchLocalCommand())
+	cmd.AddCommand(c.benchPreloadCommand(), c.benchMergeCommand(), c.benchCheckCommand(), c.benchLocalCommand())
 	return cmd
 }
 
@@ -115,12 +126,13 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 func (c *cli) benchMergeCommand() *cobra.Command {
 	var out string
 	var healed int64
+	var lost, back int
 	var records *recorder
 	cmd := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Add up the results that the parts of a run wrote with --out",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, files []string) error {
+		RunE: func(cmd *cobra.Command, files []string) error {
 			parts := make([]*bench.Result, len(files))
 			for i, file := range files {
 				data, err := os.ReadFile(file)
@@ -140,9 +152,15 @@ func (c *cli) benchMergeCommand() *cobra.Command {
 				after := result.RecoveryFrom(time.Unix(healed, 0))
 				fmt.Fprintf(c.log, "After the heal: backlog_s=%.0f charged_s=%.0f slow_s=%.0f\n", after.Backlog.Seconds(), after.Charged.Seconds(), after.Slow.Seconds())
 			}
-			return errors.Join(records.record(result.Summary()), c.report(result, out))
+			if cmd.Flags().Changed("lost") {
+				err = c.reportOutage(result, lost, back)
+			}
+			return errors.Join(err, records.record(result.Summary()), c.report(result, out))
 		},
 	}
+	cmd.Flags().IntVar(&lost, "lost", 0, "judge the loss of a zone at this second of the measured time")
+	cmd.Flags().IntVar(&back, "back", 0, "and its return at this one")
+	cmd.MarkFlagsRequiredTogether("lost", "back")
 	cmd.Flags().Int64Var(&healed, "healed", 0, "also say how long the run took to recover from this time, in Unix seconds")
 	cmd.Flags().StringVar(&out, "out", "", "also write the merged result to this file")
 	records = newRecorder(cmd)

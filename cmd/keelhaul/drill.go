@@ -66,7 +66,7 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 	cmd.Flags().StringVar(&site.Data, "data", "", "the folder for the nodes' data and logs (default: --out)")
 	cmd.Flags().StringVar(&site.Program, "program", "", "the parcelwise program (default: the one beside this program)")
 	cmd.Flags().BoolVar(&site.Insecure, "insecure", false, "run the nodes without keys, and so without TLS")
-	cmd.AddCommand(c.drillPlanCommand(&site.Seed), c.drillObserveCommand(&config), c.drillFloodCommand(&config.Dir))
+	cmd.AddCommand(c.drillPlanCommand(&site.Seed), c.drillObserveCommand(&config), c.drillFloodCommand(&config.Dir), c.drillPeakCommand(&config))
 	return cmd
 }
 

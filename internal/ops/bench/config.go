@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -50,6 +51,9 @@ type Workload struct {
 
 	// Rate is new events a second, over all parts. Zero saturates the cluster.
 	Rate int `json:"rate"`
+	// RiseFrom, unless zero, is the rate of the warm-up. It rises evenly to Rate during the first Rise of the measured time.
+	RiseFrom int           `json:"rise_from,omitempty"`
+	Rise     time.Duration `json:"rise_ns,omitempty"`
 	// Window is the most operations that each part has unanswered.
 	Window   int           `json:"window"`
 	Warmup   time.Duration `json:"warmup_ns"`
@@ -138,6 +142,8 @@ type Config struct {
 	// ended, before what is still missing counts as wrong. The default is a minute.
 	Patience time.Duration
 	Progress io.Writer
+	// Ledger, unless nil, gets all that was acknowledged, for [Recheck].
+	Ledger io.Writer
 	// Enough, when it is closed, ends a load at a fixed rate before its time.
 	Enough <-chan struct{}
 	// Answered, unless nil, hears of every event's answer, on any goroutine.
@@ -181,6 +187,8 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("--via must be %s, %s, %s or %s", ViaClient, ViaHTTP, ViaBatch, ViaBalancer)
 	case c.Flood && c.Rate == 0 || c.NoRetry && !c.Flood:
 		return errors.New("--flood needs a --rate, and --no-retry needs --flood")
+	case (c.Rise != 0 || c.RiseFrom != 0) && (c.Flood || c.Rise <= 0 || c.Rise > c.Duration || c.RiseFrom < 1 || c.RiseFrom > c.Rate):
+		return errors.New("a rising rate needs --rise-from between 1 and --rate, a --rise no longer than --duration, and no --flood")
 	case c.Flood && c.EveryFee:
 		return errors.New("--every-fee needs every answer, and --flood gives some up")
 	case c.Via == ViaClient && (c.NoRetry || c.HangUp):
@@ -199,7 +207,7 @@ func (c *Config) Complete() error {
 		return errors.New("--mix needs some kind of event, no negative weight, and duplicates and reads of at most 100")
 	case c.MaxKeyRate > 0 && (c.Rate == 0 || c.MaxKeyRate*c.Keys < c.Rate):
 		return errors.New("--max-key-rate needs a --rate, and enough --keys to carry it")
-	case c.ColdPercent < 0 || c.ColdPercent > 100 || (c.ColdPercent > 0 && c.Stored == 0):
+	case c.ColdPercent < 0 || c.ColdPercent > 100 || (c.ColdPercent > 0 && (c.Stored < c.Parts || c.Stored > math.MaxInt32)):
 		return errors.New("--cold must be from 0 to 100, and needs --stored, the size of a population made by 'bench preload'")
 	}
 	return nil

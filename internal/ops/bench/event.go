@@ -35,6 +35,7 @@ type event struct {
 	client.Message
 	shipment int   // among the part's, or cold
 	number   int32 // which of that shipment's events it is, in sending order
+	stored   int32 // which of the stored shipments, if cold
 	status   uint8 // index into statusCodes, for a carrier event
 	cents    int64
 	manifest digest
@@ -46,11 +47,15 @@ func (r *run) shipmentKey(i int) string { return r.prefix + strconv.Itoa(i) }
 func (r *run) accountKey(i int) string  { return r.prefix + strconv.Itoa(i) }
 func storedKey(i int) string            { return "stored-" + strconv.Itoa(i) }
 
+// ownStored is how many of the stored shipments are this part's. They are dealt to the parts in turn.
+func (r *run) ownStored() int { return (r.Stored - r.Part + r.Parts) / r.Parts }
+
 // nextEvent draws an event of the mix.
 func (r *source) nextEvent() *event {
 	if r.ColdPercent > 0 && r.random.Float64()*100 < r.ColdPercent {
-		e := r.newEvent(cold, storedKey(r.random.IntN(r.Stored)), carrierEvent)
-		e.Ordering = client.AnyOrder
+		stored := r.random.IntN(r.ownStored())*r.Parts + r.Part - 1
+		e := r.newEvent(cold, storedKey(stored), carrierEvent)
+		e.stored, e.Ordering = int32(stored), client.AnyOrder
 		return e
 	}
 	name := setDeadline

@@ -78,6 +78,7 @@ type ledger struct {
 	mu        sync.Mutex
 	shipments []shipment
 	accounts  []accountState
+	cold      []coldReply
 	levies    map[int][]levy // by shipment, if the run times every fee
 	recent    []answered     // a ring
 	total     int            // events that have gone into recent
@@ -130,6 +131,7 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 		if n < least {
 			l.note("stored shipment %s replied %s, as if it had not been preloaded", e.Key, ack.Reply)
 		}
+		l.cold = append(l.cold, coldReply{e.stored, n})
 		return
 	}
 	s := &l.shipments[e.shipment]

@@ -33,7 +33,7 @@ func Preload(ctx context.Context, config Config) error {
 	r.ledger = newLedger(0, true)
 
 	body := []byte(`{"code":"` + statusCodes[0] + `"}`)
-	err = r.fill(ctx, "Stored", "shipments", (r.Stored-r.Part+r.Parts)/r.Parts, func(i int) bool {
+	err = r.fill(ctx, "Stored", "shipments", r.ownStored(), func(i int) bool {
 		key := storedKey(i*r.Parts + r.Part - 1)
 		m := client.Message{Type: shipmentType, Key: key, Name: carrierEvent, ID: "preload", Body: body, Ordering: client.AnyOrder}
 		return r.submit(m, func(ack client.Ack) {

@@ -48,6 +48,8 @@ type run struct {
 
 	ledger *ledger
 	meter  *meter
+	// rechecks is set if the ledger is an earlier run's, which may have ended with events unanswered.
+	rechecks bool
 }
 
 // open connects to the cluster, and makes sure that it runs Parcelwise.
@@ -175,7 +177,14 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if unanswered > 0 {
 		r.ledger.fail("%d operations were still unanswered after %v without progress", unanswered, r.Patience)
 		r.close()
-	} else {
+	}
+	r.ledger.checkColdReplies()
+	if r.Ledger != nil {
+		if err := r.ledger.save(r.Ledger, r.prefix); err != nil {
+			r.ledger.fail("the ledger could not be saved: %v", err)
+		}
+	}
+	if unanswered == 0 {
 		r.say("Checking the totals")
 		result.ActorsChecked = r.checkTotals(ctx)
 		result.FeeToCharge, result.TimerLateness = r.sampleLateness(ctx)

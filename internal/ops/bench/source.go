@@ -51,10 +51,9 @@ func (r *source) produce(ctx context.Context, start time.Time, n, sources int64)
 		}
 		return
 	}
-	gap := float64(time.Second) / (float64(r.Rate) * r.picker.share)
-	events := int64(float64(end.Sub(start))/gap + 0.5)
-	for i := n; i < events; i += sources {
-		due := start.Add(time.Duration(float64(i) * gap))
+	plan := newSchedule(r.Workload, r.picker.share)
+	for i := n; i < plan.events; i += sources {
+		due := start.Add(plan.due(i))
 		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
 			r.sleep(min(wait, 100*time.Millisecond))
 		}
@@ -64,7 +63,7 @@ func (r *source) produce(ctx context.Context, start time.Time, n, sources int64)
 		default:
 		}
 		if !r.window.acquire(ctx, end.Add(catchUp)) {
-			r.meter.unsent((events - i + sources - 1) / sources)
+			r.meter.unsent((plan.events - i + sources - 1) / sources)
 			return
 		}
 		r.meter.departed(due)

@@ -34,7 +34,7 @@ func (r *run) checkTotals(ctx context.Context) int64 {
 	l := r.ledger
 	inParallel(len(l.shipments), func(i int) {
 		s, key := &l.shipments[i], r.shipmentKey(i)
-		if r.Flood && s.sent > s.acked {
+		if (r.Flood || r.rechecks) && s.sent > s.acked {
 			if got, err := readState[shipmentState](ctx, r.cluster, shipmentType, key); err != nil {
 				l.fail("shipment %s could not be checked: %v", key, err)
 			} else {
