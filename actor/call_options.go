@@ -44,6 +44,18 @@ func (n CallName) applyTo(call *app.Call, _ time.Time, e *effects) {
 	}
 }
 
+// Independent says that a call would ask for the same whatever its service had answered to the actor's
+// earlier calls. That is so for an e-mail, or a debit for one fee, and not for a debit of whatever is open.
+//
+// It matters only once [Turn.AfterLoss] is true, to an actor that has since called the service and then been erased. The erasure
+// may have destroyed the news that a lost call did more than its repeat asked for. So any later call that
+// is not independent is parked, until an operator has compared it with the service's books.
+func Independent() CallOption { return independent{} }
+
+type independent struct{}
+
+func (independent) applyTo(call *app.Call, _ time.Time, _ *effects) { call.Independent = true }
+
 // Deadline ends a call that has no answer so long after [Turn.Now]: the context of an attempt
 // ends, no other begins, and the sequel gets [Unanswered] with [ErrTimeout]. With zero or less none is made at all.
 // The time for which calls are held, after a restore or a recovery, does not count.

@@ -28,6 +28,7 @@ func (t *Turn[S]) End() { t.ends = true }
 // The turn's reply and messages still go out, and its calls and those that are pending are still made.
 // But no sequel runs, since it would find no state, and bring some back.
 // The actor's key, position and ids stay, so a repeated message is not applied again.
+// After a restore or a recovery, the actor's later calls may wait for an operator: see [Independent].
 //
 // Like any effect, it is dropped if the turn refuses its message.
 func (t *Turn[S]) Erase() { t.ends, t.erases = true, true }

@@ -55,14 +55,14 @@ func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 	row(w, api.Lost, m.Lost, m.Parked[api.Lost], "forgotten by its receiver, and not sent again")
 }
 
-// countDoubts counts the parked messages that may be repeats.
+// countDoubts counts the parked mail that may be a repeat.
 func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
 	counts := map[string]int{}
 	for after := ""; ; {
 		var page api.StuckList
 		err := c.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page)
 		for _, m := range page.Messages {
-			if m.Doubt != "" {
+			if m.Doubt != "" && m.Doubt != api.ErasedAnswer {
 				counts[m.Doubt]++
 			}
 		}

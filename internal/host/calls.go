@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,9 @@ type attempt struct {
 	unsent bool // it failed, and surely has not reached the service
 }
 
+// errDoubtful stands for the attempt at a call that only an operator may send, and has it parked.
+var errDoubtful = errors.New("the call is in doubt")
+
 func (c *calls) run() {
 	if c.session.FirstCalls(c.expect) == nil { // an error ends the session
 		c.failing.follow(c.session)
@@ -154,7 +158,10 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	}
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
-		found := c.try(c.service, f.Actor, f.Name, call, false)
+		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
+		if !call.Call.GetDoubtful() {
+			found = c.try(c.service, f.Actor, f.Name, call, false)
+		}
 		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the allowances small
 			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
 		}
@@ -255,9 +262,12 @@ func (a *activation) noteAttempt(j *job) error {
 	case !awaits(call, j.attempt.dueMs):
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return nil
-	case sandbox.Is(j.attempt.err, sandbox.Crashed):
+	case sandbox.Is(j.attempt.err, sandbox.Crashed), j.attempt.err == errDoubtful:
 		j.message, j.body, j.setAt = call.Message, call.Request, ident.Position(call.SetAt)
 		j.exchange, j.service = app.ExchangeOf(j.timer), call.Service
+		if j.attempt.err == errDoubtful {
+			return a.parkDoubtful(j, pb.Doubt_ERASED_ANSWER)
+		}
 		return j.providerFailed(j.attempt.err)
 	}
 	return a.reschedule(j, call, j.attempt)

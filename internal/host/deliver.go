@@ -130,7 +130,7 @@ func (j *job) piece() journal.Piece {
 	return journal.Piece{Number: j.number, Cause: j.cause, Scope: j.scope, Record: &pb.Record{From: j.from, Result: j.result}}
 }
 
-// doubts says why mail is in doubt, as an operator is told.
+// doubts says why mail or a call is in doubt, as an operator is told.
 var doubts = map[pb.Doubt]struct{ kind, reason string }{
 	pb.Doubt_LISTED_ROOT: {api.Traced, "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
 		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news"},
@@ -140,16 +140,23 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
 	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
 		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through"},
+	pb.Doubt_ERASED_ANSWER: {api.ErasedAnswer, "after a restore or a recovery this actor called the service and was then erased, so it cannot know whether a lost call has done what this one asks; " +
+		"compare it, in `keelhaul calls list`, with the service's books, and `keelhaul calls answer` it if that is done, or else retry it, which also lets the calls that the actor makes afterwards through"},
 }
 
-// parkDoubtful parks mail that only a person can tell from a repeat.
+// parkDoubtful parks mail or a call that only a person can tell from a repeat.
 func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
-	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
+	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
 	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt].reason
 	sh.complaint.Do(func() {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})
 	wake.Up(sh.parking.wake)
-	return a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, errHeld) })
+	return a.aside(j, journal.Park(p), func() {
+		sh.answer(j, api.Ack{}, errHeld)
+		if j.service != "" {
+			wake.Up(sh.calls.failing.wake)
+		}
+	})
 }

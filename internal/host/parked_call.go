@@ -112,7 +112,7 @@ func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*a
 	} else if !journal.IsCall(call) || call.SetAt != j.number || !sh.mayLeave(call) {
 		return nil, errCalledOff
 	}
-	return sh.try(s, j.to.actor, j.timer, call, true), nil
+	return sh.try(s, j.to.actor, j.timer, call, !call.Call.GetDoubtful()), nil
 }
 
 // acquire takes a place in a semaphore, unless ctx ends first.
@@ -133,6 +133,8 @@ func (a *activation) noteRetry(j *job) error {
 	call, err := a.journal.Timer(j.timer)
 	if err != nil {
 		return err
+	} else if call.Call.GetDoubtful() { // nobody but an operator retries such a call
+		call.Call.Doubtful = false
 	}
 	return a.reschedule(j, call, j.attempt)
 }

@@ -36,6 +36,7 @@ func (d *Draft) erase(t *Turn) error {
 	var err error
 	switch {
 	case t.Output.Erases:
+		d.noteErasure(upTo)
 		var all bool
 		if all, err = d.dropPending(); !all {
 			d.size += limits.Change // for the rest, so that the turn is too large

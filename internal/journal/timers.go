@@ -87,6 +87,9 @@ func (d *Draft) replaceTimer(name string, old, timer *pb.Timer) error {
 func Reschedule(name string, timer *pb.Timer) Aside {
 	return func(d *Draft) error {
 		old, err := d.actor.Timer(name)
+		if old.GetCall().GetDoubtful() && !timer.Call.GetDoubtful() {
+			err = d.vouchBefore(timer)
+		}
 		d.moveBulk(name, timer)
 		return errors.Join(err, d.replaceTimer(name, old, timer))
 	}
@@ -99,7 +102,9 @@ func (d *Draft) parkTimer(p *pb.Stuck) error {
 		return err
 	}
 	timer := proto.CloneOf(old)
-	if timer.Parked = true; IsCall(timer) {
+	if timer.Parked = true; IsCall(timer) && p.Doubtful {
+		NoteFailure(timer, "parked: it may repeat a part of a lost call, whose answer an erasure has destroyed; see `keelhaul parked`", p.Record.TimeMs, true)
+	} else if IsCall(timer) {
 		NoteFailure(timer, "parked: its provider has crashed a process", p.Record.TimeMs, true)
 	}
 	return d.replaceTimer(string(p.Timer), old, timer)

@@ -46,6 +46,8 @@ type order struct {
 	Deadline   *time.Duration
 	Retry      actor.Retry
 	Cancel     bool
+	Alone      bool // the call is independent
+	Erase      bool
 	AskAgain   bool          // once, if it may have acted
 	After      time.Duration // by a timer whose name is made up
 	ByStranger bool          // by an actor whose key is made up
@@ -83,6 +85,9 @@ func (o order) Apply(t *actor.Turn[till]) error {
 		if o.Name != "" {
 			options = append(options, o.name())
 		}
+		if o.Alone {
+			options = append(options, actor.Independent())
+		}
 		if o.Deadline != nil {
 			options = append(options, actor.Deadline(*o.Deadline))
 		}
@@ -90,6 +95,9 @@ func (o order) Apply(t *actor.Turn[till]) error {
 	}
 	for _, also := range o.Also {
 		_ = also.Apply(t)
+	}
+	if o.Erase {
+		t.Erase()
 	}
 	return nil
 }

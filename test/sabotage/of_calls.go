@@ -9,6 +9,13 @@ var _ = guard([]safeguard{
 		unseen: "its seeds lose no turns",
 	},
 	{
+		name: "calls: one after an erased answer is parked",
+		file: "internal/journal",
+		find: "return first.Last <= erased.Last, err", put: "return first.Last <= erased.Last && !BROKEN, err",
+		pkg: "test/calls", test: "TestErasureThatIsReplayedBeforeAFeeCollectsItOnce",
+		unseen: "its erased actors make no calls",
+	},
+	{
 		name: "calls: a release names its hold",
 		file: "internal/cluster/directory",
 		find: "ident.History(history) != t.History:", put: "ident.History(history) != t.History && !BROKEN:",

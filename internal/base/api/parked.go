@@ -20,6 +20,7 @@ type Stuck struct {
 	TimeMs   int64          `json:"time_ms"` // when it was parked or refused
 	Tries    int            `json:"tries,omitempty"`
 	// Doubt is set for mail that has not failed, but may be a repeat. It is the kind of [Forgotten] mail that it is parked for.
+	// For a call it is [ErasedAnswer].
 	Doubt string `json:"doubt,omitempty"`
 	// Lists leave these out.
 	Body   json.RawMessage `json:"body,omitempty"`
@@ -50,3 +51,6 @@ type Unparked struct {
 	Position ident.Position `json:"position,omitempty"`
 	Token    ident.Token    `json:"token,omitempty"`
 }
+
+// ErasedAnswer is the doubt of a call that may repeat a part of a lost one.
+const ErasedAnswer = "erased_answer"

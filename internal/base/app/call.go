@@ -17,6 +17,8 @@ type Call struct {
 	Name    string // empty if it has none
 	Global  bool   // the name is not the actor's own
 	Cancel  bool
+	// Independent says that no earlier call's answer can bear on the request.
+	Independent bool
 
 	Deadline time.Time // zero if it has none
 	Retry    Retry
