@@ -124,11 +124,12 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 type Doubt int32
 
 const (
-	Doubt_NO_DOUBT    Doubt = 0
-	Doubt_LISTED_ROOT Doubt = 1 // forgotten mail has its root
-	Doubt_UNTRACED    Doubt = 2 // there is forgotten mail whose root is not known
-	Doubt_BEHIND_GAP  Doubt = 3 // its receiver has forgotten mail before it
-	Doubt_LISTED_SUM  Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
+	Doubt_NO_DOUBT      Doubt = 0
+	Doubt_LISTED_ROOT   Doubt = 1 // forgotten mail has its root
+	Doubt_UNTRACED      Doubt = 2 // there is forgotten mail whose root is not known
+	Doubt_BEHIND_GAP    Doubt = 3 // its receiver has forgotten mail before it
+	Doubt_LISTED_SUM    Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
+	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
 )
 
 // Enum value maps for Doubt.
@@ -139,13 +140,15 @@ var (
 		2: "UNTRACED",
 		3: "BEHIND_GAP",
 		4: "LISTED_SUM",
+		5: "ERASED_ANSWER",
 	}
 	Doubt_value = map[string]int32{
-		"NO_DOUBT":    0,
-		"LISTED_ROOT": 1,
-		"UNTRACED":    2,
-		"BEHIND_GAP":  3,
-		"LISTED_SUM":  4,
+		"NO_DOUBT":      0,
+		"LISTED_ROOT":   1,
+		"UNTRACED":      2,
+		"BEHIND_GAP":    3,
+		"LISTED_SUM":    4,
+		"ERASED_ANSWER": 5,
 	}
 )
 
@@ -3035,6 +3038,7 @@ type Call struct {
 	Global   bool                   `protobuf:"varint,2,opt,name=global,proto3" json:"global,omitempty"`
 	MadeMs   int64                  `protobuf:"varint,3,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
 	MadeHeld bool                   `protobuf:"varint,4,opt,name=made_held,json=madeHeld,proto3" json:"made_held,omitempty"` // while calls were held, so perhaps by a turn that was taken before and lost
+	Doubtful bool                   `protobuf:"varint,205,opt,name=doubtful,proto3" json:"doubtful,omitempty"`               // only an operator may send it: see erased_answers.go
 	// The token of the host that knows that no attempt has reached the service, or 0.
 	UnsentUnder uint64 `protobuf:"varint,5,opt,name=unsent_under,json=unsentUnder,proto3" json:"unsent_under,omitempty"`
 	DeadlineMs  int64  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"` // 0 if it has none
@@ -3105,6 +3109,13 @@ func (x *Call) GetMadeMs() int64 {
 func (x *Call) GetMadeHeld() bool {
 	if x != nil {
 		return x.MadeHeld
+	}
+	return false
+}
+
+func (x *Call) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
 	}
 	return false
 }
@@ -4241,12 +4252,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12*\n" +
 	"\x04call\x18Z \x01(\v2\x16.keelhaul.journal.CallR\x04call\x12\x1d\n" +
 	"\n" +
-	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xb3\x03\n" +
+	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xd0\x03\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x17\n" +
 	"\amade_ms\x18\x03 \x01(\x03R\x06madeMs\x12\x1b\n" +
-	"\tmade_held\x18\x04 \x01(\bR\bmadeHeld\x12!\n" +
+	"\tmade_held\x18\x04 \x01(\bR\bmadeHeld\x12\x1b\n" +
+	"\bdoubtful\x18\xcd\x01 \x01(\bR\bdoubtful\x12!\n" +
 	"\funsent_under\x18\x05 \x01(\x04R\vunsentUnder\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12\x1d\n" +
@@ -4351,7 +4363,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*T\n" +
+	"\aSKIPPED\x10\x02*g\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -4359,7 +4371,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"BEHIND_GAP\x10\x03\x12\x0e\n" +
 	"\n" +
-	"LISTED_SUM\x10\x04B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"LISTED_SUM\x10\x04\x12\x11\n" +
+	"\rERASED_ANSWER\x10\x05B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once
