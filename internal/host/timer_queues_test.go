@@ -110,6 +110,33 @@ func TestFailingTimersDelayNoOthers(t *testing.T) {
 	})
 }
 
+// So many are far more than a shard counts towards parking, and take minutes to try once.
+func TestAMultitudeOfFailingTimersDelaysNoOtherType(t *testing.T) {
+	inTimerWorld(t, func(t *testing.T, w timerWorld) {
+		const failing = 200_000
+		w.midnight = w.midnight.Add(4 * time.Minute)
+		var winding sync.WaitGroup
+		for first := range 100 {
+			w := timerWorld{w.world, w.midnight, map[string]int{}}
+			winding.Go(func() {
+				for i := first; i < failing; i += 100 {
+					w.wind("crowd", fmt.Sprint("failing ", i), time.Duration(i)*10*time.Second/failing)
+				}
+			})
+		}
+		winding.Wait()
+		for i := range 120 {
+			w.wind("loner", fmt.Sprint(i), time.Duration(i)*time.Second/2)
+		}
+		time.Sleep(time.Until(w.midnight.Add(61 * time.Second)))
+		for key := range w.set {
+			if all := ringsOf(key); len(all) != 1 || all[0].at.Sub(all[0].due) > time.Second {
+				t.Errorf("%q fired %v", key, all)
+			}
+		}
+	})
+}
+
 func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
 	inTimerWorld(t, func(t *testing.T, w timerWorld) {
 		for i := range 6000 {

@@ -8,7 +8,8 @@ import (
 )
 
 // EntrySum is a hash of one entry of a replica's log, by which two replicas can find out that they are of
-// two histories. It is zero if the log does not have the entry, or that is large or cannot be read just now.
+// two histories. It is the log's sum there, which outlasts the truncation of that entry, so two replicas that are level can always
+// be compared. Before its first sum a log must still have the entry. The result is zero if it has not, or that is large or cannot be read just now.
 func (s *Store) EntrySum(shard ident.Shard, epoch uint32, index uint64) uint64 {
 	g := s.group(shard)
 	if g == nil || g.epoch != epoch {
@@ -17,6 +18,11 @@ func (s *Store) EntrySum(shard ident.Shard, epoch uint32, index uint64) uint64 {
 	var e *raftpb.Entry
 	g.mu.Lock()
 	log := g.entries
+	if sum := log.sum(index); sum != 0 {
+		term, _ := log.Term(index) // it has a sum
+		g.mu.Unlock()
+		return max(uint64(sum)^term, 1)
+	}
 	if index > log.truncated() && index <= log.last {
 		if _, bytes := log.piece(index); bytes <= pieceBytes {
 			e = log.entry(index)

@@ -1,12 +1,16 @@
 package memcluster_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +22,11 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
@@ -247,20 +255,55 @@ func (s *recoveryStory) recover(survivors []*memcluster.Node) {
 	s.t.Fatalf("the recovery does not end: %v", err)
 }
 
-// recoverAsAsked passes --overwrite only for the nodes that a refusal names. No survivor was removed, so none may need --members-gone.
+var demandToOverwrite = regexp.MustCompile(`shard (\d+) would restart from (\w+),.* pass --overwrite (\w+)`)
+
+// recoverAsAsked passes --overwrite only for a node that a refusal names, and fails unless the two disks show that nothing else would do.
+// No survivor was removed, so none may need --members-gone.
 func (s *recoveryStory) recoverAsAsked(n *memcluster.Node) (api.Recovery, error) {
 	var request api.Recover
 	for {
 		plan, err := confirmRecovery(s.Cluster, n, request)
-		named := slices.IndexFunc(s.Nodes, func(other *memcluster.Node) bool {
-			return strings.Contains(fmt.Sprint(err), "pass --overwrite "+other.Config.Name) && !slices.Contains(request.Overwrite, other.Config.Name)
-		})
-		if named < 0 {
+		demand := demandToOverwrite.FindStringSubmatch(fmt.Sprint(err))
+		if demand == nil || slices.Contains(request.Overwrite, demand[3]) {
 			return plan, err
 		}
 		s.t.Log(err)
-		request.Overwrite = append(request.Overwrite, s.Nodes[named].Config.Name)
+		shard, _ := strconv.Atoi(demand[1]) // it is digits
+		keeper, other := s.savedLog(demand[2], ident.Shard(shard)), s.savedLog(demand[3], ident.Shard(shard))
+		// One that lacks the shard has missed a split.
+		if keeper != nil && other != nil && other.first <= keeper.LastIndex &&
+			(keeper.first <= other.Commit || keeper.first <= other.LastIndex && keeper.LastTerm == other.LastTerm) {
+			s.t.Errorf("the logs %+v and %+v have an entry in common, and yet: %v", keeper, other, err)
+		}
+		request.Overwrite = append(request.Overwrite, demand[3])
 	}
+}
+
+type savedLog struct {
+	replication.Status
+	first uint64 // the earliest entry of which it has the sum
+}
+
+// savedLog reads a replica from a copy of its node's disk. It is nil if there is none.
+func (s *recoveryStory) savedLog(name string, shard ident.Shard) *savedLog {
+	n := s.Nodes[slices.IndexFunc(s.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == name })]
+	e := env.System(slog.New(slog.DiscardHandler))
+	e.FS, e.Map = n.CopyDisk(), nil
+	d, err := disk.Open(e, memcluster.Data, name)
+	s.Must(err)
+	defer d.Close()
+	replicas, err := replication.ListReplicas(d.DB)
+	s.Must(err)
+	i := slices.IndexFunc(replicas, func(r replication.Status) bool { return r.Shard == shard })
+	if i < 0 {
+		return nil
+	}
+	row, closer, err := d.DB.Get(append(binary.BigEndian.AppendUint32([]byte{disk.KindReplica}, uint32(shard)), 't'))
+	s.Must(err)
+	defer closer.Close()
+	var truncated replicationpb.Mark
+	s.Must(truncated.UnmarshalVT(row))
+	return &savedLog{replicas[i], truncated.Index}
 }
 
 // vouchForWaiting ends the wait of a node that has rebooted and cannot ask the lost ones what it promised them.

@@ -41,3 +41,14 @@ func TestEverySafeguardsTestIsWhereItSays(t *testing.T) {
 		}
 	}
 }
+
+// The name is the switch. Two safeguards of one name would be broken together, and either's test would pass for both.
+func TestEverySafeguardHasASwitchOfItsOwn(t *testing.T) {
+	seen := map[string]bool{intact: true}
+	for _, s := range safeguards {
+		if seen[s.name] || !strings.Contains(s.put, "BROKEN") {
+			t.Errorf("%q has none", s.name)
+		}
+		seen[s.name] = true
+	}
+}

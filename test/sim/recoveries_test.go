@@ -57,7 +57,7 @@ func TestRecklessRecoveries(t *testing.T) {
 }
 
 // recoverOn confirms the plan that a node makes, if it has any. It vouches for waiting disks first, since none of these is a copy.
-// It passes a flag only once a refusal asks for it, and no node may ask for --members-gone unless a plan has removed it.
+// No node may ask for --overwrite, nor for --members-gone unless a plan has removed it. That is passed only once a refusal asks for it.
 func (s *simulation) recoverOn(m *machine, removed bool) (plan api.Recovery, _ error) {
 	if err := s.vouchAll(m); err != nil {
 		return plan, err
@@ -66,10 +66,10 @@ func (s *simulation) recoverOn(m *machine, removed bool) (plan api.Recovery, _ e
 	for plan.Confirm == "" {
 		err := s.request(http.MethodPost, m.url()+"/v1/cluster/recover", 10*time.Second, request, &plan)
 		asksFor := func(flag string) bool { return err != nil && strings.Contains(err.Error(), "pass "+flag) }
-		behind := slices.IndexFunc(s.machines, func(other *machine) bool { return asksFor("--overwrite " + other.name) })
 		switch {
-		case behind >= 0 && !slices.Contains(request.Overwrite, s.machines[behind].name):
-			request.Overwrite = append(request.Overwrite, s.machines[behind].name)
+		case asksFor("--overwrite"):
+			s.fail(fmt.Errorf("no disk is a copy, and yet: %w", err))
+			return plan, err
 		case asksFor("--members-gone") && !request.MembersGone:
 			if request.MembersGone = true; !removed {
 				s.fail(fmt.Errorf("no plan has removed %s, and yet: %w", m.name, err))

@@ -18,7 +18,13 @@ const comparedEntries = 16
 type overwrite struct {
 	shard         ident.Shard
 	keeper, other ident.Node
-	pairs         [][2]int // where the same entry is among those asked of each
+	pairs         []entryPair
+}
+
+// An entryPair says where the same entry is among those asked of each node.
+type entryPair struct {
+	keeper, other int
+	committed     bool // as far as the other knows. If not, the two may differ there and both be sound.
 }
 
 // compareLogs refuses a plan unless each keeper is seen to have the entries that the running replicas which it
@@ -37,8 +43,8 @@ func (d *Directory) compareLogs(ctx context.Context, t *placement.Table, salvage
 	for _, o := range overwrites {
 		keeper, other, compared := nameOf(t, o.keeper), nameOf(t, o.other), false
 		for _, p := range o.pairs {
-			a, b := sums[o.keeper][p[0]], sums[o.other][p[1]]
-			if a == 0 || b == 0 {
+			a, b := sums[o.keeper][p.keeper], sums[o.other][p.other]
+			if a == 0 || b == 0 || a != b && !p.committed {
 				continue
 			}
 			if compared = true; a != b {
@@ -73,8 +79,15 @@ func entriesToCompare(salvage placement.Salvage, survivors map[ident.Node][]plac
 				}
 				o := overwrite{shard: r.Shard, keeper: r.Keeper, other: n}
 				if h.Shard == r.From.Shard { // else one of the two has missed a split
+					compare := func(index uint64) {
+						o.pairs = append(o.pairs, entryPair{ask(r.Keeper, h, index), ask(n, h, index), index <= h.Commit})
+					}
 					for back := range min(h.Commit, comparedEntries) {
-						o.pairs = append(o.pairs, [2]int{ask(r.Keeper, h, h.Commit-back), ask(n, h, h.Commit-back)})
+						compare(h.Commit - back)
+					}
+					// A keeper that began with a snapshot may have no earlier entry in common with it.
+					if last := min(h.LastIndex, r.From.Commit); last > h.Commit {
+						compare(last)
 					}
 				}
 				overwrites = append(overwrites, o)
