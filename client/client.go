@@ -32,6 +32,13 @@ type Config struct {
 	Token string
 	TLS   *tls.Config
 
+	// Cluster is the id of the cluster to keep to. If it is empty, that is the first one that answers.
+	Cluster string
+
+	// WaitOut has codes that would end a send, and are to be retried instead. The message then keeps
+	// its place in its actor's order, as through a change of tokens with [CodeUnauthenticated].
+	WaitOut []Code
+
 	// Types are the actor types that [Send], [Ask], [Read] and [Encode] may name.
 	Types []actor.Definition
 
@@ -65,6 +72,7 @@ type Client struct {
 	names     app.Names
 	requester requester
 	jitter    jitter
+	waitOut   []Code
 	lateReads chan struct{} // a slot for each that is under way
 
 	outlines atomic.Pointer[members.Program] // as a node last gave them, if any was asked
@@ -105,6 +113,7 @@ func New(config Config) (*Client, error) {
 		routing:   newRouting(),
 		nodes:     map[string]*node{},
 	}
+	c.requester.identity.cluster, c.waitOut = config.Cluster, config.WaitOut
 	c.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.requester.credentials.Store(&credentials)

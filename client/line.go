@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -262,7 +263,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		k.uncertain, o.uncertain = false, false
 		k.endDoubt()
 	}
-	again := problem != nil && problem.Code == api.CodeInvalid && k.rewrap()
+	again := problem != nil && (slices.Contains(c.waitOut, problem.Code) || problem.Code == api.CodeInvalid && k.rewrap())
 	switch {
 	case o.err == nil, problem != nil && problem.Code.Spent():
 		// The journal has spoken for this id, and so for every earlier attempt too.
