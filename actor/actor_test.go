@@ -184,7 +184,10 @@ func (c *Counter) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-func init() { actor.ByMethods[Counter]("varint") }
+func init() {
+	actor.ByMethods[Counter]("varint")
+	actor.UnchangedMarshalers[Counter]()
+}
 
 type Tick struct{}
 

@@ -19,7 +19,10 @@ type (
 	dutyV2 struct{ Fee dutySum }
 )
 
-func init() { actor.ByFields[dutySum]() }
+func init() {
+	actor.ByFields[dutySum]()
+	actor.UnchangedMarshalers[dutySum]()
+}
 
 func (s dutySum) MarshalJSON() ([]byte, error) {
 	type plain dutySum

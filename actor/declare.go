@@ -28,8 +28,16 @@ func ByMethods[T any](form string, earlier ...string) {
 	values.ByMethods(reflect.TypeFor[T](), form, earlier...)
 }
 
+// UnchangedMarshalers declares that the marshalers of T, and the types that they store, have not changed since the oldest value
+// that is left from before cluster version 11 was saved. That is also so of a type that never wrote one. The runtime cannot check it.
+//
+// Each type that needs [ByFields] or [ByMethods] needs this too, or [ReadsOldValues], to read such values. Without either, a node
+// does not convert an earlier release's folder, and restored values wait. Call it from an init function.
+// One call holds for the types within T, and for all instances of a generic type.
+func UnchangedMarshalers[T any]() { values.DeclareUnchanged(reflect.TypeFor[T]()) }
+
 // ReadsOldValues declares that T rightly reads its values from before cluster version 11, although a type with marshalers, which is T or lies within it,
-// has had other Go fields. Without this, or a [Migrate] or [Convert] from the type as it was, those values wait, and their error names T.
+// has had other Go fields or other methods. Without this, or a [Migrate] or [Convert] from the type as it was, those values wait, and their error names T.
 //
 // Declare it only if the marshalers still give each stored part its old meaning, as when a field has been added under a new JSON name.
 // The runtime cannot check that. Call it from an init function, with the type of the whole state, message or item.

@@ -103,7 +103,10 @@ func (f *Flags) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-func init() { actor.ByMethods[Flags]("bits") }
+func init() {
+	actor.ByMethods[Flags]("bits")
+	actor.UnchangedMarshalers[Flags]()
+}
 
 type Raise struct{}
 

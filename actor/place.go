@@ -15,10 +15,11 @@ import (
 
 // place moves the values of one message, collection, reply or service to and from their stored form.
 type place struct {
-	typ     reflect.Type
-	earlier []values.Conversion // to typ. The codec's form i is read by earlier[i-1].
-	codec   *values.Codec
-	swell   int
+	typ        reflect.Type
+	earlier    []values.Conversion // to typ. The codec's form i is read by earlier[i-1].
+	codec      *values.Codec
+	swell      int
+	marshalers []values.Marshalers // of each form
 	// For errors, what names a value, and where names the function that takes its conversions.
 	what, where string
 	ofService   bool // it is that of a request
@@ -31,6 +32,7 @@ func newPlace(t reflect.Type, given conversions, what, where string) (*place, er
 		if err := clientjson.Check(form); err != nil {
 			return p, err
 		}
+		p.marshalers = append(p.marshalers, values.MarshalersOf(form, false))
 	}
 	var err error
 	if p.codec, err = values.For(t, p.forms()[1:]...); err == nil {
@@ -68,7 +70,7 @@ func (p *place) forms() []reflect.Type {
 
 // listed describes the place to the gate on deploys.
 func (p *place) listed(name string) app.Place {
-	return app.Place{Name: name, Schema: p.codec.Schema(), Written: true, Judge: p.judge, Fits: p.codec.Fits}
+	return app.Place{Name: name, Schema: p.codec.Schema(), Written: true, Judge: p.judge, Fits: p.codec.Fits, NoOldValues: p.stated()}
 }
 
 // encodeMessage takes a value or a pointer. It keeps the JSON too, which the history shows, and from which calls' keys are made.
@@ -142,7 +144,7 @@ func (p *place) read(data []byte, into any) (fits bool, err error) {
 	if app.IsOld(data) {
 		if fits, err = p.old().Read(data, into); err != nil {
 			return fits, err
-		} else if err := p.old().Check(data, into); err != nil {
+		} else if err := p.checkOld(data, into); err != nil {
 			return false, err
 		}
 		p.codec.Loaded(into)
@@ -187,7 +189,7 @@ func (p *place) judge(data []byte) (err error) {
 	var forms []int
 	if app.IsOld(data) {
 		if err = p.old().Judge(data); err == nil {
-			err = p.old().Check(data, nil)
+			err = p.checkOld(data, nil)
 		}
 	} else if p.codec.ReadsAll(app.SchemaOf(data)) {
 		return nil
@@ -209,6 +211,23 @@ func (p *place) old() frozen.Forms {
 	return frozen.Forms{Type: p.typ, Earlier: p.earlier, Unchecked: p.ofService}
 }
 
+func (p *place) stated() error {
+	for _, m := range p.marshalers {
+		if err := m.Stated(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOld says whether the reading of an old value may be used.
+func (p *place) checkOld(data []byte, read any) error {
+	if err := p.old().Check(data, read); err != nil {
+		return err
+	}
+	return p.stated()
+}
+
 // rewrite gives an old value the present form. It stays a value of the type that has read it, so that a mistake in a conversion can still be mended.
 func (p *place) rewrite(data []byte, keepJSON bool) ([]byte, error) {
 	if !app.IsOld(data) {
@@ -216,7 +235,7 @@ func (p *place) rewrite(data []byte, keepJSON bool) ([]byte, error) {
 	}
 	form, value, err := p.old().AsWritten(data)
 	if err == nil {
-		err = p.old().Check(data, value)
+		err = p.checkOld(data, value)
 	}
 	if err != nil {
 		return nil, p.errMisfit(err)
@@ -237,6 +256,9 @@ func (p *place) rewrite(data []byte, keepJSON bool) ([]byte, error) {
 func (p *place) rewriteMessage(data []byte) ([]byte, error) { return p.rewrite(data, true) }
 
 func (p *place) errMisfit(err error) error {
+	if _, unstated := err.(values.Unstated); unstated {
+		return fmt.Errorf("cannot read %s as %v: %w", p.what, p.typ, perhapsNewer(err))
+	}
 	return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",
 		p.what, p.typ, p.where, p.typ.Name(), orDrop, perhapsNewer(err))
 }
@@ -251,6 +273,8 @@ func perhapsNewer(err error) error {
 		return fmt.Errorf("%v; if a later release added it, %w, or to roll back declare it here too", unknown, app.ErrNewer)
 	} else if changed, ok := errors.AsType[*frozen.Changed](err); ok {
 		return fmt.Errorf("%v; once you have made either change, %w", changed, app.ErrNewer)
+	} else if unstated, ok := errors.AsType[values.Unstated](err); ok {
+		return fmt.Errorf("%v; once you have done so, %w", unstated, app.ErrNewer)
 	}
 	return err
 }

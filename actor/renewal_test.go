@@ -13,7 +13,10 @@ type (
 	windTape struct{}
 )
 
-func init() { actor.ByMethods[tape]("bytes") }
+func init() {
+	actor.ByMethods[tape]("bytes")
+	actor.UnchangedMarshalers[tape]()
+}
 
 // tapeSteps has an "r" for each time that a tape is read, an "h" for its handler, and a "|" where the turn's time starts again.
 var tapeSteps []byte

@@ -41,10 +41,11 @@ type stateCodec[S any] struct {
 
 // version is one of the types that a state has had.
 type version[S any] struct {
-	typ     reflect.Type
-	codec   *values.Codec
-	swell   int
-	upgrade func(old any) (S, error) // takes a pointer; nil for the present one
+	typ        reflect.Type
+	codec      *values.Codec
+	swell      int
+	marshalers values.Marshalers
+	upgrade    func(old any) (S, error) // takes a pointer; nil for the present one
 }
 
 func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S], error) {
@@ -52,7 +53,7 @@ func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S]
 	if err = cmp.Or(clientjson.CheckState(t), err); err != nil {
 		return version[S]{}, err
 	}
-	return version[S]{t, codec, codec.Swell(), upgrade}, nil
+	return version[S]{t, codec, codec.Swell(), values.MarshalersOf(t, true), upgrade}, nil
 }
 
 func (v version[S]) decode(data []byte, into any) error {
@@ -61,6 +62,8 @@ func (v version[S]) decode(data []byte, into any) error {
 	} else if err := frozen.DecodeState(data, into); err != nil {
 		return err
 	} else if err := frozen.CheckState(data, into); err != nil {
+		return err
+	} else if err := v.marshalers.Stated(); err != nil {
 		return err
 	}
 	v.codec.Loaded(into)
@@ -81,7 +84,8 @@ func (c *stateCodec[S]) at(number uint32) version[S] {
 
 func (c *stateCodec[S]) places() (places []app.Place) {
 	for n := uint32(1); n <= c.version(); n++ {
-		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: c.at(n).codec.Schema(), Written: n == c.version(), Judge: c.at(n).judge, Fits: c.at(n).codec.Fits})
+		v := c.at(n)
+		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: v.codec.Schema(), Written: n == c.version(), Judge: v.judge, Fits: v.codec.Fits, NoOldValues: v.marshalers.Stated()})
 	}
 	return places
 }
@@ -114,6 +118,9 @@ func (c *stateCodec[S]) loadForTurn(stored app.State, state *S) (*values.Reuse, 
 }
 
 func (c *stateCodec[S]) errMisfit(stored app.State, err error) error {
+	if _, unstated := err.(values.Unstated); unstated {
+		return fmt.Errorf("cannot read the state as %v: %w", c.at(stored.Version).typ, perhapsNewer(err))
+	}
 	return fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
 		c.present.typ, stored.Version, c.present.typ.Name(), orDropFrom[S](stored), perhapsNewer(err))
 }
@@ -133,6 +140,8 @@ func (c *stateCodec[S]) read(stored app.State, state *S) (uint32, any, error) {
 	misfit := v.decode(stored.Data, old)
 	if misfit == nil {
 		return stored.Version, old, nil
+	} else if _, unstated := misfit.(values.Unstated); unstated {
+		return 0, nil, c.errMisfit(stored, misfit)
 	} else if _, changed := misfit.(*frozen.Changed); app.IsOld(stored.Data) && !changed { // such a state may still be owed its Migrate
 		var types []reflect.Type
 		for n := stored.Version; n <= c.version(); n++ {

@@ -20,4 +20,4 @@ A reader whose type of that name lacks one waits, unless it writes the form as i
 
 **The way out.** Give the field a name of its own.
 
-**Tests.** `TestBugNamesakeHidesAFieldOfAHeldType` fails without the fix. The two in `bug_namesake_hides_a_lost_field_test.go`, whose types have other names, are expected to fail.
+**Tests.** `TestBugNamesakeHidesAFieldOfAHeldType` fails without the fix. The two whose types have other names were [closed later](bug-old-value-is-misread.md).

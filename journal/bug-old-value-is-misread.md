@@ -28,7 +28,7 @@ A refusal must not count as the misfit that `LateVersion` looks for, or a state 
 Fourteen of the 23 files now pass. One more, `field_of_one_kind_cannot_be_dropped`, shows no misreading but a refusal, and is now listed with those.
 900 generated pairs at version 10, each played without the declaration and with it, had no loss and no false refusal in 88,167 passages. Every value that the reader's tests save through `saved` passes the check as its own type.
 
-Eight files stay open, three of them only in part. In each the writer has recorded no difference:
+Eight files stayed open, three of them only in part. We believed that in each the writer had recorded no difference:
 
 | Case | Why nothing shows it |
 | --- | --- |
@@ -37,3 +37,17 @@ Eight files stay open, three of them only in part. In each the writer has record
 | An entry in an interface that takes a new type, while another keeps the old one | The stamp lists the types that were held, and not where. |
 
 So does any change to a binary state that was last saved at version 7, whose stamp has no layout.
+
+## The last eight: the program must say
+
+Those ten cases were misread because silence was taken to mean "my marshalers have not changed". That is a guess, so we went back to the option that we had turned down, and met its two objections.
+
+- **Which programs must speak.** Only those with a type that needs `ByFields` or `ByMethods`, and so must change for this release anyway. All ten cases have one. Enums, decimals and UUIDs need nothing: their text is their meaning, as in the new form.
+- **When they learn of it.** A node that finds an old folder exits before it converts that, so the old release can take over again. Only after a restore do values wait.
+
+The declaration is `actor.UnchangedMarshalers`. `ReadsOldValues` could not serve, since it also turns off the comparison of stamps, and every program would then have lost the fourteen fixes above.
+
+We also tested the belief, by having the changed program save what it had misread. **It held for only three of the ten:** the new default, the enum behind a lock and the union's nil give the very same bytes and stamps.
+In six the bytes differ, and the old writer refuses the type of the last. We refuse nothing on that ground, since an unchanged program with a nonce or a field from the clock also writes other bytes the second time.
+
+All ten now wait in a program that has declared nothing (`unseen_test.go`). What is left is a program whose declaration is untrue. Its test, `marshalers_declared_unchanged_have_changed`, has two programs that store the same bytes for a held parcel and for a free one.

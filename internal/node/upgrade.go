@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
@@ -21,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Earlier releases cannot work beside this one, nor open a folder that it has converted. So a node that
@@ -45,6 +47,9 @@ func upgradeFolder(ctx context.Context, cfg Config, front *gateway.Front) (follo
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
+	if err := readsOldValues(cfg); err != nil {
+		return nil, err
+	}
 
 	r := &rollCall{name: cfg.Name, heard: map[ident.Node]sighting{}, news: make(chan struct{}, 1)}
 	if err := folder.Read(cfg.Name, r.readRoster); err != nil {
@@ -58,6 +63,27 @@ func upgradeFolder(ctx context.Context, cfg Config, front *gateway.Front) (follo
 		}
 	}
 	return r.followers, folder.Convert()
+}
+
+// readsOldValues stops a program whose old values would all wait, while the earlier release can still take over again.
+func readsOldValues(cfg Config) error {
+	var places []app.Place
+	for _, t := range cfg.Types {
+		places = append(places, t.Places...)
+	}
+	for _, s := range cfg.Services {
+		places = append(places, s.Places...)
+	}
+	var all values.Unstated
+	for _, p := range places {
+		if unstated, ok := p.NoOldValues.(values.Unstated); ok && !strings.HasPrefix(p.Name, "reply") { // a reply is read at a sequel's place
+			all = append(all, unstated...)
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	return fmt.Errorf("the data folder is an earlier release's, and has been left as it was: %w", all)
 }
 
 // A rollCall finds out which release the members run.

@@ -93,6 +93,9 @@ func (s *source) pair(p Pair) {
 	} else if p.old.form >= gob {
 		s.printf("func init() { actor.ByFields[%s](); actor.ByFields[%s]() }", old, new)
 	}
+	if p.old.form >= gob {
+		s.printf("func init() { actor.UnchangedMarshalers[%s](); actor.UnchangedMarshalers[%s]() }", old, new)
+	}
 	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v} }",
 		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free)
 }
@@ -145,7 +148,8 @@ func (s *source) declare(t *typ, name string) string {
 	}
 	s.printf("type %s struct {\n%s}", name, strings.Join(own, ""))
 	if t.form != plain && t.form < gob {
-		s.printf("func init() { actor.ByFields[%s]() }", name)
+		// The second is untrue of a type that is edited, which the stamp must then show.
+		s.printf("func init() { actor.ByFields[%s](); actor.UnchangedMarshalers[%[1]s]() }", name)
 	}
 	if t.form == hidden {
 		s.printf("type %sJSON struct {\n%s}", name, strings.Join(wire, ""))

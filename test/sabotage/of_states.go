@@ -8,6 +8,12 @@ var _ = guard([]safeguard{
 		test: "TestOldValueOfChangedMarshalersWaitsForTheProgramsWord", unseen: soundValues,
 	},
 	{
+		name: "values: silence is not taken for unchanged marshalers",
+		file: "internal/values/unchanged.go",
+		find: "if len(missing) == 0 ||", put: "if BROKEN || len(missing) == 0 ||",
+		pkg: "internal/values/frozen", test: "TestSilenceIsNotTakenForUnchangedMarshalers", unseen: soundValues,
+	},
+	{
 		name: "values: only an unchanged list is reused",
 		file: "internal/values",
 		find: "string(now) == string(r.memory", put: "BROKEN || string(now) == string(r.memory",

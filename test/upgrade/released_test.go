@@ -137,6 +137,7 @@ func (s *site) upgradeFolders() {
 
 	// A rolling deploy stops at its first node, and is rolled back.
 	must(t, last.Terminate(t.Context()))
+	s.wantRefusal(clustertest.Build(t, "test/audit/depot"), last, "actor.UnchangedMarshalers[Crate]()") // it says nothing of its marshalers
 	before := readFolder(t, last.Data())
 	s.start(s.program, last)
 	s.await("the new node to say why it waits", func() bool {

@@ -94,4 +94,6 @@ type Place struct {
 	Judge func(value []byte) error
 	// Fits is Judge as far as that needs none of the program's methods, which may hang or end the process.
 	Fits func(value []byte) error
+	// NoOldValues, if not nil, says what the program must declare before any value from before cluster version 11 is read here.
+	NoOldValues error
 }

@@ -22,8 +22,16 @@ type (
 	declaredBill = marshaled[struct{ Fee, Toll int }]
 )
 
+// silentBill is a firstBill in a program that says nothing of its marshalers.
+type silentBill firstBill
+
+func (b silentBill) MarshalJSON() ([]byte, error)     { return firstBill(b).MarshalJSON() }
+func (b *silentBill) UnmarshalJSON(data []byte) error { return (*firstBill)(b).UnmarshalJSON(data) }
+
 func init() {
 	actor.ByFields[firstBill]()
+	actor.UnchangedMarshalers[firstBill]()
+	actor.ByFields[silentBill]()
 	actor.ReadsOldValues[declaredBill]()
 }
 
@@ -54,6 +62,20 @@ func TestOldValueOfChangedMarshalersWaitsForTheProgramsWord(t *testing.T) {
 	} {
 		for use, err := range errs {
 			wantNoError(t, program+", "+use, err)
+		}
+	}
+}
+
+func TestSilenceIsNotTakenForUnchangedMarshalers(t *testing.T) {
+	grow := func(silentBill) (grownBill, error) { return grownBill{}, nil }
+	for program, errs := range map[string]map[string]error{
+		"present":   usesOfAnOldBill[silentBill](t, nil),
+		"converted": usesOfAnOldBill(t, []actor.Part[grownBill]{actor.Migrate(1, grow)}, actor.Convert(grow)),
+	} {
+		for use, err := range errs {
+			if wantNewer(t, program+", "+use, err); err != nil && !strings.Contains(err.Error(), "actor.UnchangedMarshalers[silentBill]()") {
+				t.Errorf("%s, %s does not name the remedy: %v", program, use, err)
+			}
 		}
 	}
 }

@@ -103,6 +103,8 @@ func lookUp[E ~int](into *E, names []string, name []byte) error {
 func init() {
 	actor.ByFields[Money]()
 	actor.ByFields[Optional]()
+	actor.UnchangedMarshalers[Money]()
+	actor.UnchangedMarshalers[Optional]()
 }
 
 // Money keeps its fields to itself.
