@@ -80,6 +80,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		a.Sums = d.sums(r.Sum.GetEntries())
 	case *pb.Request_Greet:
 		a.Greeting, err = d.greeter.answer(ctx, from, r.Greet)
+	case *pb.Request_Scrub:
+		err = d.scrub(ctx)
 	case *pb.Request_Survey:
 		if request.Reread {
 			d.surveyor.doubtDamage()

@@ -55,6 +55,11 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 		return api.Recovery{}, err
 	}
 	told := plan.Describe()
+	if question.Reread && len(told.Shards) > 0 {
+		if err := d.scrubSurvivors(ctx, found.Living); err != nil {
+			return api.Recovery{}, err
+		}
+	}
 	switch {
 	case request.Confirm == "":
 		return told, nil

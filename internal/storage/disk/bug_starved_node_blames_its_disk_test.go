@@ -11,7 +11,7 @@ import (
 // A write began long ago, and its system call has returned. Its goroutine only waits for the one processor.
 func TestBugStarvedNodeBlamesItsDisk(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	g := newGuard(vfs.NewMem(), func(err error) { t.Error(err) }, nil, nil)
+	g := newGuard(vfs.NewMem(), func(err error) { t.Error(err) }, nil, nil, 0)
 	d := &Disk{guard: g}
 	began, returns, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	go func() {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 const (
@@ -17,6 +19,12 @@ const (
 	// error names the cause.
 	descriptorWait = 30 * time.Second
 )
+
+// syncedFiles is how many of the store's descriptors are for [tableSyncs].
+func syncedFiles(limit env.FileLimit) int { return max(1, min(limit.Store()/4, maxTableSyncs)) }
+
+// readFiles is how many Pebble may keep open, and so may the runs.
+func readFiles(limit env.FileLimit) int { return max(1, (limit.Store()-syncedFiles(limit))/2) }
 
 func outOfDescriptors(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)

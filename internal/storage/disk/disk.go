@@ -16,6 +16,7 @@ package disk
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -77,6 +78,7 @@ type Disk struct {
 	compactions *scheduler
 	manifest    atomic.Uint64 // the number of the latest that is in force
 	flusher     flusher
+	scrubs      scrubber
 
 	name    string
 	node    ident.Node
@@ -138,6 +140,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		order:  make(chan struct{}, 1),
 		marks:  newMarks(),
 		claims: newClaims(),
+		scrubs: scrubber{wake: make(chan struct{}, 1)},
 		wedged: make(chan struct{}),
 		stop:   make(chan struct{}),
 	}
@@ -147,7 +150,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
 	files := &retainer{FS: e.FS}
-	d.guard = newGuard(files, d.Fail, d.failed, syncs)
+	d.guard = newGuard(files, d.Fail, d.failed, syncs, e.Files)
 	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
 	d.checkpoints.released.Store(new(make(chan struct{})))
 	d.guard.debt, d.guard.paceFlush = &d.debt, d.checkpoints.pace
@@ -182,6 +185,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
 	d.watching.Go(func() { d.untilStopped(d.merger().run) })
+	d.watching.Go(func() { d.untilStopped(func(ctx context.Context) { d.scrubs.run(ctx, d) }) })
 	return d, nil
 }
 

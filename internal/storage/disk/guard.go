@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -36,6 +37,7 @@ type guard struct {
 	logSyncs prometheus.Observer
 	queue    atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
 	log      atomic.Pointer[wal.Log]         // nil during replay
+	headroom atomic.Pointer[headroom]        // nil until the store has started, which must not wait for room
 	reads    readWatch
 
 	tableSyncs tableSyncs
@@ -47,8 +49,8 @@ type guard struct {
 	pending map[uint64]time.Time // when each write in progress began
 }
 
-func newGuard(files vfs.FS, fail func(error), failed <-chan struct{}, logSyncs prometheus.Observer) *guard {
-	return &guard{FS: files, fail: fail, failed: failed, logSyncs: logSyncs, tableSyncs: newTableSyncs(), pending: map[uint64]time.Time{}}
+func newGuard(files vfs.FS, fail func(error), failed <-chan struct{}, logSyncs prometheus.Observer, limit env.FileLimit) *guard {
+	return &guard{FS: files, fail: fail, failed: failed, logSyncs: logSyncs, tableSyncs: newTableSyncs(limit), pending: map[uint64]time.Time{}}
 }
 
 // change runs one change to the file system, unless the disk has failed.
@@ -133,6 +135,9 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	case "pebble-compaction":
 		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
 		file = &pacedFile{file, func(bytes int) { spread(bytes); slicer.Step() }}
+		if h := g.headroom.Load(); h != nil {
+			file = &compactedFile{File: file, headroom: h}
+		}
 	case runs.Rewriting:
 		file = &pacedFile{file, func(int) { slicer.Step() }}
 	case flushing:

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The runs' cache is this part of the store's memory. Their files have half of its descriptors.
+	// The runs' cache is this part of the store's memory.
 	runsCachePart = 6
 	// segmentsPerRunFile makes a file half a write buffer. A merge then needs less than half of the reserve.
 	segmentsPerRunFile = 2
@@ -26,7 +26,7 @@ const (
 func (d *Disk) runsConfig(memory, segmentBytes int64) runs.Config {
 	return runs.Config{
 		FS: d.guard, Dir: d.folder.store,
-		FileBytes: segmentsPerRunFile * segmentBytes, CacheBytes: memory / runsCachePart, OpenFiles: d.env.Files.Store() / 2,
+		FileBytes: segmentsPerRunFile * segmentBytes, CacheBytes: memory / runsCachePart, OpenFiles: readFiles(d.env.Files),
 		Seed:    func() uint64 { return xxhash.Sum64(d.DB.segments.Secret[:]) },
 		Applied: func() int64 { return int64(d.DB.log.Written()) },
 		Damaged: func(err error) { d.Fail(fmt.Errorf("%w: %w", ErrCorrupt, err)) },

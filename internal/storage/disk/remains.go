@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,14 +53,9 @@ func openRemains(files vfs.FS, store string) (*Remains, error) {
 	return r, nil
 }
 
-func (r *Remains) load() error {
-	levels, err := r.rows.tree.db.SSTables()
-	if err != nil {
+func (r *Remains) load() (err error) {
+	if r.tables, err = r.rows.tree.tableSizes(); err != nil {
 		return err
-	}
-	r.tables = map[string]uint64{}
-	for _, table := range slices.Concat(levels...) {
-		r.tables[table.BackingSSTNum.String()+".sst"] += table.Size
 	}
 	recovery, err := newRecovery(r.rows)
 	if err != nil || recovery.start.from.Segment == 0 {
@@ -86,14 +80,7 @@ func (r *Remains) Verify() error {
 	case r.Node == 0:
 		return errors.New("it has no identity")
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.tables)) {
-		if err := verifyTable(r.files, r.files.PathJoin(r.store, name)); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	view := r.rows.tree.runs.View()
-	defer view.Release()
-	return view.Verify()
+	return r.rows.tree.verify(context.Background(), r.files, r.store)
 }
 
 // verifyTable checks every block, since a running node needs some that a scan does not.

@@ -3,6 +3,7 @@ package disk
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,7 +31,9 @@ type scheduler struct {
 	db         pebble.DBForCompaction
 	held       atomic.Bool
 	paused     atomic.Bool
+	resting    atomic.Int32
 	running    atomic.Int64
+	ended      atomic.Uint64
 	wake, stop chan struct{}
 	stopping   sync.Once
 	granting   sync.WaitGroup
@@ -55,6 +58,15 @@ func (s *scheduler) pause(paused bool) {
 	if s.paused.Swap(paused) && !paused {
 		wake.Up(s.wake)
 	}
+}
+
+// rest lets none begin for a while.
+func (s *scheduler) rest(d time.Duration) {
+	s.resting.Add(1)
+	time.AfterFunc(d, func() {
+		s.resting.Add(-1)
+		wake.Up(s.wake)
+	})
 }
 
 // Unregister returns once no further compaction can begin. It may be called again.
@@ -97,7 +109,7 @@ func (s *scheduler) reserve() bool {
 	}
 	for {
 		n := s.running.Load()
-		if s.held.Load() || s.paused.Load() || n >= int64(s.db.GetAllowedWithoutPermission()) {
+		if s.held.Load() || s.paused.Load() || s.resting.Load() > 0 || n >= int64(s.db.GetAllowedWithoutPermission()) {
 			return false
 		}
 		if s.running.CompareAndSwap(n, n+1) {
@@ -111,6 +123,7 @@ func (s *scheduler) UpdateGetAllowedWithoutPermission() { wake.Up(s.wake) }
 
 // Done follows a compaction, whose handle is the scheduler itself.
 func (s *scheduler) Done() {
+	s.ended.Add(1)
 	s.running.Add(-1)
 	wake.Up(s.wake)
 }

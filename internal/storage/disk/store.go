@@ -42,7 +42,9 @@ func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory - s.memory/runsCachePart)
 	defer d.cache.Unref() // an open store holds it too
 	d.buffer = uint64(max(1<<20, min(s.memory/buffersInMemory, 256<<20)))
-	options := d.storeOptions(s.memory)
+	options, files := d.storeOptions(s.memory), readFiles(d.env.Files)
+	options.FileCache = pebble.NewFileCache(min(1+files/32, options.Experimental.FileCacheShards), files) // Pebble's own has 64 at least
+	defer options.FileCache.Unref()
 	d.scratch = scratch{files: d.guard, dir: d.folder.scratch, options: options.MakeWriterOptions(0, storeFormat.MaxTableFormat())}
 
 	segment := cmp.Or(s.segment, int64(d.buffer)/segmentsPerBuffer)
@@ -113,6 +115,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	}
 	d.awaitShallow(compactions)
 	d.compactions = compactions
+	d.guard.headroom.Store(&headroom{space: &d.space, compactions: compactions})
 	compactions.start()
 	return d.flushes.inherit(db)
 }
@@ -174,7 +177,6 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:                  withoutUsageErrors{d.guard},
 		FormatMajorVersion:  storeFormat,
-		MaxOpenFiles:        d.env.Files.Store() / 2,
 		MaxManifestFileSize: manifestBytes,
 		Merger:              keepGreatest,
 		DisableWAL:          true,

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // No table holds two partitions, so a flush or a snapshot may write some twenty that are nearly empty. If each
@@ -16,16 +18,22 @@ import (
 const (
 	// smallTable is the size up to which an fsync costs its latency, and not its bytes.
 	smallTable = 1 << 20
-	// maxTableSyncs bounds the open files, and what an fsync of the log may find queued before it.
+	// maxTableSyncs bounds what an fsync of the log may find queued before it.
 	maxTableSyncs = 32
 )
 
 // tableSyncs is the fsyncs that run in the background.
-type tableSyncs struct{ free *semaphore.Weighted }
+type tableSyncs struct {
+	free *semaphore.Weighted
+	most int64
+}
 
-func newTableSyncs() tableSyncs { return tableSyncs{semaphore.NewWeighted(maxTableSyncs)} }
+func newTableSyncs(limit env.FileLimit) tableSyncs {
+	most := int64(syncedFiles(limit))
+	return tableSyncs{semaphore.NewWeighted(most), most}
+}
 
-// start runs sync, once fewer than [maxTableSyncs] are running.
+// start runs sync, once fewer than the most are running.
 func (s tableSyncs) start(sync func()) {
 	_ = s.free.Acquire(context.Background(), 1) // only a context can fail it
 	go func() {
@@ -36,8 +44,8 @@ func (s tableSyncs) start(sync func()) {
 
 // await returns once those that were started have ended. Later ones queue behind it.
 func (s tableSyncs) await() {
-	_ = s.free.Acquire(context.Background(), maxTableSyncs)
-	s.free.Release(maxTableSyncs)
+	_ = s.free.Acquire(context.Background(), s.most)
+	s.free.Release(s.most)
 }
 
 // tableFile is a table being written. While it is small, its fsync is put off until it is closed.

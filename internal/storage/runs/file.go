@@ -138,17 +138,3 @@ func (f *file) part(s Span) []*piece {
 	}
 	return []*piece{{s, f, max(to-from, 1)}}
 }
-
-func (f *file) verify() error {
-	c := fileCursor{file: f}
-	found, err := c.seek(nil)
-	for ; found; found, err = c.next() {
-		if _, err := c.value(); err != nil {
-			return err
-		}
-	}
-	for i := 0; err == nil && i < len(c.root.entries); i++ {
-		_, err = f.read(c.root.entries[i].filter())
-	}
-	return err
-}

@@ -174,7 +174,7 @@ func TestRunsKeepToThePlainModel(t *testing.T) {
 			}
 			r.settle(ample)
 			last := r.now()
-			must(t, last.Verify())
+			must(t, r.Verify(t.Context()))
 			if listed, kept := slices.Sorted(maps.Keys(last.Files())), slices.Sorted(maps.Keys(r.contents())); !slices.Equal(listed, kept) || len(r.beneath) > 0 {
 				t.Errorf("it lists %q, keeps %q, and has %d rows beneath", listed, kept, len(r.beneath))
 			}

@@ -156,7 +156,7 @@ func TestDamageFailsAReadAndNeverHidesARow(t *testing.T) {
 				wrong, _ = m.checkGet(key)
 			}
 		}
-		if err := m.Verify(); wrong != nil || !errors.Is(err, ErrDamaged) {
+		if err := r.Verify(t.Context()); wrong != nil || !errors.Is(err, ErrDamaged) {
 			t.Fatalf("%s: %v; its check says %v", what, wrong, err)
 		}
 	}

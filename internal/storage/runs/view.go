@@ -86,20 +86,6 @@ func (v *View) Depth() (runs int) {
 	return runs
 }
 
-// Verify reads every page of every file.
-func (v *View) Verify() error {
-	seen := map[*file]bool{}
-	for p := range v.pieces() {
-		if !seen[p.file] {
-			if err := p.file.verify(); err != nil {
-				return err
-			}
-		}
-		seen[p.file] = true
-	}
-	return nil
-}
-
 func (v *View) pieces() iter.Seq2[*piece, *run] {
 	return func(yield func(*piece, *run) bool) {
 		for kind := range v.kinds {

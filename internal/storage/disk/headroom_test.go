@@ -1,0 +1,48 @@
+package disk
+
+import (
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Four flushes take two thirds of the disk, and their compaction must keep every row while the snapshot is open.
+func TestCompactionThatDoesNotFitIsPutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := tightFS{vfs.NewMem(), new(atomic.Uint64)}
+		d := mustOpen(t, inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && files.used() == tightDisk {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		defer d.Close()
+		d.compactions.pause(true)
+		for round := range byte(4) {
+			b := d.DB.NewBatch()
+			for row := range byte(160) {
+				value := make([]byte, 64<<10)
+				rand.Read(value)
+				b.Set([]byte{KindJournal, 0, row + 20*round, round}, value) // so that the tables overlap like bricks
+			}
+			b.commitUnlogged()
+			must(t, errors.Join(b.Close(), d.flusher.flush()))
+		}
+		backup := d.DB.NewSnapshot()
+		writeOut(t, d, func(b *Batch) { b.DeleteSpan(slicesOf(KindJournal, 0, 64)) })
+		d.compactions.pause(false)
+		time.Sleep(25 * time.Second)
+		backup.Close()
+		must(t, d.Err())
+		if time.Sleep(time.Minute); files.used() > tightDisk/4 {
+			t.Errorf("after the backup, %d MiB are still in use", files.used()>>20)
+		}
+	})
+}
