@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// Four flushes take two thirds of the disk, and their compaction must keep every row while the snapshot is open.
+// Six flushes take two thirds of the disk, and their compaction must keep every row while the snapshot is open.
 func TestCompactionThatDoesNotFitIsPutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := tightFS{vfs.NewMem(), new(atomic.Uint64)}
@@ -24,20 +24,20 @@ func TestCompactionThatDoesNotFitIsPutOff(t *testing.T) {
 			return nil
 		})))
 		defer d.Close()
-		d.compactions.pause(true)
-		for round := range byte(4) {
+		d.compactions.held.Store(true)
+		for round := range byte(6) {
 			b := d.DB.NewBatch()
-			for row := range byte(160) {
+			for row := range byte(112) {
 				value := make([]byte, 64<<10)
 				rand.Read(value)
-				b.Set([]byte{KindJournal, 0, row + 20*round, round}, value) // so that the tables overlap like bricks
+				b.Set([]byte{KindJournal, 0, row, round}, value)
 			}
 			b.commitUnlogged()
 			must(t, errors.Join(b.Close(), d.flusher.flush()))
 		}
 		backup := d.DB.NewSnapshot()
 		writeOut(t, d, func(b *Batch) { b.DeleteSpan(slicesOf(KindJournal, 0, 64)) })
-		d.compactions.pause(false)
+		d.compactions.start()
 		time.Sleep(25 * time.Second)
 		backup.Close()
 		must(t, d.Err())
