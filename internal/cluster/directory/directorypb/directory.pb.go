@@ -874,6 +874,7 @@ type Request struct {
 	//	*Request_Reserve
 	//	*Request_Release
 	//	*Request_Survey
+	//	*Request_Scrub
 	//	*Request_Count
 	//	*Request_Keeps
 	//	*Request_Sum
@@ -976,6 +977,15 @@ func (x *Request) GetSurvey() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Survey); ok {
 			return x.Survey
+		}
+	}
+	return false
+}
+
+func (x *Request) GetScrub() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Scrub); ok {
+			return x.Scrub
 		}
 	}
 	return false
@@ -1165,6 +1175,10 @@ type Request_Survey struct {
 	Survey bool `protobuf:"varint,5,opt,name=survey,proto3,oneof"` // list your replicas
 }
 
+type Request_Scrub struct {
+	Scrub bool `protobuf:"varint,215,opt,name=scrub,proto3,oneof"` // answer once you have read all of your disk, and found no damage
+}
+
 type Request_Count struct {
 	Count bool `protobuf:"varint,11,opt,name=count,proto3,oneof"` // read your counters
 }
@@ -1227,6 +1241,8 @@ func (*Request_Reserve) isRequest_Kind() {}
 func (*Request_Release) isRequest_Kind() {}
 
 func (*Request_Survey) isRequest_Kind() {}
+
+func (*Request_Scrub) isRequest_Kind() {}
 
 func (*Request_Count) isRequest_Kind() {}
 
@@ -2528,13 +2544,14 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xd3\a\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xec\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
 	"\areserve\x18\x03 \x01(\x06H\x00R\areserve\x12\x1a\n" +
 	"\arelease\x18\x04 \x01(\x06H\x00R\arelease\x12\x18\n" +
-	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
+	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x17\n" +
+	"\x05scrub\x18\xd7\x01 \x01(\bH\x00R\x05scrub\x12\x16\n" +
 	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
 	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
 	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x124\n" +
@@ -2747,6 +2764,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Reserve)(nil),
 		(*Request_Release)(nil),
 		(*Request_Survey)(nil),
+		(*Request_Scrub)(nil),
 		(*Request_Count)(nil),
 		(*Request_Keeps)(nil),
 		(*Request_Sum)(nil),
