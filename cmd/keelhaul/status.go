@@ -189,7 +189,7 @@ func writeReports(w io.Writer, cluster api.Cluster, v *api.Vitals) {
 			gap = ""
 		}
 	}
-	for _, hold := range vitals.MailHolds(v) {
+	for _, hold := range slices.Concat(vitals.RepairWaits(v), vitals.MailHolds(v)) {
 		fmt.Fprintf(w, "%s%s %s\n", gap, hold.Problem, hold.Advice)
 		gap = ""
 	}

@@ -45,7 +45,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 			if err := view.Ready(); err != nil {
 				r.Waiting = err.Detail
 			}
-			r.AwaitsVouch = view.awaitsVouch()
+			r.AwaitsVouch, r.RepairWait = view.awaitsVouch(), l.directory.RepairWait()
 			stores, _ := l.disk.SetAside() // a folder that cannot be listed fails the disk soon enough
 			r.SetAsideKept = len(slices.DeleteFunc(slices.Clone(stores), func(c disk.Condemned) bool { return c.Superseded }))
 			r.SetAsideSuperseded = len(stores) - r.SetAsideKept

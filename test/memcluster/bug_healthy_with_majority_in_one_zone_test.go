@@ -20,6 +20,7 @@ func TestBugHealthyWithMajorityInOneZone(t *testing.T) {
 		for i := range 6 { // three zones, of two nodes each
 			n := c.Add()
 			n.Config.Zone = fmt.Sprint("z", i%3)
+			n.Config.RepairAfter = 6 * time.Second // a minute, for a whole zone
 			zoneOf[n.Config.Name] = n.Config.Zone
 		}
 		c.Found(6, `"shards": 128`)

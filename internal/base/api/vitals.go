@@ -61,6 +61,8 @@ type Report struct {
 
 	Overload *Overload `json:"overload,omitempty"`
 	Crashes  []Crash   `json:"crashes,omitempty"` // of the last hour
+	// RepairWait comes from the directory's leader.
+	RepairWait *RepairWait `json:"repair_wait,omitempty"`
 	// FailingCalls are those of the shards that it hosts.
 	FailingCalls *FailingCalls `json:"failing_calls,omitempty"`
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.

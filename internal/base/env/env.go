@@ -41,6 +41,8 @@ type Env struct {
 	// Idled is for how long the processors that the process may use, together, have had
 	// nothing to do. It is zero if that is not known, and may be nil.
 	Idled func() time.Duration
+	// Busy is the process's processor time, divided by the processors that it may use. It may be nil.
+	Busy func() time.Duration
 	// Slept is for how long the machine has been suspended, which package time leaves out. It may be nil.
 	Slept func() time.Duration
 	Pulse *Pulse // may be nil
@@ -74,6 +76,7 @@ func System(log *slog.Logger) Env {
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },
 		Idled:   processorsIdled,
+		Busy:    processorsBusy,
 		Slept:   machineSlept(),
 		Map:     mapFile,
 	}

@@ -58,6 +58,8 @@ type governor struct {
 	lastAdmitted time.Time
 	cramps       cramps
 	unreached    unreached
+	capacities   atomic.Pointer[capacities]
+	repairWait   atomic.Pointer[api.RepairWait]
 	leapFrom     atomic.Uint64 // a version at which a node was vouched for, or zero
 
 	inbox    sync.Mutex
@@ -83,6 +85,7 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 	defer watching.Wait()
 	watching.Go(func() { g.balanceHosting(ctx) })
 	watching.Go(func() { g.settleRoster(ctx) })
+	watching.Go(func() { g.watchCapacity(ctx) })
 	for {
 		err := g.load(ctx)
 		if err == nil {
@@ -214,7 +217,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 	}
 	outlook := placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode, Unreached: g.unreached.observe(reports)}
 	outlook.Cramped, outlook.Stuck = g.cramps.observe(draft, view, g.RepairAfter)
-	write(placement.Plan(draft, outlook))
+	write(g.plan(draft, outlook))
 	if draft == old {
 		return nil
 	}

@@ -89,7 +89,7 @@ func (now readings) since(before readings) placement.Sample {
 // counters are this node's own.
 func (d *Directory) counters() *pb.Counters {
 	syncs, syncing := d.Disk.SyncTime()
-	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing)}
+	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing), Usage: d.usage()}
 	if d.Env.Waited != nil {
 		c.WaitedNs = int64(d.Env.Waited())
 	}

@@ -17,6 +17,8 @@ type Outlook struct {
 	Stuck map[ident.Node]bool
 	// Unreached has the nodes that a shard has lately been unable to reach, when it was to move there.
 	Unreached map[Newcomer]bool
+	// Capacities bound the rebuilding of absent members' replicas.
+	Capacities map[ident.Node]Capacity
 	// Grace is how long a member may be absent before its replicas are rebuilt.
 	Grace time.Duration
 	// Moves is how many replicas may be on their way to one node at a time.
@@ -36,6 +38,12 @@ type Newcomer struct {
 // Repair comes first. Splitting and balancing wait until no replica is on a node
 // that is absent or draining, since a restart or a pause must not cause any copying.
 func Plan(t *Table, o Outlook) Rows {
+	rows, _ := PlanAndExplain(t, o)
+	return rows
+}
+
+// PlanAndExplain is [Plan], and also returns the repairs that it has left for later.
+func PlanAndExplain(t *Table, o Outlook) (Rows, HeldRepairs) {
 	p := newPlanner(t, o)
 	calm := true
 	for _, s := range p.groups {
@@ -56,7 +64,7 @@ func Plan(t *Table, o Outlook) Rows {
 			p.balanceHeirs()
 		}
 	}
-	return p.changes()
+	return p.changes(), p.held
 }
 
 // A planner edits a copy of the table's rows.
@@ -68,6 +76,7 @@ type planner struct {
 	groups   []*Shard // the directory, then shards
 	shards   []*Shard
 	active   int // members that take a share
+	held     HeldRepairs
 }
 
 func newPlanner(t *Table, o Outlook) *planner {

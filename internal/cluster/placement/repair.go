@@ -24,10 +24,23 @@ const (
 // graceNow is the grace period, given how many members are absent with replicas.
 func (p *planner) graceNow() time.Duration {
 	vanished := count(p.table.Members, func(m Member) bool { return !p.present(m.ID) && p.sites[m.ID].replicas > 0 })
-	if vanished >= massAbsenceLeast && vanished*massAbsenceShare > len(p.table.Members) {
+	if (vanished >= massAbsenceLeast || p.zoneVanished()) && vanished*massAbsenceShare > len(p.table.Members) {
 		return massAbsenceGrace * p.Grace
 	}
 	return p.Grace
+}
+
+// zoneVanished reports whether a zone has several members, and all are absent.
+func (p *planner) zoneVanished() bool {
+	absent, present := map[string]int{}, map[string]bool{}
+	for _, m := range p.table.Members {
+		if p.present(m.ID) {
+			present[m.Zone] = true
+		} else {
+			absent[m.Zone]++
+		}
+	}
+	return slices.ContainsFunc(p.table.Members, func(m Member) bool { return absent[m.Zone] > 1 && !present[m.Zone] })
 }
 
 // repair aims the group at the right number of replicas, none of them on a node
@@ -165,13 +178,21 @@ func (p *planner) replace(s *Shard, old *site, rest []*site, size int) *site {
 			}
 		}
 	}
-	return p.recruit(s, rest, size)
+	candidates := p.roomiest(s, rest, size)
+	if old.State == Active {
+		candidates = p.affordable(s, candidates, rest, size)
+	}
+	return p.choose(s, candidates, rest)
 }
 
 // recruit finds one more site for set, or nil for not yet. It would rather wait
 // for a safe site that is busy than take a less safe one that is free.
 func (p *planner) recruit(s *Shard, set []*site, size int) *site {
-	candidates := p.roomiest(s, set, size)
+	return p.choose(s, p.roomiest(s, set, size), set)
+}
+
+// choose takes the emptiest of some equally safe candidates that is not busy, or nil.
+func (p *planner) choose(s *Shard, candidates, set []*site) *site {
 	if i := slices.IndexFunc(candidates, func(c *site) bool { return slices.Contains(s.Replicas, c.ID) }); i >= 0 {
 		return candidates[i] // it was to leave, and still has the data
 	}

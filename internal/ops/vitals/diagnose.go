@@ -29,6 +29,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 	case c.Initialized:
 		d.reboots()
 		d.shards()
+		d.found = append(d.found, RepairWaits(v)...)
 		d.nodes()
 		d.unreadable()
 		d.work()

@@ -1,0 +1,14 @@
+package env
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// processorsBusy is [Env.Busy].
+func processorsBusy() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+}
