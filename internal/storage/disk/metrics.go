@@ -83,7 +83,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	if m.db != nil {
 		store, sorted := m.db.Metrics(), m.disk.DB.tree.runs.View()
 		defer sorted.Release()
-		gauge(usedDesc, store.DiskSpaceUsage()+uint64(m.disk.DB.log.Size()+sorted.Size()))
+		gauge(usedDesc, m.usedBytes())
 		gauge(debtDesc, store.Compact.EstimatedDebt)
 		gauge(readAmpDesc, uint64(max(store.ReadAmp(), sorted.Depth())))
 	}

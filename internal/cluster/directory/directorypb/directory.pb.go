@@ -1870,6 +1870,7 @@ type Counters struct {
 	Syncs         int64                  `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	SyncingNs     int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
 	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
+	Usage         *Usage                 `protobuf:"bytes,220,opt,name=usage,proto3" json:"usage,omitempty"`
 	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	Sweeps        []*Sweep               `protobuf:"bytes,65,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
 	IdledNs       int64                  `protobuf:"varint,7,opt,name=idled_ns,json=idledNs,proto3" json:"idled_ns,omitempty"` // by the processors that it may use; zero if not known
@@ -1942,6 +1943,13 @@ func (x *Counters) GetOverloaded() bool {
 	return false
 }
 
+func (x *Counters) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 func (x *Counters) GetTallies() []*Tally {
 	if x != nil {
 		return x.Tallies
@@ -1963,6 +1971,67 @@ func (x *Counters) GetIdledNs() int64 {
 	return 0
 }
 
+// Usage is what a node takes of what it has. A field is zero if that is not known.
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BusyNs        int64                  `protobuf:"varint,1,opt,name=busy_ns,json=busyNs,proto3" json:"busy_ns,omitempty"` // the mean of its processors
+	StoreBytes    uint64                 `protobuf:"varint,2,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	RoomBytes     uint64                 `protobuf:"varint,3,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // for the store, with what that has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Usage) GetBusyNs() int64 {
+	if x != nil {
+		return x.BusyNs
+	}
+	return 0
+}
+
+func (x *Usage) GetStoreBytes() uint64 {
+	if x != nil {
+		return x.StoreBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
 // Sweep says whether old values are left in a shard that the node hosts.
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1976,7 +2045,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2057,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2070,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sweep) GetStart() uint32 {
@@ -2044,7 +2113,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2125,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2138,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -2115,7 +2184,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2196,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2209,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -2245,7 +2314,7 @@ type Bridge struct {
 
 func (x *Bridge) Reset() {
 	*x = Bridge{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2326,7 @@ func (x *Bridge) String() string {
 func (*Bridge) ProtoMessage() {}
 
 func (x *Bridge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2339,7 @@ func (x *Bridge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bridge.ProtoReflect.Descriptor instead.
 func (*Bridge) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bridge) GetRange() *Range {
@@ -2304,7 +2373,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2385,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2398,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2356,7 +2425,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2437,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2450,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2408,7 +2477,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2489,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2502,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2616,7 +2685,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06unread\x18\x1c \x01(\bR\x06unread\x129\n" +
 	"\x06stores\x18R \x03(\v2!.keelhaul.directory.SetAsideStoreR\x06stores\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
-	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\x9c\x02\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\xce\x02\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -2625,10 +2694,17 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"syncing_ns\x18\x04 \x01(\x03R\tsyncingNs\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\x123\n" +
+	"overloaded\x120\n" +
+	"\x05usage\x18\xdc\x01 \x01(\v2\x19.keelhaul.directory.UsageR\x05usage\x123\n" +
 	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\x121\n" +
 	"\x06sweeps\x18A \x03(\v2\x19.keelhaul.directory.SweepR\x06sweeps\x12\x19\n" +
-	"\bidled_ns\x18\a \x01(\x03R\aidledNs\"[\n" +
+	"\bidled_ns\x18\a \x01(\x03R\aidledNs\"`\n" +
+	"\x05Usage\x12\x17\n" +
+	"\abusy_ns\x18\x01 \x01(\x03R\x06busyNs\x12\x1f\n" +
+	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
+	"storeBytes\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x03 \x01(\x04R\troomBytes\"[\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x14\n" +
@@ -2682,7 +2758,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),        // 0: keelhaul.directory.Update
 	(*Settings)(nil),      // 1: keelhaul.directory.Settings
@@ -2703,13 +2779,14 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*StateChange)(nil),   // 16: keelhaul.directory.StateChange
 	(*Answer)(nil),        // 17: keelhaul.directory.Answer
 	(*Counters)(nil),      // 18: keelhaul.directory.Counters
-	(*Sweep)(nil),         // 19: keelhaul.directory.Sweep
-	(*Tally)(nil),         // 20: keelhaul.directory.Tally
-	(*Holding)(nil),       // 21: keelhaul.directory.Holding
-	(*Bridge)(nil),        // 22: keelhaul.directory.Bridge
-	(*ParentLog)(nil),     // 23: keelhaul.directory.ParentLog
-	(*Mark)(nil),          // 24: keelhaul.directory.Mark
-	(*Range)(nil),         // 25: keelhaul.directory.Range
+	(*Usage)(nil),         // 19: keelhaul.directory.Usage
+	(*Sweep)(nil),         // 20: keelhaul.directory.Sweep
+	(*Tally)(nil),         // 21: keelhaul.directory.Tally
+	(*Holding)(nil),       // 22: keelhaul.directory.Holding
+	(*Bridge)(nil),        // 23: keelhaul.directory.Bridge
+	(*ParentLog)(nil),     // 24: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 25: keelhaul.directory.Mark
+	(*Range)(nil),         // 26: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -2732,25 +2809,26 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	13, // 17: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
 	9,  // 18: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
 	0,  // 19: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	21, // 20: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	22, // 20: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
 	18, // 21: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
 	11, // 22: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
 	14, // 23: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	20, // 24: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	19, // 25: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
-	6,  // 26: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	25, // 27: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	24, // 28: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	23, // 29: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	22, // 30: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
-	25, // 31: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
-	24, // 32: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
-	24, // 33: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 24: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
+	21, // 25: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	20, // 26: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	6,  // 27: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	26, // 28: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	25, // 29: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	24, // 30: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	23, // 31: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
+	26, // 32: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
+	25, // 33: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
+	25, // 34: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2785,7 +2863,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
