@@ -107,5 +107,11 @@ func (d *Directory) usage() *pb.Usage {
 	if u.StoreBytes, u.RoomBytes = d.Disk.Usage(); d.Env.Busy != nil {
 		u.BusyNs = int64(d.Env.Busy())
 	}
+	// A store that was set aside gives up its room only once a copy has found none, so that must be tried.
+	if u.RoomBytes > 0 {
+		if aside, _ := d.Disk.SetAside(); len(aside) > 0 {
+			u.RoomBytes = 0
+		}
+	}
 	return u
 }
