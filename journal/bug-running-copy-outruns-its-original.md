@@ -1,6 +1,6 @@
 # A copy that had outrun its original went on among the originals
 
-`running_copy_outruns_its_original`. Its first case is fixed as of cluster version 6. Logs that overlap are [compared by their sums](#the-logs-sums) as of version 11. What is **open** is a copy whose log no longer overlaps the original's. It is what was left of [`running_copy_diverges`](bug-running-copy-diverges.md).
+`running_copy_outruns_its_original`. Its first case is fixed as of cluster version 6. Logs that overlap are [compared by their sums](#the-logs-sums) as of version 11. So are those that do not, [by a snapshot's lineage](#a-snapshots-lineage). It is what was left of [`running_copy_diverges`](bug-running-copy-diverges.md).
 
 ## How it showed
 
@@ -73,11 +73,35 @@ The [earlier chained hash](bug-running-copy-diverges.md) was dropped for three r
 The three tests pass unchanged, and `TestForkedLogsWaitForAMajority` has logs that end alike, or differ by 100 entries either way. It costs one xxhash of each entry on each replica, 3 bytes an entry and 13 an append.
 We had meant to add no more checks for copied machines. This one is worth the exception: it guesses nothing, and neither of the others can close these cases.
 
+## A snapshot's lineage
+
+One case remained. The copy had truncated its log beyond the original's last entry, so the original looked like a replica that needs a snapshot, and took the copy's.
+We had thought that to compare, the copy would need its sum at every entry ever written. That was the wrong guess. A *sound* receiver cannot stand just anywhere: it has at least what every replica is known to have had, the *floor*.
+So it is enough to keep the sums from the floor on, and to turn the burden round: a receiver that cannot find its committed entry among the snapshot's ancestors keeps its rows.
+
+A replica that truncates beyond the floor now writes those entries' terms and sums as rows, its *lineage*, and deletes them when the floor has passed (`internal/replication/lineage.go`).
+A snapshot begins with these rows, so the receiver both checks and inherits them, and the protocol has no new step.
+
+| The receiver finds | The sender has committed in its term | It has not |
+| --- | --- | --- |
+| Its committed entry, or a later one, with the same sum | It takes the snapshot. | The same. |
+| Another sum under the same term, or another term at a committed entry | Its disk is set aside, as by log. | It keeps its rows and shuns the sender, as by log. |
+| Nothing: it lacks what all were known to have | It takes the snapshot. | It keeps its rows. |
+
+An operator's vouch overrules all three, as before. Our first attempt did not allow that, and `TestOnlyPeerRefusesACopyThatOutranItsOriginal` then had no way out for two nodes.
+
+| Option | Why not |
+| --- | --- |
+| A sum for each term, or a random id for each lead | A copy with its memory forks in the middle of a term, and the original's log can end before that term does. |
+| A sum every so many entries | The same, between two of them. No summary helps: if a sender could check a prefix of any length, one could read its whole log back from it, an entry at a time. |
+| Only the first 65,536 entries after the floor | Of five replicas, one may be long dead while another lags from much later. That one could prove nothing, and a sound majority would wait. |
+| Take snapshots only from a leader that has committed | Two sound replicas of three would wait for ever if one needed a snapshot. |
+
+It costs nothing while no replica lags beyond the log. While one does, it costs 8 bytes an entry on each of the others, and as much in each snapshot, until that replica is back or replaced.
+The open test passes as `TestOriginalRefusesTheSnapshotOfACopy`. `lineage_test.go` also has either log or both truncated, and a sound sender that has its lineage only from another snapshot.
+
 ## What is left
 
-- **The copy has truncated its log beyond the original's last entry** (`TestBugRunningCopySendsASnapshot`), and no stamp tells them apart. The original then looks like a replica that needs a snapshot, and takes the copy's.
-  To compare, the copy would need its sum at the original's last index, which may be any: 8 bytes for every entry ever written, 0.7 GB a day at 1,000 entries a second. Sparse sums miss a fork after the last of them.
-  It is no limit of the fault model, since the original's rows may have ids that the snapshot lacks. But ids expire and are erased, so a sound snapshot lacks some too, and replication knows nothing of ids.
 - The only original in reach has been away since before the snapshots. No fix is possible.
 
 ## What stamps left

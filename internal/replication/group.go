@@ -41,6 +41,7 @@ type group struct {
 	removed bool // see errRemoved
 	raft    *raft.RawNode
 	entries *raftLog
+	lineage keptLineage
 	desc    Descriptor // changed only by the applier, which may read it unlocked
 	applied *pb.Mark   // likewise
 	hard    struct{ term, vote, commit uint64 }
@@ -137,6 +138,9 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	g.describe(rows.desc)
 	g.campaignAt, g.graceFrom = s.now(), s.now()
 	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
+		return nil, err
+	}
+	if g.lineage, err = openLineage(s.Disk.DB, shard, rows.truncated.Index); err != nil {
 		return nil, err
 	}
 	g.recall = recall{recalled: rows.hard.Recalled, openAt: s.now()}

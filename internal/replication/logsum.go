@@ -82,15 +82,20 @@ func (g *group) refusesFork(p *peer, w *pb.Message, now tick) bool {
 		if w.Term < g.hard.term || !g.entries.forksFrom(w) {
 			return false
 		}
-		if w.Overrules {
-			g.fail(errForkedLog)
-		} else if now >= p.shunnedUntil {
-			g.log.Error("this replica and its leader have different entries at the same places, since one is a copy that has run elsewhere; stop the copy", "leader", p.node)
-		}
-		p.shunnedUntil = now + shunFor
+		g.meetFork(p, w.Overrules, now)
 		return true
 	}
 	return false
+}
+
+// meetFork gives way to a leader with a forked log if that has a majority, and otherwise shuns it.
+func (g *group) meetFork(leader *peer, overrules bool, now tick) {
+	if overrules {
+		g.fail(errForkedLog)
+	} else if now >= leader.shunnedUntil {
+		g.log.Error("this replica and its leader have different entries at the same places, since one is a copy that has run elsewhere; stop the copy", "leader", leader.node)
+	}
+	leader.shunnedUntil = now + shunFor
 }
 
 // overrules reports whether a majority has this leader's log.

@@ -311,6 +311,7 @@ func (s *Store) sure() *pb.Recalled {
 // is given up (givenup.go). That ends every wait in [Store.Unsure].
 func (s *Store) Vouch() {
 	s.vouchedAt.Store(s.Disk.Syncs())
+	s.vouchedLogs.note(s.Replicas())
 	s.vouched.Store(true)
 	s.dispute.settle()
 }

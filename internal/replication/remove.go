@@ -57,7 +57,7 @@ func (s *Store) drop(g *group, end ident.Slice) error {
 	s.shut(g)
 	b := s.Disk.DB.NewBatch()
 	defer b.Close()
-	clearSpans(b, Span{Start: rowKey(g.shard, 0), End: rowKey(g.shard, rowTombstone)})
+	clearSpans(b, Span{Start: rowKey(g.shard, 0), End: rowKey(g.shard, rowTombstone)}, lineageSpan(g.shard))
 	clearLog(b, g.shard)
 	purgeSpans(b, disk.EntrySpan(g.shard))
 	own := g.desc

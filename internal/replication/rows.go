@@ -21,6 +21,7 @@ const (
 	rowHardState  = 'h'
 	rowTruncated  = 't'
 	rowTombstone  = 'x' // outlives the others
+	rowLineage    = 'y' // followed by an epoch and an index; see lineage.go
 )
 
 func rowKey(shard ident.Shard, row byte) []byte {

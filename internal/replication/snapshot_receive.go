@@ -129,7 +129,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 		return errors.New("busy with other snapshots")
 	}
 	defer s.receiving.give()
-	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard)) }); err != nil {
+	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard), nil) }); err != nil {
 		return err
 	}
 	if err := s.roomForCopy(rows.desc, 0); err != nil {
@@ -139,12 +139,17 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 		return err
 	}
 
-	stage := &staging{disk: s.Disk, spans: s.machine(rows.desc.Shard).Spans(rows.desc)}
+	shard := rows.desc.Shard
+	ancestors := ancestryFor(&offer, s.group(shard))
+	stage := &staging{disk: s.Disk, spans: append([]Span{lineageSpan(shard)}, s.machine(shard).Spans(rows.desc)...)}
 	defer stage.discard()
-	if err := s.takeChunks(st, rows.desc, stage); err != nil {
+	if err := s.takeChunks(st, rows.desc, stage, ancestors); err != nil {
 		return err
 	}
-	if err := s.rebuild(func() error { return s.install(rows, stage) }); err != nil {
+	if err := s.rebuild(func() error { return s.install(rows, stage, ancestors) }); err != nil {
+		if g := s.group(shard); g != nil && errors.Is(err, errNoDescendant) {
+			ancestors.refuseFork(g, from)
+		}
 		return err
 	}
 	s.metrics.snapshots.Inc()
@@ -154,13 +159,16 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 // takeChunks stages a snapshot's rows while there is room for them. It also looks at that between chunks: the
 // next may take seconds to come, and meanwhile a compaction could need what the copy has taken.
-func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging) error {
+func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *ancestry) error {
 	for last := false; !last; {
 		var chunk pb.Chunk
 		s.Queue.Yield()
 		stop := s.watchRoom(st, d, stage.heldBytes)
 		err := st.read(chunkInPlace{&chunk}, func() error { return stage.add(&chunk) })
 		if stop(); err != nil {
+			return err
+		}
+		if err := ancestors.note(&chunk); err != nil {
 			return err
 		}
 		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
@@ -198,7 +206,8 @@ func (s *Store) watchRoom(st *stream, d Descriptor, bytes int) (stop func()) {
 // A snapshot is committed state, so it does not matter who sends it. What matters
 // is that the replica forgets nothing that it acknowledged and that could still
 // commit. So if its log holds the snapshot's last entry, the log is kept.
-func (s *Store) wants(rows saved, g *group) error {
+// Once the snapshot's ancestors have come, they must include what the replica has committed.
+func (s *Store) wants(rows saved, g *group, ancestors *ancestry) error {
 	d := rows.desc
 	self, member := d.on(s.self)
 	var grave pb.Tombstone
@@ -226,6 +235,9 @@ func (s *Store) wants(rows saved, g *group) error {
 	if g.id != self.ID || g.epoch != d.Epoch || rows.applied.Index <= g.hard.commit || err == nil && term == rows.applied.Term {
 		return errNeedless
 	}
+	if ancestors != nil {
+		return ancestors.check(g)
+	}
 	return nil
 }
 
@@ -235,13 +247,13 @@ func newer(epoch uint32, id uint64, thanEpoch uint32, thanID uint64) bool {
 }
 
 // install replaces the shard's replica, if there is one, with the snapshot.
-func (s *Store) install(rows saved, stage *staging) error {
+func (s *Store) install(rows saved, stage *staging, ancestors *ancestry) error {
 	d := rows.desc
 	old := s.group(d.Shard)
 	if old != nil {
 		s.shut(old)
 	}
-	if refusal := s.wants(rows, old); refusal != nil { // the replica ran on during the copy
+	if refusal := s.wants(rows, old, ancestors); refusal != nil { // the replica ran on during the copy
 		if old != nil {
 			return errors.Join(refusal, s.fatal(s.open(d.Shard)))
 		}

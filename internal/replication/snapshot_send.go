@@ -81,6 +81,11 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		return err
 	}
 
+	var offer *pb.Offer
+	if !g.do(func() { offer = g.offerOf(rows) }) {
+		return ErrLeadOver
+	}
+
 	dialling, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
 	conn, err := s.Transport.Stream(dialling, to, transport.KindSnapshot)
@@ -89,7 +94,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	}
 	st, closeStream := s.newStream(ctx, to, conn)
 	defer closeStream()
-	if err := st.write(&pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil {
+	if err := st.write(offer); err != nil {
 		return err
 	}
 	if needless, err := awaitVerdict(st); err != nil || needless {
@@ -106,7 +111,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	defer chunk.release()
 	var sendErr error
 	slicer := admission.Slicer{Queue: s.Queue}
-	err = scan(view, g.machine.Spans(rows.desc), nil, func(key, value []byte) bool {
+	send := func(key, value []byte) bool {
 		slicer.Step()
 		if size += len(key) + len(value); size < chunkBytes {
 			chunk.Keys, chunk.Values = append(chunk.Keys, chunk.keep(key)), append(chunk.Values, chunk.keep(value))
@@ -122,7 +127,10 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		chunk.empty()
 		size = 0
 		return sendErr == nil
-	})
+	}
+	if err = g.scanLineage(rows.applied.Index, send); err == nil && sendErr == nil {
+		err = scan(view, g.machine.Spans(rows.desc), nil, send)
+	}
 	// Rows that could not be read must never arrive as a shorter snapshot.
 	if err := errors.Join(s.fatal(err), sendErr); err != nil {
 		return err

@@ -97,6 +97,7 @@ type Store struct {
 	fit       atomic.Bool   // the Advisor's word at the last tick
 
 	fitForDirectory atomic.Bool // likewise
+	vouchedLogs     vouchedLogs
 
 	starved   atomic.Bool  // see starved.go
 	slowUntil atomic.Int64 // likewise

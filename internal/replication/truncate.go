@@ -101,9 +101,10 @@ func (g *group) truncate(maxBytes int) {
 	}
 	// The applied rows precede this write in the write-ahead log, so no crash can keep
 	// the truncation and lose them.
+	lineage := g.lineage.truncating(g.entries, index, g.trail.floor.Load())
 	last := g.entries.truncate(index)
 	g.writing++
-	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term, Sum: uint64(g.entries.sum(index))}, purge: purge})
+	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term, Sum: uint64(g.entries.sum(index))}, lineage: lineage, purge: purge})
 }
 
 func (g *group) giveUpCopies() {

@@ -20,6 +20,7 @@ type write struct {
 	entries  []*raftpb.Entry
 	oldLast  uint64 // where the log ended before entries
 	truncate *pb.Mark
+	lineage  lineageChange
 	purge    bool              // what is truncated must leave the disk
 	readable *raftpb.Message   // released once this write and all before it are in the store
 	then     []*raftpb.Message // released once they are synced
@@ -225,6 +226,7 @@ func (wr *write) stage(b *disk.Batch) {
 	if wr.truncate != nil {
 		b.DeleteEntries(shard, 0, wr.truncate.Index+1)
 		put(b, rowKey(shard, rowTruncated), wr.truncate)
+		wr.lineage.stage(b, shard, wr.g.epoch)
 	}
 	if wr.purge {
 		b.Purge(disk.EntrySpan(shard))

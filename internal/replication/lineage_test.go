@@ -1,0 +1,121 @@
+package replication_test
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+func withShortLogs(nodes int) rig.Config {
+	return rig.Config{Nodes: nodes, Replicas: nodes, Tune: func(c *replication.Config) { c.LogBytes = 64 << 10 }}
+}
+
+// The copy has truncated its log beyond the end of the original's, so the two have no entry to compare.
+func TestOriginalRefusesTheSnapshotOfACopy(t *testing.T) {
+	inWorld(t, withShortLogs(3), func(t *testing.T, w *world) {
+		b, c := w.forkApart(1, 100, 4<<10)
+		b.Restart()
+		rows := w.rows(b)
+		c.Restart()
+		time.Sleep(20 * time.Second)
+		if b.Lead(rig.Shard) != nil || c.Lead(rig.Shard) != nil || !maps.Equal(w.rows(b), rows) {
+			t.Error("an original goes on with the copy's rows")
+		}
+	})
+}
+
+func TestLogsThatForkedBeforeATruncationWaitForAMajority(t *testing.T) {
+	unstamp := func(w *replicationpb.Message) { w.StampSyncs, w.StampTime = 0, 0 }
+	for name, writes := range map[string][2]int{"the copy's is truncated": {0, 100}, "the original's is truncated": {100, 0}, "both are": {50, 100}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, censored(withShortLogs(3), unstamp), func(t *testing.T, w *world) {
+				a := w.Nodes[0]
+				b, c := w.forkApart(writes[0], writes[1], 4<<10)
+				a.Restart()
+				rows := w.rows(a)
+				w.sync(a, 300) // or the copy's mark of it would convict it
+				a.Crash()
+
+				b.Restart()
+				c.Restart()
+				time.Sleep(20 * time.Second)
+				for _, n := range []*rig.Node{b, c} {
+					if n.Lead(rig.Shard) != nil || n.Disk.Err() != nil {
+						t.Fatalf("one against one, a replica leads or has lost its disk: %v", n.Disk.Err())
+					}
+				}
+
+				a.Restart()
+				time.Sleep(15 * time.Second)
+				if a.Lead(rig.Shard) == nil && b.Lead(rig.Shard) == nil || !maps.Equal(w.rows(a), rows) || !maps.Equal(w.rows(b), rows) {
+					t.Error("the originals do not go on with their own rows")
+				}
+				if !errors.Is(c.Disk.Err(), disk.ErrGivenUp) {
+					t.Errorf("the copy's disk is not set aside: %v", c.Disk.Err())
+				}
+			})
+		})
+	}
+}
+
+// The sender has no majority without the receiver. It has the lineage only from a snapshot, and has restarted since.
+func TestSoundSnapshotNeedsNoMajorityAndLeavesNoLineageBehind(t *testing.T) {
+	inWorld(t, withShortLogs(5), func(t *testing.T, w *world) {
+		a, b, c, sender, receiver := w.Nodes[0], w.Nodes[1], w.Nodes[2], w.Nodes[3], w.Nodes[4]
+		write := func(by *rig.Node) {
+			lead := w.Prefer(by, rig.Shard)
+			for i := range 100 {
+				w.set(lead, 1, append(make([]byte, 4<<10), byte(i)))
+			}
+			time.Sleep(3 * time.Second)
+		}
+		write(a)
+		receiver.Crash()
+		write(a)
+		c.Crash()
+		write(b)
+		c.Restart()
+		time.Sleep(15 * time.Second)
+		sender.Crash()
+		write(a)
+		sender.Restart()
+		time.Sleep(15 * time.Second)
+		c.Crash()
+		write(a)
+		for _, n := range []*rig.Node{a, b, sender} {
+			n.Crash()
+		}
+		sender.Restart()
+		if lineageRows(sender) == 0 {
+			t.Fatal("no lineage is kept for the replicas that lag")
+		}
+		c.Restart()
+		receiver.Restart()
+		write(sender)
+		if !maps.Equal(w.rows(receiver), w.rows(sender)) {
+			t.Error("the receiver has not caught up")
+		}
+
+		a.Restart()
+		b.Restart()
+		time.Sleep(15 * time.Second)
+		lead := w.Prefer(sender, rig.Shard)
+		for range 20 {
+			w.set(lead, 1, make([]byte, 4<<10))
+			time.Sleep(time.Second)
+		}
+		for _, n := range w.Nodes {
+			if rows := lineageRows(n); rows > 0 {
+				t.Errorf("%d rows of lineage are kept though nobody lags", rows)
+			}
+		}
+	})
+}
+
+func lineageRows(n *rig.Node) int { return replication.LineageRows(n.Disk.DB, rig.Shard) }
