@@ -413,6 +413,67 @@ func (x *Mark) GetSum() uint64 {
 	return 0
 }
 
+// Lineage has the log's sums at consecutive entries of one term, which are truncated. See lineage.go.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sums          []uint64               `protobuf:"fixed64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lineage) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Lineage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Lineage) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 // Trail says which of a replica's applied entries have left their footprints.
 type Trail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +487,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +499,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +512,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Trail) GetEpoch() uint32 {
@@ -494,7 +555,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +567,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +580,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Footprint) GetBefore() *Mark {
@@ -554,7 +615,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +627,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +640,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstone) GetEpoch() uint32 {
@@ -608,7 +669,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +681,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +694,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -676,7 +737,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +749,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +762,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Remnant) GetDesc() *Descriptor {
@@ -743,7 +804,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +816,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +829,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -862,7 +923,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +935,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +948,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -928,7 +989,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1001,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1014,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Check) GetFrom() []byte {
@@ -1035,7 +1096,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1108,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1121,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Message) GetShard() uint32 {
@@ -1367,7 +1428,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1440,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1453,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Boot) GetReplica() uint64 {
@@ -1425,7 +1486,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1498,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1511,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recollection) GetDesc() *Descriptor {
@@ -1507,7 +1568,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1580,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1593,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decided) GetIndex() uint64 {
@@ -1566,7 +1627,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1639,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1652,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Withheld) GetBytes() uint32 {
@@ -1623,7 +1684,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1696,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1709,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fetch) GetShard() uint32 {
@@ -1695,16 +1756,20 @@ func (x *Fetch) GetBytes() uint32 {
 
 // A snapshot is an Offer, a Verdict, Chunks, and a second Verdict.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
-	Applied       *Mark                  `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desc    *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Applied *Mark                  `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sender's replica, its term, and whether it leads a majority. See lineage.go.
+	From          uint64 `protobuf:"varint,185,opt,name=from,proto3" json:"from,omitempty"`
+	Term          uint64 `protobuf:"varint,186,opt,name=term,proto3" json:"term,omitempty"`
+	Overrules     bool   `protobuf:"varint,187,opt,name=overrules,proto3" json:"overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1781,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1794,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -1746,6 +1811,27 @@ func (x *Offer) GetApplied() *Mark {
 	return nil
 }
 
+func (x *Offer) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Offer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Offer) GetOverrules() bool {
+	if x != nil {
+		return x.Overrules
+	}
+	return false
+}
+
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`    // empty for yes
@@ -1757,7 +1843,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1855,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1868,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1817,7 +1903,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1915,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1928,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1879,7 +1965,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1977,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1990,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replay) GetDesc() *Descriptor {
@@ -1948,7 +2034,7 @@ type LogPiece struct {
 
 func (x *LogPiece) Reset() {
 	*x = LogPiece{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2046,7 @@ func (x *LogPiece) String() string {
 func (*LogPiece) ProtoMessage() {}
 
 func (x *LogPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2059,7 @@ func (x *LogPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPiece.ProtoReflect.Descriptor instead.
 func (*LogPiece) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogPiece) GetEntries() []*Entry {
@@ -2016,7 +2102,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2114,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2127,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -2111,7 +2197,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x14\n" +
 	"\x05purge\x18\x04 \x01(\x04R\x05purge\x12\x11\n" +
-	"\x03sum\x18\x82\x01 \x01(\x06R\x03sum\"\x7f\n" +
+	"\x03sum\x18\x82\x01 \x01(\x06R\x03sum\"G\n" +
+	"\aLineage\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04sums\x18\x03 \x03(\x06R\x04sums\"\x7f\n" +
 	"\x05Trail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\x05since\x12\x18\n" +
@@ -2224,10 +2314,13 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"s\n" +
+	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"\xbc\x01\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
-	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"Y\n" +
+	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\x12\x13\n" +
+	"\x04from\x18\xb9\x01 \x01(\x04R\x04from\x12\x13\n" +
+	"\x04term\x18\xba\x01 \x01(\x04R\x04term\x12\x1d\n" +
+	"\toverrules\x18\xbb\x01 \x01(\bR\toverrules\"Y\n" +
 	"\aVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1a\n" +
 	"\bneedless\x18\x02 \x01(\bR\bneedless\x12\x18\n" +
@@ -2264,33 +2357,34 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),   // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),      // 1: keelhaul.replication.Replica
 	(*HardState)(nil),    // 2: keelhaul.replication.HardState
 	(*Recalled)(nil),     // 3: keelhaul.replication.Recalled
 	(*Mark)(nil),         // 4: keelhaul.replication.Mark
-	(*Trail)(nil),        // 5: keelhaul.replication.Trail
-	(*Footprint)(nil),    // 6: keelhaul.replication.Footprint
-	(*Tombstone)(nil),    // 7: keelhaul.replication.Tombstone
-	(*Entry)(nil),        // 8: keelhaul.replication.Entry
-	(*Remnant)(nil),      // 9: keelhaul.replication.Remnant
-	(*Command)(nil),      // 10: keelhaul.replication.Command
-	(*Split)(nil),        // 11: keelhaul.replication.Split
-	(*Check)(nil),        // 12: keelhaul.replication.Check
-	(*Message)(nil),      // 13: keelhaul.replication.Message
-	(*Boot)(nil),         // 14: keelhaul.replication.Boot
-	(*Recollection)(nil), // 15: keelhaul.replication.Recollection
-	(*Decided)(nil),      // 16: keelhaul.replication.Decided
-	(*Withheld)(nil),     // 17: keelhaul.replication.Withheld
-	(*Fetch)(nil),        // 18: keelhaul.replication.Fetch
-	(*Offer)(nil),        // 19: keelhaul.replication.Offer
-	(*Verdict)(nil),      // 20: keelhaul.replication.Verdict
-	(*Chunk)(nil),        // 21: keelhaul.replication.Chunk
-	(*Replay)(nil),       // 22: keelhaul.replication.Replay
-	(*LogPiece)(nil),     // 23: keelhaul.replication.LogPiece
-	(*Checksum)(nil),     // 24: keelhaul.replication.Checksum
+	(*Lineage)(nil),      // 5: keelhaul.replication.Lineage
+	(*Trail)(nil),        // 6: keelhaul.replication.Trail
+	(*Footprint)(nil),    // 7: keelhaul.replication.Footprint
+	(*Tombstone)(nil),    // 8: keelhaul.replication.Tombstone
+	(*Entry)(nil),        // 9: keelhaul.replication.Entry
+	(*Remnant)(nil),      // 10: keelhaul.replication.Remnant
+	(*Command)(nil),      // 11: keelhaul.replication.Command
+	(*Split)(nil),        // 12: keelhaul.replication.Split
+	(*Check)(nil),        // 13: keelhaul.replication.Check
+	(*Message)(nil),      // 14: keelhaul.replication.Message
+	(*Boot)(nil),         // 15: keelhaul.replication.Boot
+	(*Recollection)(nil), // 16: keelhaul.replication.Recollection
+	(*Decided)(nil),      // 17: keelhaul.replication.Decided
+	(*Withheld)(nil),     // 18: keelhaul.replication.Withheld
+	(*Fetch)(nil),        // 19: keelhaul.replication.Fetch
+	(*Offer)(nil),        // 20: keelhaul.replication.Offer
+	(*Verdict)(nil),      // 21: keelhaul.replication.Verdict
+	(*Chunk)(nil),        // 22: keelhaul.replication.Chunk
+	(*Replay)(nil),       // 23: keelhaul.replication.Replay
+	(*LogPiece)(nil),     // 24: keelhaul.replication.LogPiece
+	(*Checksum)(nil),     // 25: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
@@ -2299,21 +2393,21 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	4,  // 3: keelhaul.replication.Footprint.before:type_name -> keelhaul.replication.Mark
 	0,  // 4: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
 	4,  // 5: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
-	8,  // 6: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
-	11, // 7: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
-	12, // 8: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
+	9,  // 6: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
+	12, // 7: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
+	13, // 8: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
 	4,  // 9: keelhaul.replication.Command.resume:type_name -> keelhaul.replication.Mark
-	8,  // 10: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	17, // 11: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
-	16, // 12: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
-	15, // 13: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
-	14, // 14: keelhaul.replication.Message.boots:type_name -> keelhaul.replication.Boot
+	9,  // 10: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
+	18, // 11: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	17, // 12: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
+	16, // 13: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
+	15, // 14: keelhaul.replication.Message.boots:type_name -> keelhaul.replication.Boot
 	0,  // 15: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
 	0,  // 16: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
 	4,  // 17: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
 	0,  // 18: keelhaul.replication.Replay.desc:type_name -> keelhaul.replication.Descriptor
 	4,  // 19: keelhaul.replication.Replay.log:type_name -> keelhaul.replication.Mark
-	8,  // 20: keelhaul.replication.LogPiece.entries:type_name -> keelhaul.replication.Entry
+	9,  // 20: keelhaul.replication.LogPiece.entries:type_name -> keelhaul.replication.Entry
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2326,7 +2420,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 	if File_internal_replication_replicationpb_replication_proto != nil {
 		return
 	}
-	file_internal_replication_replicationpb_replication_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_replication_replicationpb_replication_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Machine)(nil),
 		(*Command_Split)(nil),
 		(*Command_Check)(nil),
@@ -2338,7 +2432,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
