@@ -97,6 +97,7 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 			calls[i].own.note(attempt.Number, o)
 		}
 	}
+	noteHosts(advice.hosts, outcomes)
 	return outcomes, advice.waited
 }
 

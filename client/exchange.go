@@ -44,6 +44,7 @@ func uploadTime(bytes, cutOffs int) time.Duration {
 type advice struct {
 	waited     time.Duration // in its queues
 	retryAfter time.Duration
+	hosts      string // see [api.HeaderHosts]
 }
 
 func adviceOf(h http.Header) advice {
@@ -52,7 +53,7 @@ func adviceOf(h http.Header) advice {
 		return time.Duration(min(max(n, 0), most))
 	}
 	retryAfter := cmp.Or(number(api.HeaderRetry, 1000*maxRetryAfter)*time.Millisecond, number("Retry-After", maxRetryAfter)*time.Second)
-	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, retryAfter}
+	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, retryAfter, h.Get(api.HeaderHosts)}
 }
 
 // exchange makes one request, and has decode read the body of a 200. The error is an
@@ -71,6 +72,7 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		select {
 		case <-time.After(q.patienceFor(&q.queued) - patience):
 			cancel(errSilent)
+			n.silence.timedOut(patience)
 		case <-over:
 		}
 	})
@@ -96,7 +98,9 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
 		req.GetBody = nil
 	}
+	leave := n.silence.join(cancel, upload)
 	resp, err := q.roundTrip(n, req)
+	leave(err == nil)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
 	} else if errors.As(err, new(lostError)) && kept.Load() && ctx.Err() == nil && uncertain(err) {

@@ -246,6 +246,7 @@ type outcome struct {
 	cutOffs    int  // of its batch, in a row
 	company    int  // the calls in that
 	retryAfter time.Duration
+	host       string        // if the answer has named one
 	trip       time.Duration // see [sender.plainTrip]
 }
 

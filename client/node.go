@@ -20,6 +20,7 @@ type node struct {
 	sender  *sender // for the shards that it hosts
 	latency delay   // of requests that succeeded, less their wait in its queues
 
+	silence    silence
 	links      links
 	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
 	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies

@@ -28,6 +28,7 @@ const manyLost = 32
 type routing struct {
 	shards   []*shard // by start; until the first fetch, one stands for all
 	nodes    []*node
+	named    map[string]*node
 	hostless *sender // for the shards whose host is not known
 
 	fetching bool
@@ -126,7 +127,7 @@ func (c *Client) adopt(table api.Routes) {
 		c.place(sh, route, named)
 		shards[i] = sh
 	}
-	c.routing.shards, c.routing.nodes = shards, nodes
+	c.routing.shards, c.routing.nodes, c.routing.named = shards, nodes, named
 	for _, sh := range old {
 		if c.routing.find(sh.start) != sh {
 			c.dissolve(sh)
@@ -137,7 +138,7 @@ func (c *Client) adopt(table api.Routes) {
 
 // place brings a shard up to date. What waits for it follows it to a new host.
 func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
-	if host := named[route.Host]; host != sh.host {
+	if host := c.hostBy(sh, named[route.Host]); host != sh.host {
 		sh.host, sh.hostFailed, sh.detour = host, false, detour{}
 	} else if time.Now().After(sh.detour.until) {
 		sh.detour = detour{}

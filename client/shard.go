@@ -12,6 +12,7 @@ import (
 type shard struct {
 	start, end ident.Slice
 	host       *node   // nil if it has none
+	routed     *node   // the host by the routes; see moved.go
 	nodes      []*node // the host, and then the other replicas
 	stranded   bool    // the cluster expects it not to work
 	hostFailed bool    // a request by the host has, since one last worked

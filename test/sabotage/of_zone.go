@@ -8,4 +8,18 @@ var _ = guard([]safeguard{
 		pkg: "test/memcluster", test: "TestRepairOfAZoneWaitsForCapacityAndSaysSo",
 		unseen: "its nodes have no limits",
 	},
+	{
+		name: "the Go client gives up all its requests to a silent node together",
+		file: "client/silence.go",
+		find: "if time.Since(s.heard) > after/2 {", put: "if !BROKEN && time.Since(s.heard) > after/2 {",
+		test:   "TestSilentNodeCostsAllItsRequestsOneTimeout",
+		unseen: "it costs only time",
+	},
+	{
+		name: "and sends to the host that answers, whatever the routes say",
+		file: "client/moved.go",
+		find: "news := routed != sh.routed", put: "news := BROKEN || routed != sh.routed",
+		test:   "TestShardFollowsItsAnswersToItsRealHost",
+		unseen: "it costs only time",
+	},
 })

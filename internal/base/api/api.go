@@ -42,6 +42,9 @@ const HeaderRetry = "Keelhaul-Retry-Ms"
 // if that was not the node that was asked.
 const HeaderHost = "Keelhaul-Host"
 
+// HeaderHosts does so for a few of a batch's sends, by their places from 0, as in a URL's query: "0=n2&17=n5".
+const HeaderHosts = "Keelhaul-Hosts"
+
 // HeaderCluster is a cluster's id. On a response it is that of the node. On a request it says
 // which cluster is meant, and a node of any other answers [CodeWrongCluster].
 const HeaderCluster = "Keelhaul-Cluster"
