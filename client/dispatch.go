@@ -124,7 +124,9 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
 			f.worked = true
 			c.noteDetour(sh, n, now)
-			c.succeeded(sh, now)
+			if c.succeeded(sh, now); o.host != "" {
+				c.follow(sh, o.host)
+			}
 		case problem != nil && problem.Code == api.CodeHandlerFailed:
 			// A majority has confirmed that. Behind a breaker, many slow failures would each be tried too seldom to be told.
 			c.succeeded(sh, now)

@@ -56,6 +56,7 @@ func (g *Gateway) batch(x *exchange) error {
 	}
 	g.dispatch(x, sends, order, results)
 	g.metrics.countSends(results...)
+	x.nameHosts(results)
 	respond(results)
 	return nil
 }
