@@ -20,7 +20,8 @@ import (
 type hostingStory struct {
 	*memcluster.Cluster
 	t       *testing.T
-	crowded [3]atomic.Bool // whether each node's threads wait for processors
+	crowded [3]atomic.Bool  // whether each node's threads wait for processors
+	waited  [3]atomic.Int64 // for how long they have, in [hostingStory.starve]
 }
 
 func playHosting(t *testing.T, story func(*hostingStory)) {
@@ -29,11 +30,11 @@ func playHosting(t *testing.T, story func(*hostingStory)) {
 		for i := range s.crowded {
 			c.Add().Tune = func(e *env.Env) {
 				began := time.Now()
-				e.Waited = func() time.Duration {
+				e.Waited = func() (waited, ran time.Duration) {
 					if s.crowded[i].Load() {
-						return time.Since(began)
+						return time.Since(began), 0
 					}
-					return 0
+					return time.Duration(s.waited[i].Load()), time.Since(began) / 5
 				}
 			}
 		}
@@ -103,6 +104,29 @@ func TestACrowdedNodeHostsNothingUntilItIsWell(t *testing.T) {
 		if s.expect("once it is well", 4, 4, 4); !s.hostsAny(slow.Config.Name) {
 			s.t.Error("it runs no turns")
 		}
+	})
+}
+
+// starve has two of a node's threads wait for processors, for so long.
+func (s *hostingStory) starve(node int, d time.Duration) {
+	const step = 100 * time.Millisecond
+	for range d / step {
+		time.Sleep(step)
+		s.waited[node].Add(int64(2 * step))
+	}
+}
+
+func TestEachGreyNodeInTurnShedsAllWithinFiveSeconds(t *testing.T) {
+	playHosting(t, func(s *hostingStory) {
+		for i, n := range s.Nodes {
+			time.Sleep(10 * time.Second)
+			s.starve(i, 5*time.Second)
+			if s.hostsAny(n.Config.Name) {
+				s.t.Fatalf("%s still runs turns", n.Config.Name)
+			}
+		}
+		time.Sleep(10 * time.Minute)
+		s.expect("afterwards", 4, 4, 4)
 	})
 }
 

@@ -79,6 +79,27 @@ var _ = guard([]safeguard{
 		unseen: "it does not count changes of host",
 	},
 	{
+		name: "hosting: a grey node sheds all at once",
+		file: "internal/cluster/placement/grey.go",
+		find: "; b.glances.grey(from) {", put: "; !BROKEN && b.glances.grey(from) {",
+		pkg: "internal/node", test: "TestEachGreyNodeInTurnShedsAllWithinFiveSeconds",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: a node that does the most work is not starved",
+		file: "internal/cluster/placement/health.go",
+		find: "h.Running <= wide.load*other.Running", put: "(BROKEN || h.Running <= wide.load*other.Running)",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: load moves no shard that lacks a replica",
+		file: "internal/cluster/placement/hosting.go",
+		find: "case !b.reported(slowSamples, s.Replicas...) &&", put: "case !BROKEN && !b.reported(slowSamples, s.Replicas...) &&",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a busy shard's host is held to the cluster's mean",
 		file: "internal/cluster/placement/hosting.go",
 		find: "|| h.peak[", put: "|| !BROKEN && h.peak[",

@@ -10,8 +10,7 @@ import (
 
 // threadsWaited is [Env.Waited], by what Linux says of each thread. Where there are
 // no such files it is zero.
-func threadsWaited(threads int) time.Duration {
-	var ran, waited time.Duration
+func threadsWaited(threads int) (waited, ran time.Duration) {
 	paths, _ := filepath.Glob("/proc/self/task/*/schedstat") // the pattern is well formed
 	for _, path := range paths {
 		text, _ := os.ReadFile(path) // the thread may have ended
@@ -20,7 +19,7 @@ func threadsWaited(threads int) time.Duration {
 			ran, waited = ran+r, waited+w
 		}
 	}
-	return waitedForOthers(ran, waited, threads, runtime.NumCPU())
+	return waitedForOthers(ran, waited, threads, runtime.NumCPU()), ran
 }
 
 // waitedForOthers leaves out what the threads may have waited for each other. If Go

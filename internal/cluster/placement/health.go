@@ -6,6 +6,8 @@ import "time"
 type Health struct {
 	// Waiting is how many of its threads, on average, were ready to run and had no processor.
 	Waiting float64
+	// Running is how many of them were running, or zero if it cannot tell.
+	Running float64
 	// Idle is how many of the processors that it may use had nothing to do, or nil if it cannot tell.
 	// Unlike the rest, this shows before any harm is done that it would be the last to work off a backlog.
 	Idle *float64
@@ -15,6 +17,19 @@ type Health struct {
 	Overloaded bool
 	// Turns is how many turns a second it hosted.
 	Turns float64
+}
+
+// slowdown is how many times longer its work takes than it would if no thread waited, or zero if that is not known.
+func (h Health) slowdown() float64 {
+	if h.Running == 0 {
+		return 0
+	}
+	return 1 + h.Waiting/h.Running
+}
+
+// starvedBeside reports whether a node is slowed down so many times as much as another, and not for doing more work.
+func (h Health) starvedBeside(other Health, factor float64) bool {
+	return h.slowdown() > factor*other.slowdown() && h.Running <= wide.load*other.Running
 }
 
 // fewTurns is a difference, in turns a second, that is not worth a move however light the load.
@@ -42,17 +57,24 @@ var (
 
 // slower reports whether a is worse than b in some way, and better in none. The replicas
 // of a shard sync and apply the same entries, so their figures can be compared as they are.
-func (m margin) slower(a, b Health) bool { return m.worse(a, b) && !m.worse(b, a) }
+//
+// Nothing makes up for a disk as slow as a grey node's. It leaves the processors idle, since it gathers large batches.
+func (m margin) slower(a, b Health) bool {
+	return m.worse(a, b) && !m.worse(b, a) || a.Sync >= greySync && wide.slowDisk(a, b)
+}
 
 func (m margin) worse(a, b Health) bool {
-	slowDisk := b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+m.sync
 	// The last two say little by themselves: near saturation, one shard more makes all the
 	// difference. They count only against a node that does as much work, or far more.
 	// But a few turns more are no excuse if its threads wait longer too, since no shard would move for those.
 	excused := b.Turns < 0.75*a.Turns && (a.Turns > b.Turns+fewTurns || !narrow.crowded(a, b))
 	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && !excused
 	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+fewTurns
-	return m.crowded(a, b) || slowDisk || cramped || outrun
+	return m.crowded(a, b) || m.slowDisk(a, b) || cramped || outrun
+}
+
+func (m margin) slowDisk(a, b Health) bool {
+	return b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+m.sync
 }
 
 func (m margin) crowded(a, b Health) bool { return a.Waiting > m.slowness*b.Waiting+m.waiting }

@@ -45,8 +45,8 @@ type Sample struct {
 // fast and much busier, that other becomes the shard's stand-in. Nothing is copied.
 //
 // Nodes are only ever compared with each other, so an evenly overloaded cluster moves nothing. And
-// a stand-in is never replaced, only dismissed, after a probation in which no node
-// was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
+// a stand-in is replaced only for a fault of its machine: see grey.go. Otherwise it is dismissed, after a probation
+// in which no node was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
 //
 // Both rules rest on the table. What a balancer remembers only makes it wait, so a new
 // leader of the directory can start with the zero value.
@@ -58,6 +58,9 @@ type HostBalancer struct {
 	records map[ident.Node]record
 	back    map[ident.Shard]homecoming // those that were given back, for as long as nothing has changed
 	backTo  map[ident.Node]float64     // the usual loads at the first of those homecomings
+
+	glances   glances
+	evacuated map[ident.Shard]evacuations
 }
 
 // A homecoming keeps a shard from leaving again for a load that it was given back to. The
@@ -100,12 +103,13 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	if b.now++; b.records == nil {
 		b.slow, b.records = make(map[ident.Node]bool), make(map[ident.Node]record)
-		b.back = make(map[ident.Shard]homecoming)
+		b.back, b.evacuated = make(map[ident.Shard]homecoming), make(map[ident.Shard]evacuations)
 	}
 	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
 	h := b.survey(t)
 	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
 	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool { return b.now-c.at >= relapseWithin })
+	maps.DeleteFunc(b.evacuated, func(_ ident.Shard, e evacuations) bool { return b.now-e.last >= relapseWithin })
 	if len(b.back) == 0 || slices.ContainsFunc(t.Members, func(m Member) bool {
 		return narrow.busier(h.usual[m.ID], b.backTo[m.ID]) || narrow.busier(b.backTo[m.ID], h.usual[m.ID])
 	}) {
@@ -114,6 +118,7 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	}
 	changes := make(StandIns)
 	b.dismiss(t, h, changes)
+	b.relieveStandIns(t, h, changes)
 	for _, m := range t.Members {
 		b.relieve(m.ID, h, changes)
 	}
@@ -226,9 +231,11 @@ func (b *HostBalancer) noteLoss(n ident.Node) {
 func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	from, latest := s.Replicas[0], b.latest()
 	switch {
-	case !b.reported(slowSamples, from, to) || latest[to].Overloaded:
+	case !b.mayTake(from, to):
 		return false
-	case h.shed[to] && !b.overloaded(rateSamples, from):
+	case !b.reported(slowSamples, s.Replicas...) && !b.machineSlower(s, from, to):
+		return false // those that are left are all busier than usual, and a move would only add to that
+	case h.shed[to] && !b.overloaded(rateSamples, from) && !b.machineSlower(s, from, to):
 		return false // it has room only because it was relieved, and that is kept for real need
 	case b.slower(from, to):
 		usual := meanOf(h.usual, s.Replicas)
@@ -242,6 +249,11 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	// After the move the two must be nearer than before, by enough to be worth it.
 	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
 		h.busier(wide, s, h.load[from]) && h.load[to]+1.25*h.rate[s.ID] <= h.load[from]
+}
+
+// mayTake reports whether a node is fit to be given another's shards, and enough is known of both.
+func (b *HostBalancer) mayTake(from, to ident.Node) bool {
+	return b.reported(slowSamples, from, to) && !b.latest()[to].Overloaded && !b.glances.grey(to)
 }
 
 // slower reports whether one node has been lastingly slower than another.
@@ -286,7 +298,7 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 // first replica may be too busy with its own shards, or with those that it stands in for.
 func (b *HostBalancer) needless(s *Shard, h hosting) bool {
 	first, latest := s.Replicas[0], b.latest()
-	if !b.reported(1, s.Replicas...) || narrow.slower(latest[first], latest[s.StandIn]) {
+	if !b.reported(1, s.Replicas...) || b.glances.grey(first) || narrow.slower(latest[first], latest[s.StandIn]) {
 		return false
 	}
 	return !narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas)) && !h.busier(narrow, s, h.load[first]+h.rate[s.ID])

@@ -16,8 +16,9 @@ import (
 
 // TestHostBalancer plays the transcripts in testdata/hosting. Run it with -rewrite to renew their output.
 //
-//	found NODES shards=N rate=N        the nodes are a, b, c and so on; each shard has that rate
-//	set NODE... [waiting=0.1] [idle=N] [sync=1ms] [capacity=N] [absent]
+//	found NODES shards=N rate=N [zones=1]
+//	                                   the nodes are a, b, c and so on; each shard has that rate
+//	set NODE... [waiting=0.1] [running=N] [idle=N] [sync=1ms] [capacity=N] [absent]
 //	                                   what is left out is as on a healthy node
 //	rate|reads N shards=(ID,...)       turns or reads a second
 //	new-leader                         the balancer forgets everything
@@ -76,10 +77,11 @@ func letter(n ident.Node) string { return string(rune('a' + n - 1)) }
 
 func (p *hostingPlayer) found(t *testing.T, d *datadriven.TestData) {
 	size, _ := strconv.Atoi(d.CmdArgs[0].Key)
-	var shards, rate int
+	shards, rate, zones := 0, 0, 1
+	d.MaybeScanArgs(t, "zones", &zones)
 	d.ScanArgs(t, "shards", &shards)
 	d.ScanArgs(t, "rate", &rate)
-	*p = hostingPlayer{table: found(t, nodes(size, 1), Charter{Shards: shards}), machines: map[ident.Node]machine{}}
+	*p = hostingPlayer{table: found(t, nodes(size, zones), Charter{Shards: shards}), machines: map[ident.Node]machine{}}
 	p.rates, p.reads = map[ident.Shard]float64{}, map[ident.Shard]float64{}
 	for _, n := range everyone(p.table) {
 		p.machines[n] = healthy
@@ -92,6 +94,7 @@ func (p *hostingPlayer) found(t *testing.T, d *datadriven.TestData) {
 func (p *hostingPlayer) set(t *testing.T, d *datadriven.TestData) {
 	m := healthy
 	d.MaybeScanArgs(t, "waiting", &m.Waiting)
+	d.MaybeScanArgs(t, "running", &m.Running)
 	if d.HasArg("idle") {
 		m.Idle = new(0.0)
 		d.ScanArgs(t, "idle", m.Idle)
@@ -116,7 +119,7 @@ func (p *hostingPlayer) sample() Sample {
 	sample := Sample{Health: map[ident.Node]Health{}, Rates: map[ident.Shard]float64{}}
 	for n, m := range p.machines {
 		if !m.absent {
-			sample.Health[n] = Health{Waiting: m.Waiting, Idle: m.Idle, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
+			sample.Health[n] = Health{Waiting: m.Waiting, Running: m.Running, Idle: m.Idle, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
 		}
 	}
 	for _, s := range p.table.Shards {
@@ -132,19 +135,25 @@ func (p *hostingPlayer) sample() Sample {
 
 func (p *hostingPlayer) run(t *testing.T, duration time.Duration) string {
 	var out strings.Builder
-	for at := SampleEvery; at <= duration; at += SampleEvery {
-		rows := p.balancer.Next(p.table, p.sample()).Rows(p.table)
+	change := func(at time.Duration, changes StandIns) {
+		rows := changes.Rows(p.table)
 		var moves []string
 		for _, s := range rows.Shards {
 			moves = append(moves, fmt.Sprintf("%d %s>%s", s.ID, letter(p.table.Shard(s.ID).Preference()[0]), letter(s.Preference()[0])))
 		}
 		if moves == nil {
-			continue
+			return
 		}
 		fmt.Fprintf(&out, "%v: %s\n", at, strings.Join(moves, ", "))
 		p.table = p.table.With(p.table.Version+1, rows)
 		if !Plan(p.table, Outlook{Moves: testMoves}).Empty() {
 			t.Error("the planner works against the balancer")
+		}
+	}
+	for at := GlanceEvery; at <= duration; at += GlanceEvery {
+		sample := p.sample()
+		if change(at, p.balancer.Glance(p.table, sample.Health)); at%SampleEvery == 0 {
+			change(at, p.balancer.Next(p.table, sample))
 		}
 	}
 	return out.String()
