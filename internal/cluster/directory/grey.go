@@ -14,7 +14,7 @@ import (
 func (g *governor) watchForGrey(ctx context.Context, balancer *sharedBalancer) {
 	before := make(readings)
 	for wake.After(ctx, g.Env.Pulse.Until(placement.GlanceEvery)) {
-		now := g.readAll(ctx, &pb.Request{Kind: &pb.Request_Glance{Glance: true}}, placement.GlanceEvery)
+		now := g.read(ctx, &pb.Request{Kind: &pb.Request_Glance{Glance: true}}, placement.GlanceEvery)
 		g.rehost(ctx, balancer, func(t *placement.Table) placement.StandIns { return balancer.Glance(t, now.since(before, 1).Health) })
 		maps.Copy(before, now) // a grey node may miss a reading
 	}
