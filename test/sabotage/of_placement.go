@@ -67,7 +67,7 @@ var _ = guard([]safeguard{
 	{
 		name: "hosting: an overloaded node takes nothing",
 		file: "internal/cluster/placement",
-		find: "|| latest[to].Overloaded:", put: "|| latest[to].Overloaded && !BROKEN:",
+		find: "&& !b.latest()[to].Overloaded &&", put: "&& (BROKEN || !b.latest()[to].Overloaded) &&",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
