@@ -36,8 +36,8 @@ type Env struct {
 	// Files is left zero by [System]: it is for a node whose Net and FS are both real.
 	Files FileLimit
 	// Waited is for how long the process's threads, together, have been ready to run
-	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
-	Waited func() time.Duration
+	// while other programs had the processors, and for how long they ran. Both are estimates, which can fall. It may be nil.
+	Waited func() (waited, ran time.Duration)
 	// Idled is for how long the processors that the process may use, together, have had
 	// nothing to do. It is zero if that is not known, and may be nil.
 	Idled func() time.Duration
@@ -74,7 +74,7 @@ func System(log *slog.Logger) Env {
 		FS:      files.System(),
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
-		Waited:  func() time.Duration { return threadsWaited(threads) },
+		Waited:  func() (waited, ran time.Duration) { return threadsWaited(threads) },
 		Idled:   processorsIdled,
 		Busy:    processorsBusy,
 		Slept:   machineSlept(),

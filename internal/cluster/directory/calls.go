@@ -74,6 +74,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		err = d.release(ctx, ident.Cluster(r.Release))
 	case *pb.Request_Count:
 		a.Counters = d.counters()
+	case *pb.Request_Glance:
+		a.Counters = d.glance()
 	case *pb.Request_Keeps:
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
 	case *pb.Request_Sum:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -12,27 +13,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
-// fewestSyncs is how many syncs a sample needs for their mean time to say anything.
+// fewestSyncs is how many syncs a sample needs for their mean time to say anything, unless they fill a quarter of it.
 const fewestSyncs = 20
 
 // balanceHosting drives a [placement.HostBalancer]: it reads every node's counters, and writes
 // what the balancer decides into the table. A shard's leader then hands over as for any change of preference.
 func (g *governor) balanceHosting(ctx context.Context) {
-	var balancer placement.HostBalancer
+	balancer := sharedBalancer{turn: make(chan struct{}, 1)}
+	var glancing sync.WaitGroup
+	defer glancing.Wait()
+	glancing.Go(func() { g.watchForGrey(ctx, &balancer) })
 	var before readings
 	var sweep sweepWatch
 	for wake.After(ctx, g.Env.Pulse.Until(placement.SampleEvery)) {
 		now := g.readAll(ctx)
 		g.noteSweep(ctx, &sweep, now)
-		changes := balancer.Next(g.Table(), now.since(before))
+		g.rehost(ctx, &balancer, func(t *placement.Table) placement.StandIns { return balancer.Next(t, now.since(before, fewestSyncs)) })
 		before = now
-		if len(changes) == 0 {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, callTimeout)
-		// If this fails, the next sample leads to the same changes.
-		_ = g.submit(asking, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
-		cancel()
 	}
 }
 
@@ -40,13 +37,17 @@ func (g *governor) balanceHosting(ctx context.Context) {
 type readings map[ident.Node]*pb.Counters
 
 func (g *governor) readAll(ctx context.Context) readings {
+	return g.read(ctx, &pb.Request{Kind: &pb.Request_Count{Count: true}}, placement.SampleEvery)
+}
+
+func (g *governor) read(ctx context.Context, request *pb.Request, every time.Duration) readings {
 	view := g.members.View()
 	nodes := slices.DeleteFunc(memberIDs(g.Table().Members), func(n ident.Node) bool { return !view.Willing(n) })
 	all := make(readings, len(nodes))
 	// One node that hangs must not cost the others a sample.
-	ctx, cancel := context.WithTimeout(ctx, placement.SampleEvery*2/3)
+	ctx, cancel := context.WithTimeout(ctx, every*2/3)
 	defer cancel()
-	for i, o := range g.callAll(ctx, nodes, &pb.Request{Kind: &pb.Request_Count{Count: true}}) {
+	for i, o := range g.callAll(ctx, nodes, request) {
 		if c := o.answer.GetCounters(); c != nil {
 			all[nodes[i]] = c
 		}
@@ -55,7 +56,7 @@ func (g *governor) readAll(ctx context.Context) readings {
 }
 
 // since turns two readings into rates. It leaves out a node that has restarted, and a shard that has changed hosts.
-func (now readings) since(before readings) placement.Sample {
+func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
 	sample := placement.Sample{Health: make(map[ident.Node]placement.Health), Rates: make(map[ident.Shard]float64)}
 	for node, c := range now {
 		was := before[node]
@@ -64,11 +65,12 @@ func (now readings) since(before readings) placement.Sample {
 		}
 		elapsed := time.Duration(c.UptimeNs - was.UptimeNs)
 		health := placement.Health{Waiting: max(0, float64(c.WaitedNs-was.WaitedNs)/float64(elapsed)), Overloaded: c.Overloaded}
+		health.Running = max(0, float64(c.RanNs-was.RanNs)/float64(elapsed))
 		if c.IdledNs != 0 && was.IdledNs != 0 {
 			health.Idle = new(max(0, float64(c.IdledNs-was.IdledNs)/float64(elapsed)))
 		}
-		if syncs := c.Syncs - was.Syncs; syncs >= fewestSyncs {
-			health.Sync = time.Duration((c.SyncingNs - was.SyncingNs) / syncs)
+		if syncs, took := c.Syncs-was.Syncs, time.Duration(c.SyncingNs-was.SyncingNs); syncs >= fewestSyncs || syncs > 0 && took >= elapsed/4 {
+			health.Sync = took / time.Duration(syncs)
 		}
 		earlier := make(map[uint32]*pb.Tally, len(was.Tallies))
 		for _, tally := range was.Tallies {
@@ -88,16 +90,13 @@ func (now readings) since(before readings) placement.Sample {
 
 // counters are this node's own.
 func (d *Directory) counters() *pb.Counters {
-	syncs, syncing := d.Disk.SyncTime()
-	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing), Usage: d.usage()}
-	if d.Env.Waited != nil {
-		c.WaitedNs = int64(d.Env.Waited())
-	}
+	c := d.glance()
+	c.Usage = d.usage()
 	if d.Env.Idled != nil {
 		c.IdledNs = int64(d.Env.Idled())
 	}
 	if d.Load != nil {
-		c.Overloaded, c.Sweeps = d.Load.Overloaded(), d.sweeps()
+		c.Sweeps = d.sweeps()
 		d.Load.Turns(func(shard ident.Shard, token ident.Token, turns uint64) {
 			c.Tallies = append(c.Tallies, &pb.Tally{Shard: uint32(shard), Token: uint64(token), Turns: turns})
 		})

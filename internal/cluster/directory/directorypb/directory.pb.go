@@ -876,6 +876,7 @@ type Request struct {
 	//	*Request_Survey
 	//	*Request_Scrub
 	//	*Request_Count
+	//	*Request_Glance
 	//	*Request_Keeps
 	//	*Request_Sum
 	//	*Request_Greet
@@ -995,6 +996,15 @@ func (x *Request) GetCount() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Count); ok {
 			return x.Count
+		}
+	}
+	return false
+}
+
+func (x *Request) GetGlance() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Glance); ok {
+			return x.Glance
 		}
 	}
 	return false
@@ -1183,6 +1193,10 @@ type Request_Count struct {
 	Count bool `protobuf:"varint,11,opt,name=count,proto3,oneof"` // read your counters
 }
 
+type Request_Glance struct {
+	Glance bool `protobuf:"varint,230,opt,name=glance,proto3,oneof"` // read only those that show whether you are grey
+}
+
 type Request_Keeps struct {
 	Keeps *Reports `protobuf:"bytes,20,opt,name=keeps,proto3,oneof"` // say which of these you vote in, by a descriptor that is no older and is fsynced
 }
@@ -1245,6 +1259,8 @@ func (*Request_Survey) isRequest_Kind() {}
 func (*Request_Scrub) isRequest_Kind() {}
 
 func (*Request_Count) isRequest_Kind() {}
+
+func (*Request_Glance) isRequest_Kind() {}
 
 func (*Request_Keeps) isRequest_Kind() {}
 
@@ -1867,6 +1883,7 @@ type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UptimeNs      int64                  `protobuf:"varint,1,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	WaitedNs      int64                  `protobuf:"varint,2,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"` // for a processor, by all its threads
+	RanNs         int64                  `protobuf:"varint,230,opt,name=ran_ns,json=ranNs,proto3" json:"ran_ns,omitempty"`
 	Syncs         int64                  `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	SyncingNs     int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
 	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
@@ -1918,6 +1935,13 @@ func (x *Counters) GetUptimeNs() int64 {
 func (x *Counters) GetWaitedNs() int64 {
 	if x != nil {
 		return x.WaitedNs
+	}
+	return 0
+}
+
+func (x *Counters) GetRanNs() int64 {
+	if x != nil {
+		return x.RanNs
 	}
 	return 0
 }
@@ -2613,7 +2637,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xec\a\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x87\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2621,7 +2645,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\x06H\x00R\arelease\x12\x18\n" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x17\n" +
 	"\x05scrub\x18\xd7\x01 \x01(\bH\x00R\x05scrub\x12\x16\n" +
-	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
+	"\x05count\x18\v \x01(\bH\x00R\x05count\x12\x19\n" +
+	"\x06glance\x18\xe6\x01 \x01(\bH\x00R\x06glance\x123\n" +
 	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
 	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x124\n" +
 	"\x05greet\x18P \x01(\v2\x1c.keelhaul.directory.GreetingH\x00R\x05greet\x122\n" +
@@ -2685,10 +2710,11 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06unread\x18\x1c \x01(\bR\x06unread\x129\n" +
 	"\x06stores\x18R \x03(\v2!.keelhaul.directory.SetAsideStoreR\x06stores\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
-	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\xce\x02\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\xe6\x02\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
-	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
+	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x16\n" +
+	"\x06ran_ns\x18\xe6\x01 \x01(\x03R\x05ranNs\x12\x14\n" +
 	"\x05syncs\x18\x03 \x01(\x03R\x05syncs\x12\x1d\n" +
 	"\n" +
 	"syncing_ns\x18\x04 \x01(\x03R\tsyncingNs\x12\x1e\n" +
@@ -2844,6 +2870,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Survey)(nil),
 		(*Request_Scrub)(nil),
 		(*Request_Count)(nil),
+		(*Request_Glance)(nil),
 		(*Request_Keeps)(nil),
 		(*Request_Sum)(nil),
 		(*Request_Greet)(nil),
