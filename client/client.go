@@ -81,6 +81,8 @@ type Client struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
+	inbox inbox
+
 	// mu guards the rest, and every line, call, shard, sender and node. It is never held
 	// across I/O, encoding or a caller's function.
 	mu         sync.Mutex
@@ -167,7 +169,7 @@ func (c *Client) SetToken(token string) {
 // Flush waits until no message is unanswered, and every done has returned. It does not
 // wait for a message that is in doubt and rejected, since that is not being sent.
 func (c *Client) Flush(ctx context.Context) error {
-	c.mu.Lock()
+	c.lock()
 	defer c.mu.Unlock()
 	for c.backlog.moving() || c.delivering > 0 {
 		if err := c.backlog.room.await(ctx); err != nil {
@@ -183,6 +185,7 @@ func (c *Client) Close() {
 	var results results
 	c.mu.Lock()
 	c.closed = true
+	c.emptyInbox()
 	c.backlog.close(&results)
 	c.unlockAndDeliver(results)
 

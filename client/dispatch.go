@@ -111,6 +111,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	if c.closed {
 		return
 	}
+	c.emptyInbox() // whose calls leave with those that this answer lets go
 	now, f := time.Now(), feedback{waited: waited}
 	lines := make([]*line, len(b.calls))
 	var failed []*shard

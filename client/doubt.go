@@ -134,7 +134,7 @@ func (b *backlog) setBlocked(l *line, blocked bool) {
 //
 // It also frees an id that has got [CodeExpired], whose next use is then a new message. For any other id it does nothing.
 func (c *Client) Forget(actorType, key, id string) {
-	c.mu.Lock()
+	c.lock()
 	defer c.mu.Unlock()
 	if message := (messageID{actorType, key, id}); c.backlog.doubted.starts.of(message).expired {
 		c.backlog.doubted.starts.end(message)

@@ -222,7 +222,7 @@ func (l *line) remove(k *call) {
 // line for as long as it could still land out of order.
 func (c *Client) abandon(k *call, cause error) {
 	var out results
-	c.mu.Lock()
+	c.lock()
 	if l := k.line; l != nil {
 		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
 			c.backlog.settle(k, Ack{}, nil, &out)

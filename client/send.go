@@ -98,31 +98,46 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	}
 	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubted: doubted}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
-	slice, began := to.Slice(), time.Now()
+	e := entry{k, ctx, to.Slice()}
+	if ctx.Err() == nil && c.leave(e) {
+		return nil
+	}
 
-	c.mu.Lock()
+	began := time.Now()
+	c.lock()
 	defer c.mu.Unlock()
 	k.repeat = c.backlog.repeats(k)
 	k.shareDoubt()
-	err := c.admit(ctx, to, slice, patient)
-	k.repeat = k.repeat || c.backlog.repeats(k) // another may have been taken while this waited
-	if k.repeat {
-		k.doubtSince = earlier(k.doubtSince, began) // the other may be applied at any time from then on
-	}
-	if err != nil {
+	err := c.admit(ctx, to, e.slice, patient)
+	if k.noteRepeat(c.backlog, began); err != nil { // another may have been taken while this waited
 		return k.failure(err)
 	}
-	if k.Ordering == InOrderNew && doubted != nil && (k.repeat || doubted.mayHave(m.messageID())) {
-		k.Ordering = InOrder
-	}
-	c.wake(c.backlog.add(k, to, slice))
-	if ctx.Done() != nil {
-		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
-	}
+	c.wake(c.take(e))
+	c.noteTaken(began)
 	if !patient {
 		c.backlog.room.hold(k)
 	}
 	return nil
+}
+
+// noteRepeat has a call that was made at that time share the doubts of others with its id.
+func (k *call) noteRepeat(b *backlog, made time.Time) {
+	k.shareDoubt()
+	if k.repeat = k.repeat || b.repeats(k); k.repeat {
+		k.doubtSince = earlier(k.doubtSince, made) // the other may be applied at any time from then on
+	}
+}
+
+// take puts a call for which there is room at the end of its line.
+func (c *Client) take(e entry) *line {
+	k, ctx := e.call, e.ctx
+	if k.Ordering == InOrderNew && k.doubted != nil && (k.repeat || k.doubted.mayHave(k.messageID())) {
+		k.Ordering = InOrder
+	}
+	if ctx.Done() != nil {
+		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
+	}
+	return c.backlog.add(k, ident.Actor{Type: k.Type, Key: k.Key}, e.slice)
 }
 
 // admit waits until there is room for one more message to an actor.
@@ -147,6 +162,9 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		}
 		if err := c.backlog.room.await(ctx); err != nil {
 			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
+		}
+		if c.emptyInbox() {
+			c.wake()
 		}
 	}
 	return ErrClosed

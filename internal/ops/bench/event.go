@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/binary"
 	"math"
 	"strconv"
 	"time"
@@ -26,6 +27,8 @@ const (
 	deadlineLead = time.Second
 	// cold stands for the index of a shipment from the stored population.
 	cold = -1
+	// serialsAtOnce is how many a source takes for its next events.
+	serialsAtOnce = 32
 )
 
 var statusCodes = []string{"picked_up", "departed", "arrived", "in_customs", "released", "out_for_delivery", "delivered"}
@@ -39,8 +42,9 @@ type event struct {
 	status   uint8 // index into statusCodes, for a carrier event
 	cents    int64
 	manifest digest
-	past     bool      // it came before the run
-	due      time.Time // if the run times every fee
+	past     bool       // it came before the run
+	due      time.Time  // if the run times every fee
+	ack      client.Ack // once it has one
 }
 
 func (r *run) shipmentKey(i int) string { return r.prefix + strconv.Itoa(i) }
@@ -72,7 +76,10 @@ func (r *source) nextEvent() *event {
 }
 
 func (r *source) newEvent(shipment int, key, name string) *event {
-	r.serial = r.serials.Add(1)
+	if r.serial%serialsAtOnce == 0 {
+		r.serial = r.serials.Add(serialsAtOnce) - serialsAtOnce
+	}
+	r.serial++
 	e := &event{shipment: shipment, Message: client.Message{
 		Type: shipmentType, Key: key, Name: name,
 		ID: r.id(), Ordering: client.InOrderNew,
@@ -108,11 +115,11 @@ func (r *source) newEvent(shipment int, key, name string) *event {
 
 // id is that of the latest event.
 func (r *source) id() string {
-	id := strconv.FormatInt(r.serial, 36)
+	id := make([]byte, 0, 128)
 	if r.RandomIDs {
-		return strconv.FormatUint(r.random.Uint64(), 16) + "-" + r.prefix + id
+		id = append(strconv.AppendUint(id, r.random.Uint64(), 16), '-')
 	}
-	return r.prefix + id
+	return string(strconv.AppendInt(append(id, r.prefix...), r.serial, 36))
 }
 
 // noteBytes draws the size of a note.
@@ -134,13 +141,10 @@ func (w Workload) meanNoteBytes() int {
 // appendNote appends random letters. Notes that were all alike would compress to
 // nothing, and flatter the disk.
 func (r *source) appendNote(b []byte, n int) []byte {
-	var bits uint64
-	for i := range n {
-		if i%16 == 0 {
-			bits = r.random.Uint64()
-		}
-		b = append(b, 'a'+byte(bits&15))
-		bits >>= 4
+	const nibbles, letters = 0x0f0f0f0f0f0f0f0f, 'a' * 0x0101010101010101
+	end := len(b) + n
+	for len(b) < end {
+		b = binary.LittleEndian.AppendUint64(b, r.random.Uint64()&nibbles+letters)
 	}
-	return b
+	return b[:end]
 }

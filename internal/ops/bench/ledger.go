@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -75,16 +76,18 @@ type levy struct {
 type ledger struct {
 	ordered bool // events are applied in the order of sending
 
-	mu        sync.Mutex
 	shipments []shipment
-	accounts  []accountState
-	cold      []coldReply
-	levies    map[int][]levy // by shipment, if the run times every fee
-	recent    []answered     // a ring
-	total     int            // events that have gone into recent
-	past      []answered     // a sample
-	wrong     int64
-	examples  []string
+	locks     stripes                 // for those
+	recent    []atomic.Pointer[event] // a ring
+	total     atomic.Int64            // events that have gone into it
+
+	mu       sync.Mutex // for the rest
+	accounts []accountState
+	cold     []coldReply
+	levies   map[int][]levy // by shipment, if the run times every fee
+	past     []answered     // a sample
+	wrong    int64
+	examples []string
 }
 
 func newLedger(shipments int, ordered bool) *ledger {
@@ -93,7 +96,7 @@ func newLedger(shipments int, ordered bool) *ledger {
 		shipments: make([]shipment, shipments),
 		accounts:  make([]accountState, (shipments+shipmentsPerAccount-1)/shipmentsPerAccount),
 		levies:    map[int][]levy{},
-		recent:    make([]answered, recentEvents),
+		recent:    make([]atomic.Pointer[event], recentEvents),
 	}
 }
 
@@ -105,8 +108,7 @@ func (l *ledger) sending(e *event) (least int32) {
 	if e.shipment == cold {
 		return 2 // this one and the preloaded one
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.locks.lock(e.shipment).Unlock()
 	s := &l.shipments[e.shipment]
 	s.sent++
 	e.number = s.sent
@@ -116,8 +118,7 @@ func (l *ledger) sending(e *event) (least int32) {
 // unsent takes back a call of sending. In an ordered ledger that must be the latest.
 func (l *ledger) unsent(e *event) {
 	if e.shipment != cold {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+		defer l.locks.lock(e.shipment).Unlock()
 		l.shipments[e.shipment].sent--
 	}
 }
@@ -125,22 +126,23 @@ func (l *ledger) unsent(e *event) {
 // acknowledged checks and books the answer to a new event.
 func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 	n := eventsInReply(ack.Reply)
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if e.shipment == cold {
 		if n < least {
-			l.note("stored shipment %s replied %s, as if it had not been preloaded", e.Key, ack.Reply)
+			l.fail("stored shipment %s replied %s, as if it had not been preloaded", e.Key, ack.Reply)
 		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		l.cold = append(l.cold, coldReply{e.stored, n})
 		return
 	}
+	defer l.locks.lock(e.shipment).Unlock()
 	s := &l.shipments[e.shipment]
 	most := s.sent
 	if l.ordered {
 		least, most = e.number, e.number
 	}
 	if n < least || n > most || int64(ack.Position) < int64(n) {
-		l.note("event %s to shipment %s got the reply %s at position %d; it had to count from %d to %d events", e.ID, e.Key, ack.Reply, ack.Position, least, most)
+		l.fail("event %s to shipment %s got the reply %s at position %d; it had to count from %d to %d events", e.ID, e.Key, ack.Reply, ack.Position, least, most)
 	}
 	s.acked++
 	s.seen = max(s.seen, n)
@@ -151,6 +153,7 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 			s.statusAt, s.status = n, e.status
 		}
 	case customsFee:
+		l.mu.Lock()
 		if !e.due.IsZero() {
 			l.levies[e.shipment] = append(l.levies[e.shipment], levy{n, e.due})
 		}
@@ -159,6 +162,7 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 		account := &l.accounts[l.accountOf(e.shipment)]
 		account.Charges++
 		account.ChargedCents += e.cents
+		l.mu.Unlock()
 	case payment:
 		s.paid += e.cents
 	case setDeadline:
@@ -168,10 +172,12 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 		return // too large to keep
 	}
 	if e.past && e.number%pastSpacing == 1 {
+		l.mu.Lock()
 		l.past = append(l.past, answered{e, ack})
+		l.mu.Unlock()
 	}
-	l.recent[l.total%recentEvents] = answered{e, ack}
-	l.total++
+	e.ack = ack
+	l.recent[(l.total.Add(1)-1)%recentEvents].Store(e)
 }
 
 // scramble makes it unlikely that two different sets of numbers have one sum.
@@ -196,13 +202,18 @@ func eventsInReply(reply []byte) int32 {
 func (l *ledger) recall(random *rand.Rand) (answered, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.total == 0 {
+	total := l.total.Load()
+	if total == 0 {
 		return answered{}, false
 	}
 	if len(l.past) > 0 && random.IntN(2) == 0 {
 		return l.past[random.IntN(len(l.past))], true
 	}
-	return l.recent[random.IntN(min(l.total, recentEvents))], true
+	e := l.recent[random.Int64N(min(total, recentEvents))].Load()
+	if e == nil { // it is just being booked
+		return answered{}, false
+	}
+	return answered{e, e.ack}, true
 }
 
 // repeated checks the answer to a duplicate.
@@ -214,22 +225,20 @@ func (l *ledger) repeated(first answered, again client.Ack) {
 
 // reading returns the fewest events that a read which starts now may show.
 func (l *ledger) reading(shipment int) (least int32) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.locks.lock(shipment).Unlock()
 	return l.shipments[shipment].seen
 }
 
 // read checks a state that was read during the load.
 func (l *ledger) read(shipment int, key string, least int32, got shipmentState) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.locks.lock(shipment).Unlock()
 	s := &l.shipments[shipment]
 	if got.Events < int64(least) || got.Events > int64(s.sent) {
-		l.note("a read of shipment %s showed %d events; it had to show from %d to %d", key, got.Events, least, s.sent)
+		l.fail("a read of shipment %s showed %d events; it had to show from %d to %d", key, got.Events, least, s.sent)
 		return
 	}
 	if got.Manifest != s.manifest {
-		l.note("a read of shipment %s showed another manifest than it was given", key)
+		l.fail("a read of shipment %s showed another manifest than it was given", key)
 	}
 	s.seen = max(s.seen, int32(got.Events))
 }
@@ -237,12 +246,13 @@ func (l *ledger) read(shipment int, key string, least int32, got shipmentState) 
 // settle checks the final state of a shipment of which a flood gave up some events,
 // and has its account expect the fees among those that were applied.
 func (l *ledger) settle(shipment int, key string, got shipmentState) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.locks.lock(shipment).Unlock()
 	s := &l.shipments[shipment]
 	if got.Events < int64(max(s.acked, s.seen)) || got.Events > int64(s.sent) || got.Fees < int64(s.fees) || got.FeesCents < s.feesCents || got.PaidCents < s.paid || got.Manifest != s.manifest {
-		l.note("shipment %s ended as %s; it was sent %d events, and had acknowledged %s", key, asJSON(got), s.sent, asJSON(s.want()))
+		l.fail("shipment %s ended as %s; it was sent %d events, and had acknowledged %s", key, asJSON(got), s.sent, asJSON(s.want()))
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	account := &l.accounts[l.accountOf(shipment)]
 	account.Charges += got.Fees - int64(s.fees)
 	account.ChargedCents += got.FeesCents - s.feesCents
@@ -252,10 +262,6 @@ func (l *ledger) settle(shipment int, key string, got shipmentState) {
 func (l *ledger) fail(format string, args ...any) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.note(format, args...)
-}
-
-func (l *ledger) note(format string, args ...any) {
 	if l.wrong++; len(l.examples) < maxExamples {
 		l.examples = append(l.examples, fmt.Sprintf(format, args...))
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 type meter struct {
 	zero     time.Time // when the warm-up ends
 	duration time.Duration
+	trays    [32]tray
 
 	mu             sync.Mutex
 	counts         Counts
@@ -26,43 +28,80 @@ func newMeter(zero time.Time, duration time.Duration) *meter {
 	return &meter{zero: zero, duration: duration, latency: newHistogram(), reads: newHistogram(), lately: newHistogram(), departures: newHistogram()}
 }
 
-func (m *meter) measures(t time.Time) bool {
-	since := t.Sub(m.zero)
-	return since >= 0 && since < m.duration
+func (m *meter) measures(t time.Time) bool       { return m.covers(t.Sub(m.zero)) }
+func (m *meter) covers(since time.Duration) bool { return since >= 0 && since < m.duration }
+
+// sample is an event's departure or its answer. Its times count from zero.
+type sample struct {
+	due, at  time.Duration
+	answered bool
+}
+
+// tray gathers samples, so that the meter's lock is taken once for many.
+type tray struct {
+	mu      sync.Mutex
+	count   int
+	samples [128]sample
 }
 
 // departed records that an event which was due at the given time has left.
-func (m *meter) departed(due time.Time) {
-	if m.measures(due) {
-		late := time.Since(due)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.departures.record(late)
+func (m *meter) departed(due time.Time) { m.add(sample{due.Sub(m.zero), time.Since(m.zero), false}) }
+
+// event records the answer, now, to an event that was due at the given time.
+func (m *meter) event(due time.Time) { m.add(sample{due.Sub(m.zero), time.Since(m.zero), true}) }
+
+func (m *meter) add(s sample) {
+	t := &m.trays[rand.N(len(m.trays))]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.samples[t.count] = s
+	if t.count++; t.count == len(t.samples) {
+		m.empty(t)
 	}
 }
 
-// event records the answer, now, to an event that was due at the given time.
-func (m *meter) event(due time.Time) {
-	now := time.Now()
-	wait := now.Sub(due)
+// collect books all that has been recorded.
+func (m *meter) collect() {
+	for i := range m.trays {
+		t := &m.trays[i]
+		t.mu.Lock()
+		m.empty(t)
+		t.mu.Unlock()
+	}
+}
+
+func (m *meter) empty(t *tray) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, s := range t.samples[:t.count] {
+		m.book(s)
+	}
+	t.count = 0
+}
+
+func (m *meter) book(s sample) {
+	wait := s.at - s.due
+	if !s.answered {
+		if m.covers(s.due) {
+			m.departures.record(wait)
+		}
+		return
+	}
 	m.counts.AllEvents++
 	m.lately.record(wait)
-	if m.measures(due) {
+	if m.covers(s.due) {
 		m.latency.record(wait)
 	}
-	if m.measures(now) {
+	if m.covers(s.at) {
 		m.counts.Events++
 	}
-	if second := m.second(now); second != nil {
+	if second := m.second(s.at); second != nil {
 		second.Latency.record(wait)
 	}
 }
 
-// second returns the part of the timeline that t is in, or nil for the warm-up.
-func (m *meter) second(t time.Time) *Second {
-	since := t.Sub(m.zero)
+// second returns the part of the timeline that a time is in, or nil for the warm-up.
+func (m *meter) second(since time.Duration) *Second {
 	if since < 0 {
 		return nil
 	}
@@ -74,7 +113,7 @@ func (m *meter) second(t time.Time) *Second {
 func (m *meter) charge(due, charged time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if second := m.second(charged); second != nil {
+	if second := m.second(charged.Sub(m.zero)); second != nil {
 		second.Charges.record(charged.Sub(due))
 	}
 }
@@ -86,7 +125,7 @@ func (m *meter) read(due time.Time) {
 	if m.measures(due) {
 		m.reads.record(time.Since(due))
 	}
-	if second := m.second(time.Now()); second != nil {
+	if second := m.second(time.Since(m.zero)); second != nil {
 		second.Reads.record(time.Since(due))
 	}
 }
@@ -104,6 +143,7 @@ func (m *meter) unsent(events int64) {
 }
 
 func (m *meter) report(result *Result) {
+	m.collect()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	result.Counts, result.Latency, result.ReadLatency = m.counts, m.latency, m.reads
@@ -120,6 +160,7 @@ func (r *run) showProgress(ctx context.Context, start time.Time) {
 	r.say("%6s %10s %9s %9s %9s %11s %6s", "time", "events/s", "p50 ms", "p99 ms", "max ms", "unanswered", "wrong")
 	for at := start.Add(interval); wake.After(ctx, time.Until(at)); at = at.Add(interval) {
 		fresh := newHistogram()
+		r.meter.collect()
 		r.meter.mu.Lock()
 		lately := r.meter.lately
 		r.meter.lately = fresh

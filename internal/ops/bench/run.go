@@ -35,8 +35,8 @@ type run struct {
 	Config
 	prefix   string // of keys and ids
 	serials  atomic.Int64
-	first    *source         // also makes what comes before the load
-	ordering [256]sync.Mutex // by shipment: an event is sent in the order in which the ledger numbers it
+	first    *source // also makes what comes before the load
+	ordering stripes // by shipment: an event is sent in the order in which the ledger numbers it
 	picker   picker
 
 	cluster *client.Client
@@ -248,9 +248,7 @@ func (r *run) flood(ctx context.Context, start time.Time) {
 
 // send reports whether the driver took the event.
 func (r *run) send(e *event, acknowledged func()) bool {
-	order := &r.ordering[uint8(e.shipment)]
-	order.Lock()
-	defer order.Unlock()
+	defer r.ordering.lock(e.shipment).Unlock()
 	least := r.ledger.sending(e)
 	took := r.offer(e.Message, func(ack client.Ack) {
 		acknowledged()

@@ -14,6 +14,9 @@ const (
 	sourceRate = 100_000
 	// sourceCores is about how many a local cluster needs for that rate.
 	sourceCores = 8
+	// Above tickRate, to wake for each event would cost more than to send it, so a source
+	// sleeps for a tick at least. That delay counts in the events' latency, as any other does.
+	tickRate, tick = 25_000, 200 * time.Microsecond
 )
 
 // source is one goroutine's share in making the load.
@@ -52,10 +55,14 @@ func (r *source) produce(ctx context.Context, start time.Time, n, sources int64)
 		return
 	}
 	plan := newSchedule(r.Workload, r.picker.share)
+	var leastSleep time.Duration
+	if float64(r.Rate)*r.picker.share > tickRate {
+		leastSleep = tick
+	}
 	for i := n; i < plan.events; i += sources {
 		due := start.Add(plan.due(i))
 		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
-			r.sleep(min(wait, 100*time.Millisecond))
+			r.sleep(min(max(wait, leastSleep), 100*time.Millisecond))
 		}
 		select {
 		case <-r.Enough:

@@ -10,47 +10,48 @@ import (
 
 // window bounds the operations that are unanswered.
 type window struct {
-	places chan struct{}
-	used   atomic.Int64 // unlike len(places), reading this shows what was done before a release
+	size  int64
+	used  atomic.Int64
+	freed chan struct{} // told when a full window gets a place. Each waiter that it wakes tells the next.
 }
 
-func newWindow(size int) *window { return &window{places: make(chan struct{}, size)} }
+func newWindow(size int) *window { return &window{size: int64(size), freed: make(chan struct{}, 1)} }
 
 // acquire takes a place, unless the deadline comes first.
 func (w *window) acquire(ctx context.Context, deadline time.Time) bool {
 	left := time.Until(deadline)
 	if left <= 0 || ctx.Err() != nil {
 		return false
+	} else if w.tryAcquire() { // the usual case needs no timer
+		return true
 	}
-	select {
-	case w.places <- struct{}{}: // the usual case needs no timer
-	default:
+	defer wake.Up(w.freed)
+	for late := time.After(left); !w.tryAcquire(); {
 		select {
-		case w.places <- struct{}{}:
-		case <-time.After(left):
+		case <-w.freed:
+		case <-late:
 			return false
 		case <-ctx.Done():
 			return false
 		}
 	}
-	w.used.Add(1)
 	return true
 }
 
 // tryAcquire takes a place if one is free.
 func (w *window) tryAcquire() bool {
-	select {
-	case w.places <- struct{}{}:
-		w.used.Add(1)
-		return true
-	default:
-		return false
+	for used := w.used.Load(); used < w.size; used = w.used.Load() {
+		if w.used.CompareAndSwap(used, used+1) {
+			return true
+		}
 	}
+	return false
 }
 
 func (w *window) release() {
-	<-w.places
-	w.used.Add(-1)
+	if w.used.Add(-1) == w.size-1 {
+		wake.Up(w.freed)
+	}
 }
 
 // drain waits for the window to empty, for as long as it keeps shrinking within
