@@ -23,11 +23,12 @@
 //
 // The new state, the reply, the messages given to [Send] and the changes to
 // timers are saved as one journal entry on a majority of replicas. None of them
-// is seen by anyone before that. A handler has three ways to end:
+// is seen by anyone before that. A handler has four ways to end:
 //
 //   - It returns nil, and the turn is applied.
 //   - It returns an error, and the message is refused. The refusal takes a place
 //     in the actor's history and is final; state and effects are discarded.
+//   - It returns [NotYet], and nothing has happened. The message may come again.
 //   - It panics, and nothing has happened. The message can be tried again, for
 //     instance once the bug is fixed.
 //

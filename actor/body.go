@@ -41,11 +41,15 @@ func readsBodies(h *app.Handler, message *place) {
 
 // decodeRequest reads a client's body. A field that the message does not have is an error:
 // it may be a misspelling, and the field that was meant would be applied as zero.
-func decodeRequest[M any](body []byte, m *M, earlier []values.Conversion) error {
+func decodeRequest[M any](body []byte, m *M, earlier []values.Conversion, ignoreUnknown bool) error {
 	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
 		return errors.New("the message is null: send an object")
 	}
-	err := clientjson.DecodeAnyForm(body, m, earlier)
+	decode := clientjson.DecodeAnyForm
+	if ignoreUnknown {
+		decode = clientjson.DecodeKnown
+	}
+	err := decode(body, m, earlier)
 	// The sender knows the JSON, and has no use for the names of Go types.
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if mismatch.Field == "" {

@@ -106,7 +106,7 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 	}
 	p.service.Reply = func(body []byte) (app.Result, error) {
 		var reply R
-		if err := decodeRequest(body, &reply, nil); err != nil {
+		if err := decodeRequest(body, &reply, nil, false); err != nil {
 			return app.Result{}, err
 		}
 		return resultOf(reply, nil)

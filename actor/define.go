@@ -85,13 +85,15 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 	}}
 }
 
-// Option changes how a kind of message is treated. It is [Internal], [ForgetID] or a [Conversion].
+// Option changes how a kind of message is treated. It is [Internal], [ForgetID], [IgnoreUnknown], [IDFrom], [KeyFrom] or a [Conversion].
 type Option interface{ addTo(*options) }
 
 // options are those of one kind of message.
 type options struct {
 	flags       flag
 	conversions conversions
+
+	idFrom, keyFrom []string
 }
 
 func collect(given []Option) (o options) {
@@ -118,6 +120,11 @@ const (
 	// on the disk, though not those that its mail and calls leave, and suits only messages that
 	// do no harm when they are repeated a week late.
 	ForgetID
+
+	// IgnoreUnknown is for JSON that others design. A client's body may then have fields that the message lacks, at any depth,
+	// and a null counts as a field that is left out. So a misspelt field is taken as zero, where it would otherwise
+	// be an error: have the handler check what it needs. The history keeps the whole body.
+	IgnoreUnknown
 )
 
 // On registers the message M under a name. A type that has several of Apply, Answer and Resume
@@ -154,11 +161,11 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		} else if err == nil && sig.takes != nil {
 			result, err = newPlace(sig.takes, o.conversions, "the sequel's reply", "actor.OnAnswer")
 		}
-		if err := cmp.Or(err, o.conversions.check(h.Message, sig.takes), checkOpen(h, message)); err != nil {
+		if err := cmp.Or(err, o.conversions.check(h.Message, sig.takes), checkOpen(h, message), o.takeForeignJSON(h)); err != nil {
 			return fmt.Errorf("message %q: %w", name, err)
 		}
 		readsBodies(h, message)
-		identifier := newIdentifier[M](message)
+		identifier := newIdentifier[M](message, h.IgnoresUnknown)
 		h.Identify, h.RewriteBody = identifier.identify, message.rewriteMessage
 		h.Run = func(in app.Input) (app.Output, error) {
 			m, identity, err := identifier.read(in)

@@ -13,10 +13,12 @@ type identifier[M any] struct {
 	message *place
 	present values.Identifier
 	earlier []values.Identifier // beside message.earlier
+
+	ignoreUnknown bool
 }
 
-func newIdentifier[M any](message *place) identifier[M] {
-	id := identifier[M]{message: message, present: message.codec.Identifier()}
+func newIdentifier[M any](message *place, ignoreUnknown bool) identifier[M] {
+	id := identifier[M]{message: message, present: message.codec.Identifier(), ignoreUnknown: ignoreUnknown}
 	for _, c := range message.earlier {
 		codec, _ := values.For(c.From) // which the message's own codec has described already
 		id.earlier = append(id.earlier, codec.Identifier())
@@ -31,7 +33,7 @@ func (id identifier[M]) read(in app.Input) (m M, identity app.Identity, err erro
 	}
 	if in.Stored {
 		return m, identity, id.message.decode(in.Body, &m)
-	} else if err := decodeRequest(in.Body, &m, id.message.earlier); err != nil {
+	} else if err := decodeRequest(in.Body, &m, id.message.earlier, id.ignoreUnknown); err != nil {
 		return m, app.Identity{Schema: id.present.Schema}, &app.BadMessage{Err: err}
 	}
 	identity = id.present.Of(&m)

@@ -4,12 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // ErrSkipped is the Refusal of a [Turn] whose message was skipped.
 var ErrSkipped = errors.New("skipped by an operator")
+
+// ErrNotYet is matched by the error of a message whose handler has returned [actor.NotYet]. Mail or a timer
+// is then among the [World.Parked], and is tried again whenever its actor has had a turn or the clock has moved.
+var ErrNotYet = errors.New("not yet")
+
+// takeEarly finds such a message that is worth another try.
+func (w *World) takeEarly(next *alarm) bool {
+	for _, p := range w.parked {
+		if errors.Is(p.Failure, ErrNotYet) && (p.after < len(w.actors[p.alarm.to].history) || p.at.Before(w.now)) {
+			w.unpark(p)
+			*next = p.alarm
+			return true
+		}
+	}
+	return false
+}
 
 // AllowParking has an actor's message or a timer that fails be parked, as on a
 // node, where it would otherwise fail the test. [World.Deploy] tries it again.
@@ -23,6 +40,8 @@ type Parked struct {
 	Failure error
 
 	alarm alarm
+	after int // how many turns its actor had had
+	at    time.Time
 }
 
 // Parked lists the parked messages, oldest first.

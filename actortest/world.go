@@ -113,11 +113,12 @@ func (w *World) Advance(d time.Duration) {
 		w.t.Fatalf("actortest: cannot advance by %v: the clock only moves forward", d)
 	}
 	end := w.now.Add(d)
-	for len(w.timers) > 0 && !w.timers[0].due.After(end) {
-		w.now = w.timers[0].due
+	for more := true; more; more = w.now.Before(end) {
+		if w.now = end; len(w.timers) > 0 && w.timers[0].due.Before(end) {
+			w.now = w.timers[0].due
+		}
 		w.settle()
 	}
-	w.now = end
 }
 
 // Outage moves the clock on while nothing runs, and then fires what is overdue. A timer that repeats
@@ -138,12 +139,19 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.must(err)
 	body, err := clientjson.EncodeRequest(m)
 	w.must(err)
+	return w.sendBody(to, name, body)
+}
+
+func (w *World) sendBody(to ident.Actor, name string, body []byte) (reply []byte, refusal error) {
+	w.t.Helper()
 	if len(body) > limits.Body {
 		w.t.Fatalf("actortest: %q is %d bytes, and a node takes at most %d from a client", name, len(body), limits.Body)
 	}
 	a := alarm{delivery: delivery{to: to, message: name, body: body}}
 	out, err := w.run(a)
-	if failed(err) {
+	if errors.Is(err, ErrNotYet) {
+		return nil, err
+	} else if failed(err) {
 		w.t.Fatalf("actortest: %q to %v failed: %v", name, to, err)
 	}
 	w.commit(a, out, err)
@@ -166,6 +174,7 @@ func (w *World) settle() {
 			continue
 		case len(w.timers) > 0 && !w.timers[0].due.After(w.now):
 			next, w.timers = w.timers[0], w.timers[1:]
+		case w.takeEarly(&next):
 		default:
 			return
 		}
@@ -190,11 +199,11 @@ func (w *World) deliver(a alarm) {
 	switch out, err := w.run(a); {
 	case !failed(err):
 		w.commit(a, out, err)
-	case w.mayPark:
+	case w.mayPark || errors.Is(err, ErrNotYet):
 		if a.answers() {
 			w.callOffTimeout(a.exchange)
 		}
-		w.parked = append(w.parked, &Parked{To: a.to.String(), Message: a.message, Failure: err, alarm: a})
+		w.parked = append(w.parked, &Parked{To: a.to.String(), Message: a.message, Failure: err, alarm: a, after: len(w.actors[a.to].history), at: w.now})
 	default:
 		w.t.Fatalf("actortest: %q to %v failed: %v", a.message, a.to, err)
 	}
@@ -241,6 +250,8 @@ func (w *World) run(d alarm) (out app.Output, err error) {
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		refusal.Reason = limits.Cut(refusal.Reason, limits.Reason) // as the journal does
+	} else if _, early := errors.AsType[*app.NotYet](err); early {
+		err = fmt.Errorf("%w: %v", ErrNotYet, err)
 	}
 	return out, err
 }

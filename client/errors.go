@@ -54,6 +54,7 @@ type Code = api.Code
 // the last thing that went wrong before a context ended.
 const (
 	CodeRefused         = api.CodeRefused       // the handler said no; the same id gets the same answer
+	CodeNotYet          = api.CodeNotYet        // the handler said that the message is too early. Its id is free, and the actor's later messages go on. Send it again later
 	CodeIDReused        = api.CodeIDReused      // this id has had its turn, with another message or body. Under a new id, the same event would count twice
 	CodeIDUnverified    = api.CodeIDUnverified  // this id has had its turn, and after a change of type nothing shows whether with this message. The Error's First is its answer
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running

@@ -8,6 +8,7 @@ import (
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
@@ -18,7 +19,7 @@ import (
 var ErrBadReply = errors.New("the message is applied, but its reply cannot be decoded")
 
 // Send sends m to an actor under the given id (see [Message.ID]), and waits
-// until it is applied and saved.
+// until it is applied and saved. The id may be empty if m has [actor.IDFrom], and the key if it has [actor.KeyFrom].
 func Send[S any](ctx context.Context, c *Client, id string, to actor.Key[S], m actor.Message[S]) error {
 	message, err := Encode(c, id, to, m)
 	if err == nil {
@@ -63,7 +64,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	name, err := c.names.Message(reflect.TypeFor[S](), m)
+	name, handler, err := c.names.Handler(reflect.TypeFor[S](), m)
 	if err != nil {
 		return Message{}, err
 	}
@@ -71,7 +72,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, fmt.Errorf("encoding the message %q: %w", name, err)
 	}
-	return Message{Type: actorType, Key: string(to), Name: name, ID: id, Body: body}, nil
+	return Message{Type: actorType, Key: string(to), Name: name, ID: id, Body: body}.filled(api.Webhook{IDFrom: handler.IDFrom, KeyFrom: handler.KeyFrom})
 }
 
 // Read returns an actor's state, as [Client.Read] does. The nodes' type may have more fields than S,

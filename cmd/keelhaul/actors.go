@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,10 +54,13 @@ func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.
 func (c *cli) sendCommand() *cobra.Command {
 	var id string
 	cmd := &cobra.Command{
-		Use:   "send TYPE/KEY MESSAGE [BODY]",
+		Use:   "send TYPE[/KEY] MESSAGE [BODY]",
 		Short: "Send a message to an actor, and wait until it is saved",
 		Long: `Send sends one message. BODY is JSON, or - to read it from standard input; the
-default is {}. With --id the command is safe to repeat: the message counts once.`,
+default is {}. With --id the command is safe to repeat: the message counts once.
+
+If the message takes its id or its actor's key from its body, leave that out.
+Standard input may be gzipped.`,
 		Example: `  keelhaul send shipment/box-1 customs_fee '{"account": "acme", "cents": 900}' --id customs/812`,
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -69,13 +71,14 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 			if err != nil {
 				return err
 			}
-			if id == "" {
-				id = rand.Text()
+			target, id, err := c.addressFromBody(cmd.Context(), args[0], args[1], id, body)
+			if err != nil {
+				return err
 			}
 			// A write to a closed pipe must fail like any other, and not end the process before it has named the id.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
-				ack, err := cluster.Send(ctx, client.Message{Type: to.Type, Key: to.Key, Name: args[1], ID: id, Body: body})
+			return c.withActor(cmd.Context(), target, func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
+				id, ack, err := sendWithAnID(ctx, cluster, client.Message{Type: to.Type, Key: to.Key, Name: args[1], ID: id, Body: body})
 				if api.HasCode(err, api.CodeExpired) {
 					return fmt.Errorf("%w\nDo not send %q again; read the actor's state to see whether it was applied", err, id)
 				} else if errors.Is(err, client.ErrUnknown) {
@@ -100,7 +103,7 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 			})
 		},
 	}
-	cmd.Flags().StringVar(&id, "id", "", "the message's id (default: a random one)")
+	cmd.Flags().StringVar(&id, "id", "", "the message's id (default: its body's, or else a random one)")
 	return cmd
 }
 
@@ -150,6 +153,10 @@ func (c *cli) readBody(ctx context.Context, args []string) ([]byte, error) {
 	}
 	if len(body) > api.MaxBodyBytes {
 		return nil, usagef("the body has more than %d bytes", api.MaxBodyBytes)
+	}
+	body, unfit := api.Unwrap(body)
+	if unfit != nil {
+		return nil, usagef("%s", unfit.Detail)
 	}
 	if err := json.Unmarshal(body, new(json.RawMessage)); err != nil {
 		return nil, usagef("the body is not JSON (%v); did the shell eat its quotes?", err)

@@ -58,7 +58,7 @@ func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 		}
 		return g.checkBrowser(x.r)
 	}
-	if x.grant = g.Keys.Grant(api.Bearer(x.r)); x.grant == nil && x.unread {
+	if x.grant = g.Keys.Grant(x.token()); x.grant == nil && x.unread {
 		_ = http.NewResponseController(x.w).SetReadDeadline(time.Now().Add(strangerPatience))
 	}
 	switch {

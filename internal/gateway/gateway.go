@@ -100,6 +100,7 @@ type Gateway struct {
 	demand   demand
 	metrics  *metrics
 	routes   routes
+	webhooks webhooks
 }
 
 // New returns a gateway. Give it, or its [Front], to the server directly: an
@@ -109,7 +110,7 @@ func New(c Config) *Gateway {
 	g := &Gateway{Config: c, reports: admission.NewBudget(c.Memory.Limit() / reportsPart)}
 	g.budget = c.Memory
 	g.metrics = newMetrics(c.Env.Metrics, c.Memory, g.reports)
-	g.routes = g.newRoutes()
+	g.routes, g.webhooks = g.newRoutes(), webhooksOf(c.Types)
 	return g
 }
 

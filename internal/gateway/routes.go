@@ -29,6 +29,7 @@ type routes struct {
 	views                                   map[string]*route // of an actor, by the segment after its key
 	list, send, read, erase, items, unknown *route
 	indexes                                 *indexRoutes
+	webhooks                                webhookRoutes
 }
 
 func (g *Gateway) newRoutes() routes {
@@ -39,13 +40,14 @@ func (g *Gateway) newRoutes() routes {
 		return &route{http.MethodPost, serve, g.metrics.forRoute(name), admins}
 	}
 	rs := routes{
-		send:    post("send", g.send).to(senders),
-		read:    get("read", g.read).to(typeReaders),
-		erase:   &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
-		list:    get("list", g.listActors).to(typeReaders),
-		unknown: get("unknown", noSuchRoute).to(anyToken),
-		items:   get("items", g.items).to(typeReaders),
-		indexes: newIndexRoutes(g, get),
+		send:     post("send", g.send).to(senders),
+		read:     get("read", g.read).to(typeReaders),
+		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
+		list:     get("list", g.listActors).to(typeReaders),
+		unknown:  get("unknown", noSuchRoute).to(anyToken),
+		items:    get("items", g.items).to(typeReaders),
+		indexes:  newIndexRoutes(g, get),
+		webhooks: webhookRoutes{post("webhook", g.send).to(senders), get("webhook_pointers", g.describeWebhook).to(senders)},
 		views: map[string]*route{
 			"history":   get("history", g.history).to(typeReaders),
 			"watch":     get("watch", g.watch).to(typeReaders),
@@ -111,6 +113,9 @@ func (rs *routes) find(x *exchange) *route {
 	}
 	if found == nil {
 		found = rs.indexes.find(x)
+	}
+	if found == nil {
+		found = rs.webhooks.find(x)
 	}
 	if found == nil {
 		return rs.unknown
@@ -187,7 +192,7 @@ func sameSegment(meant, arrived string) bool {
 // Brief reports whether a request is a send, a batch of them or a read of an actor's state. Those
 // are frequent, have one answer, and end within their time-out whatever the client does.
 func Brief(r *http.Request) bool {
-	if r.RequestURI == "/v1/batch" {
+	if r.RequestURI == "/v1/batch" || strings.HasPrefix(r.RequestURI, "/v1/webhooks/") {
 		return r.Method == http.MethodPost
 	}
 	rest, ok := strings.CutPrefix(r.RequestURI, "/v1/actors/")

@@ -146,7 +146,7 @@ func normalize(body []byte) ([]byte, *api.Error) {
 	if len(body) > api.MaxBodyBytes {
 		return nil, tooLarge("the message", api.MaxBodyBytes)
 	}
-	value := jsontext.Value(body)
+	value := jsontext.Value(api.TrimBOM(body))
 	if err := value.Format(jsontext.AllowDuplicateNames(true)); err != nil {
 		return nil, notJSON("the body", err)
 	}

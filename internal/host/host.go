@@ -133,6 +133,7 @@ type Host struct {
 	plodders                       plodders
 	spared                         atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
 	untold                         untold
+	dropouts                       dropouts
 	sweepPace                      sweepPace
 	heat                           heat
 	progress                       sync.Map // of *progress, by ident.Shard

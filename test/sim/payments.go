@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/dossier"
+	"github.com/keelhaul/keelhaul/test/early"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/rogue"
@@ -36,7 +37,7 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	if !lacksIndex {
 		shipments = actor.With(shipments, workload.ByDigit)
 	}
-	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers)
+	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import { Lines } from "./lines.js";
 import { Nodes } from "./nodes.js";
 import { Query, type Where } from "./query.js";
 import { Routes } from "./routes.js";
+import { Webhook } from "./webhook.js";
 
 export interface ClientOptions {
   /** Some of the nodes, or a load balancer before them. It finds the others, and uses those that it can reach. */
@@ -50,6 +51,11 @@ export class Client {
   /** Addresses an actor. There is no need to create one. */
   actor<T extends ActorType = ActorType>(type: string, key: string): Actor<T> {
     return new Actor(this.#nodes, this.#lines, this.#timeoutMs, type, key);
+  }
+
+  /** Addresses a kind of message whose bodies have their own ids, or their actors' keys. */
+  webhook(type: string, message: string): Webhook {
+    return new Webhook(this.#nodes, (key) => this.actor(type, key), this.#timeoutMs, type, message);
   }
 
   /**

@@ -41,6 +41,11 @@ export class Refused extends Problem {
   override name = "Refused";
 }
 
+/** The handler said that the message is too early. Its id is still free: send it again later. */
+export class NotYet extends Problem {
+  override name = "NotYet";
+}
+
 /** No node gave an answer in time. `cause` is the last thing that went wrong. */
 export class Unavailable extends KeelhaulError {
   override name = "Unavailable";
@@ -89,6 +94,7 @@ const statuses: Record<string, number> = {
   method_not_allowed: 405,
   id_reused: 409,
   id_unverified: 409,
+  not_yet: 409,
   expired: 410,
   too_large: 413,
   wrong_cluster: 421,
@@ -111,7 +117,8 @@ export function problemOf(text: string): Problem | undefined {
   try {
     const { status, code, detail, position, settled, first } = parse(text) as Problem;
     if (typeof status !== "number" || typeof code !== "string") return undefined;
-    const problem = new (code === "refused" ? Refused : Problem)(status, code, detail, position);
+    const kind = code === "refused" ? Refused : code === "not_yet" ? NotYet : Problem;
+    const problem = new kind(status, code, detail, position);
     problem.settled = settled === true;
     if (first) problem.first = first;
     return problem;

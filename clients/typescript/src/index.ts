@@ -3,7 +3,8 @@
 export { Actor, type CallOptions, type SendOptions } from "./actor.js";
 export { Client, type ClientOptions } from "./client.js";
 export type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
-export { Blocked, type FirstAnswer, KeelhaulError, Problem, Refused, Unavailable, Unknown } from "./errors.js";
+export { Blocked, type FirstAnswer, KeelhaulError, NotYet, Problem, Refused, Unavailable, Unknown } from "./errors.js";
 export type { Fetch } from "./exchange.js";
 export type { Change, FeedOptions, FeedPage } from "./feed.js";
 export type { Found, Query, Where } from "./query.js";
+export type { Webhook, WebhookOptions } from "./webhook.js";

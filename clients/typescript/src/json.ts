@@ -7,8 +7,14 @@
 let randomMark: string | undefined;
 const mark = () => (randomMark ??= crypto.randomUUID());
 
+/** A whole document that is JSON already, and has been checked. */
+export class Verbatim {
+  constructor(readonly text: string) {}
+}
+
 /** Writes a bigint as an integer, and throws a TypeError for what JSON cannot carry. */
 export function stringify(document: unknown): string {
+  if (document instanceof Verbatim) return document.text;
   let marked = false;
   const text = JSON.stringify(document, function (this: Record<string, unknown>, key, value: unknown) {
     if (typeof value === "bigint" || padded(value)) {

@@ -5,7 +5,8 @@
 
 import { Problem } from "./errors.js";
 
-const [maxId, maxKey, maxName, maxBody] = [128, 256, 256, 1 << 20]; // bytes
+const [maxId, maxKey, maxName] = [128, 256, 256]; // bytes
+export const maxBody = 1 << 20;
 
 export function checkSizes(type: string, key: string, message: string, id: string, body: string): void {
   for (const [what, text, least, most] of [

@@ -37,7 +37,7 @@ func AskFresh(r *http.Request) {
 	if r.Method == http.MethodGet {
 		r.Header.Set("Cache-Control", "no-cache") // nodes of earlier releases do not say no-store
 	} else {
-		r.Header.Set(HeaderCodes, string(CodeIDUnverified))
+		r.Header.Set(HeaderCodes, string(CodeIDUnverified+", "+CodeNotYet))
 	}
 }
 
@@ -103,6 +103,8 @@ func requiredMembers(document any) []string {
 		return []string{"done", "directory"}
 	case *Marked, *Loaded:
 		return []string{"end"}
+	case *Webhook:
+		return []string{"id_from", "key_from"}
 	case *Keys:
 		return []string{"fingerprint"}
 	}

@@ -30,6 +30,7 @@ const (
 	CodeTooLarge           Code = "too_large"
 	CodeWrongCluster       Code = "wrong_cluster"
 	CodeRefused            Code = "refused"
+	CodeNotYet             Code = "not_yet" // the handler has put the message off, and its id is free
 	CodePredecessorMissing Code = "predecessor_missing"
 	CodeOverloaded         Code = "overloaded"
 	CodeHandlerFailed      Code = "handler_failed"
@@ -56,6 +57,7 @@ var statuses = map[Code]int{
 	CodeTooLarge:            http.StatusRequestEntityTooLarge,
 	CodeWrongCluster:        http.StatusMisdirectedRequest,
 	CodeRefused:             http.StatusUnprocessableEntity,
+	CodeNotYet:              http.StatusConflict,
 	CodePredecessorMissing:  http.StatusTooEarly,
 	CodePredecessorRepeated: http.StatusTooEarly,
 	CodeOverloaded:          http.StatusTooManyRequests,
@@ -70,7 +72,7 @@ func (c Code) Status() int {
 	return http.StatusServiceUnavailable
 }
 
-// Retryable reports whether the same request may succeed later.
+// Retryable reports whether the same request may succeed later, without another having to come first.
 func (c Code) Retryable() bool {
 	return c == CodePredecessorMissing || c == CodeOverloaded || c == CodeHandlerFailed || c.Uncertain()
 }

@@ -56,7 +56,11 @@ const LongestTimeout = 365 * 24 * time.Hour
 type Handler struct {
 	Open     bool // clients may send it
 	ForgetID bool // its id is remembered only for the retention, and not for the actor's life
-	// Run takes one turn. A [*Refusal] consumes the message and a [*BadMessage]
+	// IgnoresUnknown says that a client's body may have more than the message does.
+	IgnoresUnknown bool
+	// IDFrom and KeyFrom, unless empty, are JSON Pointers to the id and the actor's key in a client's body.
+	IDFrom, KeyFrom string
+	// Run takes one turn. A [*Refusal] consumes the message, a [*NotYet] puts it off and a [*BadMessage]
 	// rejects it; any other error, or a panic, is a failure that may be retried.
 	Run func(Input) (Output, error)
 	// Decoded, if not nil, estimates the bytes that Run makes of a body, whether or not it fits.
@@ -135,6 +139,11 @@ var ErrNewer = errors.New("finish upgrading the nodes")
 type Refusal struct{ Reason string }
 
 func (r *Refusal) Error() string { return r.Reason }
+
+// NotYet is a handler's word that a message has come too early. It takes no turn.
+type NotYet struct{ Reason string }
+
+func (n *NotYet) Error() string { return n.Reason }
 
 // BadMessage is a body that does not decode as its message's type.
 type BadMessage struct{ Err error }

@@ -4,9 +4,10 @@ import "bytes"
 
 // Unmarked returns stored JSON without its stamp, and without the spaces and tabs that say what Go type a string came from.
 // They are no part of the value, and another release may place them differently. So nothing that
-// must be the same for equal JSON, such as a call's key, may see them. The result may be data itself.
+// must be the same for equal JSON, such as a call's key, may see them. For the same reason its markup
+// is escaped, as some releases have stored it. The result may be data itself.
 func Unmarked(data []byte) []byte {
-	data = Unstamped(data)
+	data = escapeMarkup(Unstamped(data))
 	if !bytes.Contains(data, []byte(` "`)) && bytes.IndexByte(data, '\t') < 0 {
 		return data
 	}

@@ -8,7 +8,12 @@ import (
 // Names maps Go types to the names that journals and the HTTP API know them by.
 type Names struct {
 	types    map[reflect.Type]string
-	messages map[delivery]string
+	messages map[delivery]namedHandler
+}
+
+type namedHandler struct {
+	name string
+	*Handler
 }
 
 // delivery is a message to an actor type, by the Go types of the state and the message.
@@ -16,11 +21,11 @@ type delivery struct{ state, message reflect.Type }
 
 // Names indexes the registry.
 func (r Registry) Names() Names {
-	n := Names{map[reflect.Type]string{}, map[delivery]string{}}
+	n := Names{map[reflect.Type]string{}, map[delivery]namedHandler{}}
 	for _, t := range r {
 		n.types[t.State] = t.Name
 		for name, h := range t.Handlers {
-			n.messages[delivery{t.State, h.Message}] = name
+			n.messages[delivery{t.State, h.Message}] = namedHandler{name, h}
 		}
 	}
 	return n
@@ -46,9 +51,15 @@ func TypeOf(m any) reflect.Type {
 // Message returns the name of a message among those of the actor type with the given state.
 // One Go type may be a question to one actor type and a sequel of another, under two names.
 func (n Names) Message(state reflect.Type, m any) (string, error) {
+	name, _, err := n.Handler(state, m)
+	return name, err
+}
+
+// Handler is [Names.Message], and returns the message's handler too.
+func (n Names) Handler(state reflect.Type, m any) (string, *Handler, error) {
 	t := TypeOf(m)
-	if name, ok := n.messages[delivery{state, t}]; ok {
-		return name, nil
+	if h, ok := n.messages[delivery{state, t}]; ok {
+		return h.name, h.Handler, nil
 	}
-	return "", fmt.Errorf("the message %v is not registered: list it in its actor's actor.Define, with actor.On, actor.OnQuestion or actor.OnAnswer", t)
+	return "", nil, fmt.Errorf("the message %v is not registered: list it in its actor's actor.Define, with actor.On, actor.OnQuestion or actor.OnAnswer", t)
 }

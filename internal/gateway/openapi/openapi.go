@@ -37,7 +37,7 @@ func Describe(types app.Registry) ([]byte, error) {
 	if err := json.Unmarshal(base, &d); err != nil {
 		return nil, fmt.Errorf("reading the OpenAPI base: %w", err)
 	}
-	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.IndexCount{}, api.IndexList{}, api.IndexPage{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}} {
+	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.IndexCount{}, api.IndexList{}, api.IndexPage{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}, api.Webhook{}} {
 		t := reflect.TypeOf(v)
 		d.define(t.Name(), schemaOf(t))
 	}
@@ -74,7 +74,7 @@ func (d *document) addActor(t *app.Type) {
 	}
 
 	for name, h := range t.Handlers {
-		message := d.define(t.Name+".Message."+name, schemaOfMessage(h.Message)) // a history shows closed messages too
+		message := d.define(t.Name+".Message."+name, schemaOfBody(h)) // a history shows closed messages too
 		if !h.Open {
 			continue
 		}
@@ -82,9 +82,7 @@ func (d *document) addActor(t *app.Type) {
 		if h.Reply != nil {
 			reply = d.define(t.Name+".Reply."+name, schemaOf(h.Reply))
 		}
-		send := operation(t, "Send."+name, "Apply "+name+" exactly once", carrying[api.Ack]("reply", reply), "ID", "After", "Attempt", "Doubt", "Cluster", "Timeout")
-		send["requestBody"] = object{"required": true, "content": content(message)}
-		d.add("post", path+"/"+name, namingHost(send))
+		d.addSends(t, name, message, carrying[api.Ack]("reply", reply))
 	}
 }
 

@@ -178,6 +178,7 @@ const (
 	Crashed                // it ended its process
 	Held                   // it was not run, since it might end the node
 	NotSent                // a provider says that its service has not had the request
+	NotYet                 // a handler says that its message has come too early
 )
 
 func (f *Failure) Error() string { return f.Text }
@@ -259,6 +260,8 @@ func failureOf(err error, role Role) *Failure {
 	}
 	if _, bad := err.(*app.BadMessage); bad {
 		f.Kind = BadMessage
+	} else if _, early := err.(*app.NotYet); early {
+		f.Kind, f.ForLog = NotYet, "not yet"
 	} else if errors.Is(err, app.ErrNewer) {
 		f.Kind = NewerState
 	} else if role == Provider && errors.Is(err, app.ErrNotSent) {

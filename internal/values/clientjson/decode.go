@@ -101,6 +101,7 @@ type fitting struct {
 	gaps    gaps // nil unless they are wanted
 	// rewritten says that the value is known to be written as this very JSON.
 	rewritten bool
+	lenient   bool // an unmarshaler may pass over members
 	quoted    bool // the field that is being read has the option "string"
 
 	verdicts verdicts
@@ -129,7 +130,7 @@ func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps ga
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
 	f.rewritten, f.verdicts, f.digits = rewritten, verdicts{}, digitBudget{body: data, message: read, shared: shared}
-	f.shared = shared
+	f.shared, f.lenient = shared, s.lenient
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {

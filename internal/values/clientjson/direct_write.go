@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/keelhaul/keelhaul/internal/base/app"
+
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
@@ -63,7 +65,7 @@ func (w *writer) value(n *node, v reflect.Value) bool {
 
 func (w *writer) byLibrary(v reflect.Value) bool {
 	data, err := json.Marshal(v.Addr().Interface())
-	w.b = append(w.b, data...)
+	w.b = append(w.b, app.UnescapeMarkup(data)...)
 	return err == nil
 }
 

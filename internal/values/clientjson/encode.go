@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/values"
 )
@@ -87,7 +88,7 @@ func (s *schema) show(v reflect.Value) ([]byte, error) {
 		}
 	}
 	data, err := json.Marshal(v.Addr().Interface())
-	switch {
+	switch data = app.UnescapeMarkup(data); {
 	case err != nil:
 		return nil, err
 	case (s.unbounded || s.custom) && api.TooDeep(data):

@@ -10,7 +10,7 @@ import (
 // that, so the test is that once it has read the JSON, it writes all of it again.
 func (f *fitting) opaque(n *node) error {
 	data, err := f.dec.ReadValue()
-	if err != nil || n.typ == rawType {
+	if err != nil || n.typ == rawType || f.lenient && f.gaps == nil { // what it passes over still tells forms apart
 		return err
 	}
 	if f.quoted && n.form == structural && data.Kind() == '"' { // encoding/json takes the quotes off for the unmarshaler

@@ -3,7 +3,7 @@
 //
 //   - At start-up, [Check] refuses what a type shows, such as an unexported field.
 //   - [Show] and [EncodeRequest] refuse what only a value shows, such as invalid UTF-8.
-//   - [DecodeRequest] refuses a body that has a part with no place in its type.
+//   - [DecodeRequest] refuses a body that has a part with no place in its type, and [DecodeKnown] drops that part.
 //   - [DecodeResponse] refuses an answer that its type would show wrongly.
 //
 // Each type is analysed once, and its values get only the checks that it calls for. A type without JSON methods needs only
@@ -24,6 +24,7 @@ type schema struct {
 	traits
 	floats  floats
 	direct  bool // see direct.go
+	lenient bool // see lenient.go
 	maps    bool // it has one
 	element int  // the size of the largest thing that a slice, a map or a pointer holds in it
 

@@ -9,9 +9,10 @@ with keelhaul.Client(["http://127.0.0.1:7700"]) as client:
 from ._actor import Actor
 from ._client import Client
 from ._documents import Ack, Snapshot, Turn
-from ._errors import Blocked, Error, FirstAnswer, Problem, Refused, Unavailable, Unknown
+from ._errors import Blocked, Error, FirstAnswer, NotYet, Problem, Refused, Unavailable, Unknown
 from ._feed import Change, FeedPage
 from ._index import Found, Query
+from ._webhook import Webhook
 
 __all__ = [
     "Ack",
@@ -23,6 +24,7 @@ __all__ = [
     "FeedPage",
     "FirstAnswer",
     "Found",
+    "NotYet",
     "Problem",
     "Query",
     "Refused",
@@ -30,4 +32,5 @@ __all__ = [
     "Turn",
     "Unavailable",
     "Unknown",
+    "Webhook",
 ]

@@ -8,6 +8,7 @@ from contextlib import closing
 from typing import Any
 from urllib.parse import quote
 
+from ._body import encode
 from ._documents import Ack, Snapshot, Turn, decode, parse
 from ._errors import Problem, Unknown, problem_of
 from ._exchange import ACK, Request
@@ -40,9 +41,10 @@ class Actor:
 
         Take `id` from whatever caused the message, so that it is safe to send again even after this program
         has crashed. Without one, a random id covers this call's own retries. The body defaults to `{}`.
+        Bytes are sent as the JSON that they are. They may be gzipped, or have a byte-order mark.
 
-        Raises Refused, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be applied,
-        or after an interruption that is no Exception, such as KeyboardInterrupt.
+        Raises Refused, NotYet, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be
+        applied, or after an interruption that is no Exception, such as KeyboardInterrupt.
         """
         if id is None:
             id = str(uuid.uuid4())
@@ -50,7 +52,7 @@ class Actor:
             raise TypeError(f"an id is a str, not {type(id).__name__}")
         elif _UNFIT_FOR_A_HEADER.search(id):
             raise ValueError(f"the id {id!r} has a control character, or a space at one end")
-        encoded = json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False).encode()
+        encoded = encode(body)
         check_sizes(self.type, self.key, message, id, encoded)
         envelope = json.dumps({"type": self.type, "key": self.key, "message": message, "id": id}).encode()
         request = Request(

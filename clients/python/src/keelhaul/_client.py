@@ -12,6 +12,7 @@ from ._nodes import Nodes
 from ._process import PerProcess
 from ._routes import Routes
 from ._trust import Trust
+from ._webhook import Webhook
 
 
 class Client:
@@ -53,6 +54,10 @@ class Client:
     def actor(self, type: str, key: str) -> Actor:
         """Address an actor. There is no need to create one."""
         return Actor(self._process, self._timeout, type, key)
+
+    def webhook(self, type: str, message: str) -> Webhook:
+        """Address a kind of message whose bodies have their own ids, or their actors' keys."""
+        return Webhook(self._process, self._timeout, type, message)
 
     def feed(
         self,

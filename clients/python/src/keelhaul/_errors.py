@@ -42,6 +42,10 @@ class Refused(Problem):
     """The handler said no. The same id gets the same answer."""
 
 
+class NotYet(Problem):
+    """The handler said that the message is too early. Its id is still free: send it again later."""
+
+
 class Unavailable(Error):
     """No node gave an answer in time. `__cause__` is the last thing that went wrong."""
 
@@ -87,6 +91,7 @@ _STATUSES = {
     "method_not_allowed": 405,
     "id_reused": 409,
     "id_unverified": 409,
+    "not_yet": 409,
     "expired": 410,
     "too_large": 413,
     "wrong_cluster": 421,
@@ -108,7 +113,7 @@ def verdict_of(status: int, document: Any) -> Problem | None:
 
 
 def problem_of(document: dict[str, Any]) -> Problem:
-    kind = Refused if document["code"] == "refused" else Problem
+    kind = {"refused": Refused, "not_yet": NotYet}.get(document["code"], Problem)
     problem = kind(document["status"], document["code"], document["detail"], document.get("position"))
     problem.settled = document.get("settled") is True
     if isinstance(first := document.get("first"), dict):

@@ -1,0 +1,100 @@
+// Sends bodies that have their own ids and keys.
+
+import type { Actor, SendOptions } from "./actor.js";
+import type { Ack } from "./documents.js";
+import { Problem } from "./errors.js";
+import { parse, stringify, Verbatim } from "./json.js";
+import { maxBody } from "./limits.js";
+import type { Limit, Nodes } from "./nodes.js";
+
+export interface WebhookOptions extends SendOptions {
+  /** The actor's, if the message does not take it from its body. */
+  key?: string;
+}
+
+interface Pointers {
+  id_from: string;
+  key_from: string;
+}
+
+/** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it. */
+export class Webhook {
+  #pointers?: Pointers;
+  /** Settles once every call so far has joined its actor's line, or has failed. */
+  #queued: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly actor: (key: string) => Actor,
+    private readonly timeoutMs: number,
+    readonly type: string,
+    readonly message: string,
+  ) {}
+
+  /**
+   * Does as `Actor.send`, with the key and the id that the body has. Give one only if the message does not declare it.
+   * Bytes are sent as the JSON that they are, with every digit. They may be gzipped, or have a byte-order mark.
+   */
+  async send(body: unknown, { key, id, timeoutMs = this.timeoutMs, signal }: WebhookOptions = {}): Promise<Ack> {
+    const limit = { deadline: performance.now() + timeoutMs, signal };
+    const given = body instanceof Uint8Array || body instanceof ArrayBuffer ? new Blob([new Uint8Array(body)]) : stringify(body);
+    const queued = this.#queued.then(async () => {
+      const [text, tree] = await read(given);
+      const pointers = (this.#pointers ??= await this.#lookUp(limit));
+      if (key === undefined && !pointers.key_from) {
+        throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);
+      }
+      if (key === undefined) key = textAt(tree, pointers.key_from, "key");
+      if (id === undefined && pointers.id_from) id = textAt(tree, pointers.id_from, "id");
+      const options = { id, signal, timeoutMs: limit.deadline - performance.now() };
+      return { ack: this.actor(key).send(this.message, new Verbatim(text), options) };
+    });
+    this.#queued = queued.catch(() => {});
+    try {
+      return await (await queued).ack;
+    } catch (error) {
+      if (error instanceof Problem && error.code === "invalid") this.#pointers = undefined; // a release may have moved them
+      throw error;
+    }
+  }
+
+  #lookUp(limit: Limit): Promise<Pointers> {
+    const path = `/v1/webhooks/${encodeURIComponent(this.type)}/${encodeURIComponent(this.message)}`;
+    return this.nodes.document({ path, members: ["id_from", "key_from"], slice: 0 }, limit);
+  }
+}
+
+/** Checks a body, since one that is not JSON would spoil a whole batch. */
+async function read(body: Blob | string): Promise<[text: string, tree: unknown]> {
+  try {
+    // The decoder drops a byte-order mark.
+    const text = typeof body === "string" ? body : new TextDecoder("utf-8", { fatal: true }).decode(await unpack(body));
+    return [text, parse(text)];
+  } catch (error) {
+    throw error instanceof Problem ? error : new Problem(400, "invalid", `the body is not JSON: ${error}`);
+  }
+}
+
+async function unpack(body: Blob): Promise<ArrayBuffer> {
+  const [first, second] = new Uint8Array(await body.slice(0, 2).arrayBuffer());
+  const stream = first === 0x1f && second === 0x8b ? body.stream().pipeThrough(new DecompressionStream("gzip")) : body.stream();
+  let size = 0;
+  const bounded = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, output) {
+      if ((size += chunk.length) > maxBody) throw new Problem(413, "too_large", `the body has more than ${maxBody} bytes`);
+      output.enqueue(chunk);
+    },
+  });
+  return new Response(stream.pipeThrough(bounded)).arrayBuffer();
+}
+
+function textAt(tree: unknown, pointer: string, what: string): string {
+  for (const token of pointer.split("/").slice(1)) {
+    const name = token.replaceAll("~1", "/").replaceAll("~0", "~");
+    const has = typeof tree === "object" && tree !== null && Object.prototype.propertyIsEnumerable.call(tree, name);
+    tree = has ? (tree as Record<string, unknown>)[name] : undefined;
+  }
+  if ((typeof tree === "string" && tree) || typeof tree === "bigint" || Number.isSafeInteger(tree)) return String(tree);
+  const detail = `the message takes its ${what} from ${pointer} in its body, which needs one string or integer there`;
+  throw new Problem(400, "invalid", detail);
+}
