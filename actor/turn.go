@@ -206,7 +206,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	case t.failure != nil: // the handler may have refused only for lack of the effect that failed
 		return app.Output{}, t.failure
 	case err != nil:
-		return app.Output{}, &app.Refusal{Reason: err.Error()}
+		return app.Output{}, verdictOf(err)
 	case t.refusal != nil:
 		return app.Output{}, &app.Refusal{Reason: t.refusal.Error()}
 	case in.MayEncode != nil && !in.MayEncode():

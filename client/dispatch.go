@@ -122,7 +122,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		o.trip = trip
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
-		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
+		case o.err == nil || problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeNotYet):
 			f.worked = true
 			c.noteDetour(sh, n, now)
 			if c.succeeded(sh, now); o.host != "" {

@@ -23,7 +23,7 @@ type Message struct {
 	// empty the Client draws one, which covers its own retries but not yours.
 	// It must fit a header: up to 128 bytes, no space at either end, no control character.
 	ID string
-	// Body is JSON. It must not be changed once the Client has it.
+	// Body is JSON, which may be gzipped or have a byte-order mark. It must not be changed once the Client has it.
 	Body     json.RawMessage
 	Ordering Ordering
 }
@@ -175,15 +175,16 @@ const maxNameBytes = 256
 
 // check rejects what would spoil a whole batch, or be altered on the way.
 func (m *Message) check() error {
-	switch {
+	var unfit *api.Error
+	switch m.Body, unfit = api.Unwrap(m.Body); {
 	case !ident.ValidKey(m.Key):
 		return errBadKey()
 	case !api.ValidID(m.ID):
 		return api.Errorf(api.CodeInvalid, "an id must be %s", api.IDRule)
 	case len(m.Type) > maxNameBytes || len(m.Name) > maxNameBytes || !utf8.ValidString(m.Type) || !utf8.ValidString(m.Name):
 		return api.Errorf(api.CodeInvalid, "the names of the type and of the message must be short, and UTF-8")
-	case len(m.Body) > api.MaxBodyBytes:
-		return api.Errorf(api.CodeTooLarge, "the body has %d bytes, and the most is %d", len(m.Body), api.MaxBodyBytes)
+	case unfit != nil:
+		return unfit
 	case !jsontext.Value(m.Body).IsValid(syntaxOnly):
 		return api.Errorf(api.CodeInvalid, "the body must be JSON; a message without fields is {}")
 	case api.TooDeep(m.Body):

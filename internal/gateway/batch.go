@@ -41,7 +41,9 @@ func (g *Gateway) batch(x *exchange) error {
 			sends[i] = nil
 			continue
 		}
-		if err = g.checkEnvelope(x, s); err == nil {
+		if g.webhooks.has(s) {
+			err = g.checkWebhook(x, s)
+		} else if err = g.checkEnvelope(x, s); err == nil {
 			s.Body, err = normalize(s.Body)
 		}
 		if err != nil {
@@ -87,7 +89,7 @@ func (x *exchange) respondWithFrame(results []api.Result) {
 // the wrong shape fails alone, and five million tiny entries are never built.
 func parseBatch(data []byte) ([]*api.Send, []api.Result, *api.Error) {
 	// Text is checked entry by entry, so the decoder lets it through.
-	p := batchParser{dec: jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))}
+	p := batchParser{dec: jsontext.NewDecoder(bytes.NewBuffer(api.TrimBOM(data)), jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))}
 	if err := p.document(); err != nil {
 		if e, ok := errors.AsType[*api.Error](err); ok {
 			return nil, nil, e

@@ -50,6 +50,7 @@ type exchange struct {
 	actor      ident.Actor // from the path, and not yet checked
 	message    string      // likewise
 	collection string      // likewise
+	webhook    bool        // the path is one of [webhookRoutes]
 
 	waiting *bool // see unready
 
@@ -83,6 +84,8 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	if bodies.end(u) {
 		x.w.Header().Set("Connection", "close")
 		return nil, errBodyCut
+	} else if encodings := x.r.Header["Content-Encoding"]; encodings != nil && err == nil {
+		return x.unpack(body, encodings, limit)
 	}
 	return body, err
 }

@@ -47,7 +47,11 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 	}
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
 	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent")}
-	if err := cmp.Or(idErr, setAfter(s, x.r.Header[api.HeaderAfter]), g.checkEnvelope(x, s)); err != nil {
+	if err := cmp.Or(idErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
+		return nil, err
+	} else if x.webhook || g.webhooks.has(s) {
+		return g.parseWebhook(x, s)
+	} else if err := g.checkEnvelope(x, s); err != nil {
 		return nil, err
 	}
 	body, err := x.readBody(api.MaxBodyBytes)
@@ -104,9 +108,8 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	}
 	var atHosts time.Duration
 	for i, r := range results {
-		if r.Err != nil && r.Err.Code == api.CodeIDUnverified && !api.KnowsCode(x.r.Header, r.Err.Code) {
-			results[i].Err = new(*r.Err)
-			results[i].Err.Code = api.CodeIDReused
+		if r.Err != nil {
+			results[i].Err = x.inKnownCode(r.Err)
 		}
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)

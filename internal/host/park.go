@@ -21,7 +21,7 @@ import (
 // timers have nobody to tell, so one that keeps failing is parked.
 //
 // Only the program's own failures count towards that: a handler that panics,
-// overruns or is missing. A full mailbox or a lost shard never reaches a handler.
+// overruns, is missing or says "not yet". A full mailbox or a lost shard never reaches a handler.
 // And the count lives in one session's memory, so a failover starts it again.
 // A starved machine can make a sound handler overrun, so overruns are tolerated for longer.
 // A crash has been repeated already, in a sandbox of its own, and parks at once.
@@ -120,7 +120,10 @@ func (a *activation) turnAway(j *job, why error) {
 	} else if ok && failure.ActorOnly && j.kind == sendJob && j.send.Attempt.Settle && sh.room() < ident.RoomSpent {
 		a.settleFailure(j, failure) // or its client must hold the message until an upgrade ends
 		return
-	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
+	} else if ok && failure.Code == api.CodeNotYet && j.kind == sendJob {
+		a.tellNotYet(j, failure)
+		return
+	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage && failure.Code != api.CodeNotYet {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.kind == sendJob {

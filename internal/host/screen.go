@@ -61,6 +61,8 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	missing, linked, err := a.firstMissing(j)
 	if missing == "" || err != nil {
 		return err == nil, err
+	} else if a.turnBack(j, missing) {
+		return false, nil
 	}
 	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
 }

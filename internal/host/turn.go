@@ -169,6 +169,8 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 		return err
 	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
 		return journal.ErrEnded
+	case sandbox.Is(err, sandbox.NotYet):
+		return api.Errorf(api.CodeNotYet, "%v", err)
 	case sandbox.Is(err, sandbox.NewerState) && j.kind == sendJob:
 		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
 		return a.shard.errUnreadable(a.actor, err)

@@ -157,7 +157,7 @@ export class Node {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const echo = (headers[echoHeader] = crypto.randomUUID());
-    headers[codesHeader] = "id_unverified";
+    headers[codesHeader] = "id_unverified, not_yet";
     const path = request.path.split("?")[0]!;
     if (path.includes("%")) headers["Keelhaul-Path"] = path; // so that the node can tell if a proxy has changed it
     if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store

@@ -214,7 +214,9 @@ export class Nodes {
           handlerFailures++;
           request.settle ||= request.uncertain;
         }
-        if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
+        // A batch's answer ends no doubt.
+        if (failure.code === "not_yet" && request.uncertain && !request.settle) request.settle = true;
+        else if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
         if (request.abandoned && failure.settled) throw failure; // one more attempt could only put it in doubt again
       }
       signal?.throwIfAborted();

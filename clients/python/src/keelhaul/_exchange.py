@@ -213,7 +213,7 @@ class Node:
     def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, _FinalResponse]:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
-        headers[CODES] = b"id_unverified"
+        headers[CODES] = b"id_unverified, not_yet"
         if "%" in (path := request.path.partition("?")[0]):  # so that the node can tell if a proxy has changed it
             headers["Keelhaul-Path"] = path.encode()
         if request.body is None:

@@ -198,7 +198,9 @@ class Nodes:
             if isinstance(failure, Problem):
                 handler_failures += failure.code == "handler_failed"
                 request.settle = request.settle or failure.code == "handler_failed" and request.uncertain
-                if failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
+                if failure.code == "not_yet" and request.uncertain and not request.settle:
+                    request.settle = True  # a batch's answer ends no doubt
+                elif failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure
                 if request.abandoned and failure.settled:  # one more attempt could only put it in doubt again
                     raise failure
