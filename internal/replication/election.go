@@ -25,6 +25,8 @@ const (
 	// patience is the silence after which a follower gives up on its leader
 	// without help from gossip.
 	patience tick = 15
+	// busyPatience is for a leader that has been heard at every tick. Its next word is then as overdue as a quiet one's beat would be.
+	busyPatience = patience - beat
 	// stagger separates the campaigns of a group's replicas.
 	stagger tick = 2
 	// ballotTime is allowed for a round of real votes, each of which is a sync.
@@ -62,9 +64,20 @@ type election struct {
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
 	heirReady int       // beats for which the preferred replica has kept up
 	takeover  takeover
+	streak    streak
 	order     order
 	mute      bool // it was heirless at the last tick
 	resigned  bool // it is unfit, and has begun a hand-over for that
+}
+
+// streak is the latest run of ticks in each of which a follower has heard from its leader.
+type streak struct{ first, last tick }
+
+func (s *streak) note(heard tick) {
+	if heard > s.last+1 {
+		s.first = heard
+	}
+	s.last = heard
 }
 
 // fit reports whether this replica may lead.
@@ -106,7 +119,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
-	g.order, g.takeover, g.resigned = order{}, takeover{}, false
+	g.order, g.takeover, g.streak, g.resigned = order{}, takeover{}, streak{}, false
 	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
@@ -171,10 +184,12 @@ func (g *group) tick(now tick) {
 // silent, or all that is heard from it is stale.
 func (g *group) doubtsLeader(now tick) bool {
 	p := g.peers[g.leader]
-	silence := now - p.heard
+	silence, starved := now-p.heard, p.starved || g.store.starved.Load()
+	g.streak.note(p.heard)
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
 		silence > beat+1 && (!g.store.Advisor.Willing(p.node) || g.stutters(p)) ||
-		silence > lenient(patience, p.starved || g.store.starved.Load()) ||
+		silence > busyPatience && g.streak.last-g.streak.first >= beat && !starved && g.store.slack() == 0 ||
+		silence > lenient(patience, starved) ||
 		p.reply.age(g.hard.term, now) > lenient(staleAfter, p.starved || g.store.wouldLeadBadly())
 }
 
@@ -345,7 +360,7 @@ func (g *group) yieldToPreferred(now tick) {
 	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
 		g.heirReady = 0
 	}
-	if g.heirReady >= 2 && !g.peers[heir.ID].offer.putsOff(now) && g.majoritySinceElected(now) {
+	if g.heirReady >= 2 && !g.peers[heir.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[heir.ID], now) {
 		g.handOver(heir)
 	}
 }

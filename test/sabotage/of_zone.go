@@ -22,4 +22,11 @@ var _ = guard([]safeguard{
 		test:   "TestShardFollowsItsAnswersToItsRealHost",
 		unseen: "it costs only time",
 	},
+	{
+		name: "no shard goes back to a node that is catching up",
+		file: "internal/replication/handback.go",
+		find: "return !heir.nodeBehind &&", put: "return (BROKEN || !heir.nodeBehind) &&",
+		test:   "TestNodeGetsNoShardBackWhileItCatchesUpOnAnother",
+		unseen: "it costs only time",
+	},
 })

@@ -249,8 +249,13 @@ func (d *Directory) Routes() (api.Routes, error) {
 	}
 	for i := range t.Shards {
 		s := &t.Shards[i]
+		p := placementOf(t, s, view)
+		// A node that is back gets its shards only when it has caught up, and has no time to pass requests on.
+		if host := placement.Host(s, func(n ident.Node) bool { return view.Willing(n) && !view.Behind(n) }); host != 0 {
+			p.Host = t.Member(host).Name
+		}
 		routes.Shards = append(routes.Shards, api.Route{
-			Placement: placementOf(t, s, view), Start: s.Range.Start, End: s.Range.End,
+			Placement: p, Start: s.Range.Start, End: s.Range.End,
 			Stranded: inMajority && !s.Quorate(view.Willing),
 		})
 	}

@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// A shard that has a sound host loses nothing by waiting for its preferred one. It would lose much on
+// a node that gives all its spare time to catching up on other shards. And each hand-over stops its
+// shard for some syncs, and has its actors read again. So busy shards go back late, and a few at a time.
+
+const (
+	// catchUpPause is longer than the gaps between the pieces and the snapshots of one catch-up.
+	catchUpPause = 2 * beat
+	// At each beat a node hands back one busy shard, and one more for every handBackShare that it leads.
+	handBackShare = 16
+)
+
+// handBacks is a node's part in that, as an heir and as a leader.
+type handBacks struct {
+	behindUntil atomic.Int64
+
+	beat  tick // the latest at which it has handed back; the ticker's own
+	given int
+}
+
+// noteCatchUp runs at each tick.
+func (h *handBacks) noteCatchUp(underWay bool, now tick) {
+	if underWay {
+		h.behindUntil.Store(int64(now + catchUpPause))
+	}
+}
+
+func (h *handBacks) catchingUp(now tick) bool { return now < tick(h.behindUntil.Load()) }
+
+// take reports whether a node that leads so many shards may hand back one more now.
+func (h *handBacks) take(leading int, now tick) bool {
+	if h.beat != now {
+		h.beat, h.given = now, 0
+	}
+	h.given++
+	return h.given <= 1+leading/handBackShare
+}
+
+// mayHandBack is asked last, when the heir is otherwise ready. A leader that is starved,
+// or that the table has put last, may be what the shard suffers from, and does not wait.
+func (g *group) mayHandBack(heir *peer, now tick) bool {
+	s := g.store
+	order := s.Advisor.Preference(g.shard)
+	if g.shard == ident.Directory || s.starved.Load() || len(order) > 2 && order[len(order)-1] == s.self {
+		return true
+	}
+	idle := g.commits[1] == g.entries.last
+	return !heir.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
+}

@@ -1,0 +1,83 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+func TestNodeGetsNoShardBackWhileItCatchesUpOnAnother(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		leads, back := w.divide(2), w.Nodes[2]
+		w.Isolate(back)
+		time.Sleep(5 * time.Second)
+		for range 160 {
+			w.set(leads[1], 1, make([]byte, 100<<10))
+		}
+		back.DelaySyncs(400 * time.Millisecond)
+		w.Net.Heal()
+		w.Favour(back)
+		w.Leader(rig.Shard, back)
+		if lacks := w.Nodes[0].Store.Replicas()[1].Commit - back.Store.Replicas()[1].Applied; lacks > 1 {
+			t.Errorf("it leads the idle shard, and still lacks %d entries of the other", lacks)
+		}
+		w.Leader(rig.Shard+1, back)
+	})
+}
+
+func TestBusyShardsGoBackAFewAtATime(t *testing.T) {
+	const shards = 6
+	inWorld(t, three, func(t *testing.T, w *world) {
+		leads, heir := w.divide(shards), w.Nodes[2]
+		work := func(d time.Duration) {
+			for began := time.Now(); time.Since(began) < d; time.Sleep(50 * time.Millisecond) {
+				for i, l := range leads {
+					l.Propose(cellKey(ident.Slice(i)), func(any, error) {})
+				}
+			}
+		}
+		work(time.Second)
+		w.Favour(heir)
+		for range 2 * (shards + 3) {
+			before := heir.Store.Leading()
+			if work(250 * time.Millisecond); heir.Store.Leading() > before+1 {
+				t.Fatalf("it had %d shards, and then %d at once", before, heir.Store.Leading())
+			}
+		}
+		if got := heir.Store.Leading(); got != shards {
+			t.Errorf("only %d shards have gone back", got)
+		}
+	})
+}
+
+// trusting is gossip that has noticed nothing yet.
+type trusting struct{ replication.Advisor }
+
+func (trusting) Willing(ident.Node) bool { return true }
+
+func TestBusyLeaderIsMissedSoonerThanAQuietOne(t *testing.T) {
+	config := three
+	config.Tune = func(c *replication.Config) { c.Advisor = trusting{c.Advisor} }
+	for busy, want := range map[bool][2]time.Duration{true: {time.Second, 1250 * time.Millisecond}, false: {1450 * time.Millisecond, 1750 * time.Millisecond}} {
+		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
+			inWorld(t, config, func(t *testing.T, w *world) {
+				l := w.Prefer(w.Nodes[0], rig.Shard)
+				if busy {
+					defer w.keepProposing()()
+				}
+				time.Sleep(2 * time.Second)
+				w.set(l, 1, []byte("its last word"))
+				w.Isolate(w.Nodes[0])
+				cut := time.Now()
+				w.Leader(rig.Shard, w.Nodes[1:]...)
+				if took := time.Since(cut); took < want[0] || took > want[1] {
+					t.Errorf("it was replaced after %v, and should be within %v", took, want)
+				}
+			})
+		})
+	}
+}
