@@ -94,6 +94,7 @@ type peer struct {
 	stutter  stutter  // while it leads
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 
+	nodeBehind   bool   // its node is catching up, as it last said; see handback.go
 	shunnedUntil tick   // see [shunFor]
 	failedTrials uint32 // of this replica, its leader, as it last said; see reach.go
 }
@@ -407,6 +408,7 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
+		w.CatchingUp = g.store.handBacks.catchingUp(g.store.now())
 		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
@@ -469,6 +471,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		p.feed.window, p.feed.check, p.starved, p.failedTrials = int(w.Window), true, w.Starved, w.FailedTrials
+		p.nodeBehind = w.CatchingUp
 		if g.lead != nil && len(w.Context) > 0 {
 			g.lead.barriers.heard(w.From)
 		}

@@ -56,7 +56,7 @@ type Config struct {
 	OnLead func(*Lead)
 
 	// LogBytes bounds the logs that are kept for lagging replicas, over all
-	// shards. The default is 2 GiB. They are also kept within [disk.Disk.RoomForLogs].
+	// shards. The default is 8 GiB. They are also kept within [disk.Disk.RoomForLogs].
 	LogBytes int
 	// CacheBytes bounds the machines' caches, over all shards. The default is 32 MiB.
 	CacheBytes int
@@ -78,6 +78,7 @@ type Store struct {
 	cork      *transport.Cork // on proposals' appends
 	pacer     pacer
 	lazy      lazyAppliers
+	handBacks handBacks
 	bars      bars
 	moments   *moments
 	dispute   dispute
@@ -126,7 +127,7 @@ type Store struct {
 
 // New makes a store, which takes no part in any group until [Store.Start].
 func New(c Config) *Store {
-	c.LogBytes = cmp.Or(c.LogBytes, 2<<30)
+	c.LogBytes = cmp.Or(c.LogBytes, 8<<30)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
@@ -266,6 +267,7 @@ func (s *Store) tickLoop() {
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
 		now := tick(s.ticks.Add(1))
+		s.handBacks.noteCatchUp(len(s.catchingUp)+len(s.receiving) > 0, now)
 		logged := 0
 		for _, g := range s.all() {
 			g.do(func() {

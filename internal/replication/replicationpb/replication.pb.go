@@ -1062,6 +1062,8 @@ type Message struct {
 	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
 	// On an answer also: the shards that it leads are late.
 	Starved bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
+	// On an answer to a heartbeat: the sender's node is catching up, on this shard or another.
+	CatchingUp bool `protobuf:"varint,220,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// On an answer to a heartbeat: how often in a row the sender has failed to call its leader.
 	// On a heartbeat: the most that a follower has lately said.
 	FailedTrials uint32 `protobuf:"varint,26,opt,name=failed_trials,json=failedTrials,proto3" json:"failed_trials,omitempty"`
@@ -1302,6 +1304,13 @@ func (x *Message) GetWithheld() *Withheld {
 func (x *Message) GetStarved() bool {
 	if x != nil {
 		return x.Starved
+	}
+	return false
+}
+
+func (x *Message) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
 	}
 	return false
 }
@@ -2239,7 +2248,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"first_term\x18\x04 \x01(\x04R\tfirstTerm\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\x8b\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xad\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -2270,7 +2279,9 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tunhurried\x18\x16 \x01(\bR\tunhurried\x12\x16\n" +
 	"\x06window\x18\x17 \x01(\rR\x06window\x12:\n" +
 	"\bwithheld\x18\x18 \x01(\v2\x1e.keelhaul.replication.WithheldR\bwithheld\x12\x18\n" +
-	"\astarved\x18\x19 \x01(\bR\astarved\x12#\n" +
+	"\astarved\x18\x19 \x01(\bR\astarved\x12 \n" +
+	"\vcatching_up\x18\xdc\x01 \x01(\bR\n" +
+	"catchingUp\x12#\n" +
 	"\rfailed_trials\x18\x1a \x01(\rR\ffailedTrials\x127\n" +
 	"\adecided\x18  \x01(\v2\x1d.keelhaul.replication.DecidedR\adecided\x12\x12\n" +
 	"\x04seen\x18( \x01(\x04R\x04seen\x12\x18\n" +
