@@ -1,0 +1,190 @@
+// Package sink takes the feed to a topic, a webhook or a database.
+//
+// Each part of a sink has one writer at a time, which saves a page's cursor together with the page, or for a webhook after it.
+// A sink without a cursor begins with a copy of every actor. One whose cursor has expired stops, and deletes nothing by
+// itself: after a restore it may hold the only record of what was lost, and it may merely have been pointed at the wrong cluster.
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/cluster"
+	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// writeTimeout bounds one page, so that a connection which has died in silence is replaced.
+const writeTimeout = time.Minute
+
+// writer is a connection to a sink's destination, on behalf of one part.
+type writer interface {
+	// claim waits until no other connector has the part, and returns the cursors of all parts.
+	claim(ctx context.Context) (cursors map[string]string, err error)
+	// prepare fails with an [outOfStep] if what the destination holds does not go with the cursors.
+	prepare(ctx context.Context) error
+	write(ctx context.Context, page client.FeedPage) error
+	// empty takes away all that the sink has written, and then the cursors of all parts.
+	empty(ctx context.Context) error
+	close()
+}
+
+// outOfStep is a failure that only a new copy mends.
+type outOfStep struct{ error }
+
+// connect makes a writer, which calls lost if another connector may have taken its part.
+func connect(ctx context.Context, f *config.File, s *config.Sink, part string, lost func(error)) (writer, error) {
+	switch {
+	case s.Postgres != nil:
+		return connectTables(ctx, s, part)
+	case s.Webhook != nil:
+		return connectWebhook(s, part)
+	}
+	return connectTopic(ctx, f.Kafka, s, part, lost)
+}
+
+// Parts names those of a sink.
+func Parts(s *config.Sink) (parts []string) {
+	for i := range s.Parts {
+		parts = append(parts, fmt.Sprintf("%d/%d", i+1, s.Parts))
+	}
+	return parts
+}
+
+// Run writes one part of the feed until ctx ends or something fails.
+func Run(ctx context.Context, f *config.File, s *config.Sink, part string, status *job.Status) error {
+	ctx, session, err := cluster.Open(ctx, &f.Keelhaul, status)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	w, err := connect(ctx, f, s, part, session.Fail)
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	defer status.Behind.Set(0)
+	standingBy := time.AfterFunc(5*time.Second, status.Started) // to wait for another connector is no trouble
+	cursors, err := w.claim(ctx)
+	if standingBy.Stop(); err == nil {
+		err = w.prepare(ctx)
+	}
+	for other := range cursors {
+		if err == nil && !strings.HasSuffix(other, fmt.Sprint("/", s.Parts)) {
+			err = outOfStep{fmt.Errorf("the sink has %d parts, and a cursor for the part %s", s.Parts, other)}
+		}
+	}
+	if err == nil {
+		err = follow(ctx, session, s, options(s, part, cursors[part]), w, status)
+	}
+	session.Fail(err)
+	if _, ok := errors.AsType[outOfStep](err); ok {
+		return fmt.Errorf("%w; to empty the sink and fill it anew, run: keelhaul-connect refill FILE %s", err, s.Name)
+	}
+	return context.Cause(ctx)
+}
+
+func options(s *config.Sink, part, cursor string) client.FeedOptions {
+	o := client.FeedOptions{Cursor: cursor, Start: client.FromCopy, Part: part, States: true}
+	if s.Webhook != nil {
+		o.Limit = webhookRecords
+	}
+	return o
+}
+
+// follow reads each page while the one before it is being written.
+func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o client.FeedOptions, w writer, status *job.Status) error {
+	pages := make(chan client.FeedPage)
+	var ended error
+	go func() {
+		defer close(pages)
+		for page, err := range session.Feed(ctx, s.Types, o) {
+			if ended = err; err == nil {
+				select {
+				case pages <- page:
+				case <-ctx.Done():
+					ended = ctx.Err()
+					return
+				}
+			}
+		}
+	}()
+	for page := range pages {
+		if page.Cursor != o.Cursor {
+			writing, cancel := context.WithTimeout(ctx, writeTimeout)
+			err := w.write(writing, page)
+			if cancel(); err != nil {
+				return err
+			}
+		}
+		o.Cursor = page.Cursor
+		status.Started()
+		status.Records.Add(float64(len(page.Actors) + len(page.Turns)))
+		status.Behind.Set(age(page).Seconds())
+	}
+	switch {
+	case api.HasCode(ended, api.CodeExpired):
+		return outOfStep{errors.New("the sink's cursor is from before a restore or a forced recovery, or is another cluster's, or is older than the retention")}
+	case api.HasCode(ended, api.CodeInvalid) && o.Cursor != "":
+		return outOfStep{ended} // as when its types have changed
+	}
+	return ended
+}
+
+func age(page client.FeedPage) time.Duration {
+	now := time.Now().UnixMilli()
+	oldest := now
+	for i := range page.Turns {
+		oldest = min(oldest, page.Turns[i].TimeMs)
+	}
+	return time.Duration(now-oldest) * time.Millisecond
+}
+
+// Check fails unless the sink can reach its destination, and read its feed. It changes nothing, and so calls no webhook.
+func Check(ctx context.Context, f *config.File, s *config.Sink, status *job.Status) error {
+	ctx, session, err := cluster.Open(ctx, &f.Keelhaul, status)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for _, err = range session.Feed(ctx, s.Types, client.FeedOptions{Start: client.FromNow, Limit: 1}) {
+		break
+	}
+	if err != nil {
+		return err
+	}
+	w, err := connect(ctx, f, s, Parts(s)[0], session.Fail)
+	if err == nil {
+		w.close()
+	}
+	return err
+}
+
+// Refill empties a sink, so that its connectors begin again with a copy.
+func Refill(ctx context.Context, f *config.File, s *config.Sink, status *job.Status) error {
+	if err := Check(ctx, f, s, status); err != nil { // empty nothing that could not be filled
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var w writer
+	for _, part := range Parts(s) {
+		var err error
+		if w, err = connect(ctx, f, s, part, fail); err != nil {
+			return err
+		}
+		defer w.close()
+		busy := time.AfterFunc(20*time.Second, func() { fail(errors.New("the sink is running; stop its connectors first")) })
+		_, err = w.claim(ctx)
+		if busy.Stop(); err != nil {
+			fail(err)
+			return context.Cause(ctx)
+		}
+	}
+	return w.empty(ctx)
+}

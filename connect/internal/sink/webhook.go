@@ -1,0 +1,151 @@
+package sink
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/files"
+)
+
+// webhookRecords keeps a request of ordinary records within the megabyte that many servers take.
+const webhookRecords = 1000
+
+// asGiven lets through whatever the feed has let through.
+var asGiven = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
+// webhook posts pages, one at a time, and keeps each part's cursor in a file.
+type webhook struct {
+	*config.Webhook
+	folder, part string
+	http         *http.Client
+	lock         *os.File
+}
+
+// posting is the body of a request.
+type posting struct {
+	Reset  bool            `json:"reset,omitzero"`
+	Actors []api.FeedActor `json:"actors"`
+	Turns  []api.FeedTurn  `json:"turns"`
+}
+
+func connectWebhook(s *config.Sink, part string) (writer, error) {
+	trust, err := s.Webhook.TLS.Config()
+	// This client follows no redirect, which could turn the POST into a GET that succeeds.
+	poster := api.Credentials{TLS: trust}.Client(&http.Transport{Proxy: http.ProxyFromEnvironment})
+	return &webhook{Webhook: s.Webhook, folder: filepath.Join(string(s.Webhook.Cursors), string(s.Name)), part: part, http: poster}, err
+}
+
+func (w *webhook) close() {
+	w.http.CloseIdleConnections()
+	_ = w.lock.Close() // which may be nil
+}
+
+func (w *webhook) file(part, suffix string) string {
+	return filepath.Join(w.folder, strings.Replace(part, "/", "-of-", 1)+suffix)
+}
+
+func (w *webhook) claim(ctx context.Context) (_ map[string]string, err error) {
+	if err := os.MkdirAll(w.folder, 0o700); err != nil {
+		return nil, err
+	} else if w.lock, err = os.Create(w.file(w.part, ".lock")); err != nil {
+		return nil, err
+	}
+	for {
+		if err := unix.Flock(int(w.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return w.cursors()
+		} else if err != unix.EWOULDBLOCK || !job.Sleep(ctx, 200*time.Millisecond) {
+			return nil, fmt.Errorf("locking %s: %w", w.lock.Name(), err)
+		}
+	}
+}
+
+func (w *webhook) cursors() (map[string]string, error) {
+	cursors := map[string]string{}
+	entries, err := os.ReadDir(w.folder)
+	for _, entry := range entries {
+		if part, ok := strings.CutSuffix(entry.Name(), ".cursor"); ok && err == nil {
+			var cursor []byte
+			cursor, err = os.ReadFile(filepath.Join(w.folder, entry.Name()))
+			cursors[strings.Replace(part, "-of-", "/", 1)] = string(cursor)
+		}
+	}
+	return cursors, err
+}
+
+func (w *webhook) prepare(context.Context) error { return nil }
+
+func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
+	if len(page.Actors)+len(page.Turns) > 0 {
+		if err := w.post(ctx, posting{Actors: page.Actors, Turns: page.Turns}); err != nil {
+			return err
+		}
+	}
+	return files.Replace(w.file(w.part, ".cursor"), []byte(page.Cursor), 0o600)
+}
+
+func (w *webhook) empty(ctx context.Context) error {
+	if err := w.post(ctx, posting{Reset: true}); err != nil {
+		return err
+	}
+	cursors, err := w.cursors()
+	for part := range cursors {
+		err = errors.Join(err, os.Remove(w.file(part, ".cursor")))
+	}
+	return err
+}
+
+func (w *webhook) post(ctx context.Context, p posting) error {
+	request, err := w.request(ctx, p)
+	if err != nil {
+		return err
+	}
+	response, err := w.http.Do(request)
+	if wrapper, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("posting to %s: %w", request.Host, wrapper.Err) // without the URL, which may be a secret
+	}
+	answer, _ := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+	response.Body.Close()
+	switch half := (len(p.Actors) + len(p.Turns)) / 2; {
+	case response.StatusCode/100 == 2:
+		return nil
+	case response.StatusCode == http.StatusRequestEntityTooLarge && half > 0:
+		actors := min(half, len(p.Actors))
+		if err := w.post(ctx, posting{Actors: p.Actors[:actors], Turns: p.Turns[:half-actors]}); err != nil {
+			return err
+		}
+		return w.post(ctx, posting{Actors: p.Actors[actors:], Turns: p.Turns[half-actors:]})
+	}
+	return fmt.Errorf("the webhook at %s answered %s: %.200q", request.Host, response.Status, answer)
+}
+
+func (w *webhook) request(ctx context.Context, p posting) (*http.Request, error) {
+	body, err := json.Marshal(p, asGiven)
+	token, badToken := w.Token.Read()
+	password, badPassword := w.Password.Read()
+	request, badURL := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))
+	if err := errors.Join(err, badToken, badPassword, badURL); err != nil {
+		return nil, err
+	}
+	if request.Header.Set("Content-Type", "application/json"); w.User != "" {
+		request.SetBasicAuth(w.User, password)
+	}
+	api.Credentials{Token: token}.Authorize(request)
+	return request, nil
+}

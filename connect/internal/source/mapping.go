@@ -1,0 +1,119 @@
+package source
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/cluster"
+	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// mapping turns records into messages. A record must become the same message whoever reads it, and whenever.
+type mapping struct {
+	*config.Source
+	topicID  string
+	declared map[string]api.Webhook // by message
+}
+
+func topicIDText(id [16]byte) string { return base64.RawURLEncoding.EncodeToString(id[:]) }
+
+// declarations asks the cluster where each message has its id and key. It fails for one that the cluster lacks.
+func declarations(ctx context.Context, session *cluster.Session, s *config.Source) (map[string]api.Webhook, error) {
+	all := map[string]api.Webhook{}
+	for _, name := range s.Message.All() {
+		var declared api.Webhook
+		if err := session.Get(ctx, api.WebhookPath(s.Type, name), func(answer []byte) error { return json.Unmarshal(answer, &declared) }); err != nil {
+			return nil, err
+		}
+		all[name] = declared
+	}
+	return all, nil
+}
+
+// rule is a digest of how a record gets its actor and its id. Under another rule a record would count again.
+func (m *mapping) rule() uint32 {
+	text := fmt.Appendf(nil, "%q %q %q %q %q", m.Type, m.Key.Header, m.Key.Field, m.ID.Header, m.ID.Field)
+	for _, name := range m.Message.All() {
+		if d := m.declared[name]; d != (api.Webhook{}) {
+			text = fmt.Appendf(text, " %q %q %q", name, d.KeyFrom, d.IDFrom)
+		}
+	}
+	return crc32.ChecksumIEEE(text)
+}
+
+// message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
+func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error) {
+	if len(r.Value) == 0 {
+		return message, api.Errorf(api.CodeInvalid, "the record has no value")
+	} else if message.Body, bad = api.Unwrap(r.Value); bad != nil {
+		return message, bad
+	}
+	kind, bad := selected(m.Message.Kind(), "message", r, message.Body)
+	if message.Type, message.Name = m.Type, m.Message.For(kind); bad != nil {
+		return message, bad
+	} else if message.Name == "" {
+		return message, api.Errorf(api.CodeUnknownMessage, "%.100q is not among the names of the source's messages", kind)
+	} else if message.Key, bad = selected(m.Key, "key", r, message.Body); bad != nil {
+		return message, bad
+	} else if message.ID, bad = selected(m.ID, "id", r, message.Body); bad != nil {
+		return message, bad
+	} else if bad = m.declared[message.Name].Fill(message.Body, &message.Key, &message.ID); bad != nil {
+		return message, bad
+	}
+	if message.Key == "" {
+		message.Key = string(r.Key)
+	}
+	if message.ID == "" {
+		message.ID = header(r, headerID) // of a dead letter that has been put back
+	}
+	if message.ID == "" {
+		message.ID, message.Ordering = m.place(r), client.InOrderNew
+	}
+	return message, nil
+}
+
+// place names a record for good. It has the topic's id, since a topic that is made again counts from 0 under
+// the same name, and the record's time, since a broker that loses the end of a log gives its offsets out again.
+func (m *mapping) place(r *kgo.Record) string {
+	id := append(make([]byte, 0, 80), m.topicID...)
+	id = strconv.AppendInt(append(id, '/'), int64(r.Partition), 10)
+	id = strconv.AppendInt(append(id, '/'), r.Offset, 10)
+	return string(strconv.AppendInt(append(id, '/'), r.Timestamp.UnixMilli(), 36))
+}
+
+// selected is empty only if the selector is not set.
+func selected(s config.Selector, what string, r *kgo.Record, body []byte) (string, *api.Error) {
+	if !s.IsSet() {
+		return "", nil
+	} else if s.Header != "" {
+		if text := header(r, s.Header); text != "" {
+			return text, nil
+		}
+		return "", api.Errorf(api.CodeInvalid, "the record has no header %s to take its %s from", s.Header, what)
+	}
+	text, err := api.TextAt(body, string(s.Field))
+	if err != nil {
+		return "", api.Errorf(api.CodeInvalid, "cannot take the %s from %s: %.200v", what, s.Field, err)
+	} else if text == "" {
+		return "", api.Errorf(api.CodeInvalid, "the record has nothing at %s to take its %s from", s.Field, what)
+	}
+	return text, nil
+}
+
+// header returns the last of that name, as Kafka's own clients do.
+func header(r *kgo.Record, name string) (text string) {
+	for _, h := range r.Headers {
+		if h.Key == name {
+			text = string(h.Value)
+		}
+	}
+	return text
+}

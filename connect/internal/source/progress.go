@@ -1,0 +1,88 @@
+package source
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// progress knows how far a partition's records have all been dealt with, while their answers come in any order.
+//
+// It outlasts rebalances. Each batch goes on from the one before it or from a committed offset,
+// so once a batch and all earlier ones are done, so is every record before its end.
+type progress struct {
+	mu   sync.Mutex
+	open list.List       // of *batch, as they were fetched
+	done kgo.EpochOffset // zero until a batch is
+}
+
+// batch is the records that one fetch brought from one partition.
+type batch struct {
+	progress *progress
+	place    *list.Element
+	fetched  time.Time
+	items    []item
+	left     atomic.Int64
+	end      kgo.EpochOffset // its own, or that of later batches which are done
+}
+
+// item is one record on its way.
+type item struct {
+	*kgo.Record
+	batch    *batch
+	answered atomic.Bool // though it may yet be sent again, or be on its way to the dead letters
+}
+
+func (p *progress) add(records []*kgo.Record) []item {
+	last := records[len(records)-1]
+	b := &batch{progress: p, fetched: time.Now(), items: make([]item, len(records)), end: kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}}
+	for i, r := range records {
+		b.items[i].Record, b.items[i].batch = r, b
+	}
+	b.left.Store(int64(len(records)))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b.place = p.open.PushBack(b)
+	return b.items
+}
+
+// finish is called once, when the record has had its turn or is among the dead letters.
+func (it *item) finish() {
+	it.answered.Store(true)
+	b, p := it.batch, it.batch.progress
+	if b.left.Add(-1) > 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if earlier := b.place.Prev(); earlier != nil {
+		earlier.Value.(*batch).end = b.end
+	} else {
+		p.done = b.end
+	}
+	p.open.Remove(b.place)
+}
+
+func (p *progress) reached() (_ kgo.EpochOffset, idle bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.done, p.open.Len() == 0
+}
+
+// firstUnanswered may be nil.
+func (p *progress) firstUnanswered() *item {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for place := p.open.Front(); place != nil; place = place.Next() {
+		items := place.Value.(*batch).items
+		for i := range items {
+			if !items[i].answered.Load() {
+				return &items[i]
+			}
+		}
+	}
+	return nil
+}

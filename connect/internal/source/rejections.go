@@ -1,0 +1,156 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/job"
+)
+
+const (
+	headerPrefix = "keelhaul-"
+	headerID     = headerPrefix + "id"
+
+	// maxRejectedBytes may wait before the source stops reading.
+	maxRejectedBytes = 64 << 20
+	// earlyPause is how often the records that a handler has called too early are sent again.
+	earlyPause = time.Second
+)
+
+// rejection is a record that the cluster will not apply, or not yet.
+type rejection struct {
+	*item
+	problem    *client.Error
+	earlySince time.Time // zero after its first attempt
+}
+
+func (r rejection) size() int { return 500 + len(r.Key) + len(r.Value) }
+
+// rejections sends early records again, and writes the others to the dead-letter topic.
+type rejections struct {
+	consumer *consumer
+	logged   time.Time
+
+	mu          sync.Mutex
+	early, dead []rejection
+	bytes       int
+}
+
+func (rs *rejections) add(r rejection) {
+	r.answered.Store(true)
+	r.earlySince = cmp.Or(r.earlySince, time.Now())
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.bytes += r.size(); r.problem.Code == client.CodeNotYet && time.Since(r.earlySince) < *rs.consumer.NotYetFor {
+		rs.early = append(rs.early, r)
+	} else {
+		rs.dead = append(rs.dead, r)
+	}
+}
+
+func (rs *rejections) full() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.bytes > maxRejectedBytes
+}
+
+// take empties one of the lists, and returns it in the order of the offsets.
+func (rs *rejections) take(list *[]rejection) (taken []rejection) {
+	rs.mu.Lock()
+	taken, *list = *list, nil
+	for _, r := range taken {
+		rs.bytes -= r.size()
+	}
+	rs.mu.Unlock()
+	slices.SortFunc(taken, func(a, b rejection) int { return cmp.Compare(a.Offset, b.Offset) })
+	return taken
+}
+
+func (rs *rejections) work(ctx context.Context) error {
+	for retried := time.Now(); job.Sleep(ctx, 50*time.Millisecond); {
+		if err := rs.bury(ctx, rs.take(&rs.dead)); err != nil {
+			return err
+		} else if time.Since(retried) < earlyPause {
+			continue
+		}
+		for _, r := range rs.take(&rs.early) {
+			m, _ := rs.consumer.message(r.Record)
+			m.Ordering = client.InOrder
+			if err := rs.consumer.send(r.item, m, r.earlySince); err != nil {
+				return err
+			}
+		}
+		retried = time.Now()
+	}
+	return nil
+}
+
+// bury finishes some records once the broker has their dead letters.
+func (rs *rejections) bury(ctx context.Context, dead []rejection) error {
+	if len(dead) == 0 {
+		return nil
+	}
+	c := rs.consumer
+	// A release that moves a message's id makes every record invalid, through no fault of theirs.
+	if declared, err := declarations(ctx, c.keelhaul, c.Source); err == nil && !maps.Equal(declared, c.declared) {
+		return errors.New("a message now declares another place for its id or its key")
+	}
+	letters := make([]*kgo.Record, len(dead))
+	for i, r := range dead {
+		letters[i] = c.deadLetter(r.Record, r.problem)
+	}
+	for _, result := range c.kafka.ProduceSync(ctx, letters...) {
+		// A broker rejects a whole batch for its size, so each is tried alone before it is cut down.
+		for _, again := range []*kgo.Record{result.Record, withoutContents(result.Record)} {
+			if errors.Is(result.Err, kerr.MessageTooLarge) {
+				result.Err = c.kafka.ProduceSync(ctx, again).FirstErr()
+			}
+		}
+		if result.Err != nil {
+			return fmt.Errorf("writing to the dead-letter topic %s: %w", c.DeadLetters, result.Err)
+		}
+	}
+	if time.Since(rs.logged) > time.Minute {
+		rs.logged = time.Now()
+		c.status.Log.Warn("records are going to the dead-letter topic", "partition", dead[0].Partition, "offset", dead[0].Offset, "code", dead[0].problem.Code)
+	}
+	for _, r := range dead {
+		c.status.Records.Inc()
+		c.status.DeadLetters.Inc()
+		r.finish()
+	}
+	return nil
+}
+
+func isOurs(h kgo.RecordHeader) bool { return strings.HasPrefix(h.Key, headerPrefix) }
+
+// deadLetter is the record as it was, with headers that say why and from where.
+func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
+	message, _ := m.message(r)
+	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.DeleteFunc(slices.Clone(r.Headers), isOurs)}
+	for _, h := range [][2]string{
+		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, header(r, headerID), m.place(r)))},
+		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)},
+	} {
+		letter.Headers = append(letter.Headers, kgo.RecordHeader{Key: headerPrefix + h[0], Value: []byte(h[1])})
+	}
+	return letter
+}
+
+// withoutContents stands in for a dead letter that is too large for its topic.
+func withoutContents(letter *kgo.Record) *kgo.Record {
+	ours := slices.DeleteFunc(slices.Clone(letter.Headers), func(h kgo.RecordHeader) bool { return !isOurs(h) })
+	return &kgo.Record{Topic: letter.Topic, Headers: append(ours, kgo.RecordHeader{Key: headerPrefix + "omitted", Value: []byte("true")})}
+}

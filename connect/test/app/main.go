@@ -1,0 +1,46 @@
+// App is the program that the connector's tests run on: Parcelwise with its feeds, and a type for what Parcelwise does not do.
+package main
+
+import (
+	"encoding/json"
+
+	"github.com/keelhaul/keelhaul"
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+)
+
+// Gate lets trucks through once it is open.
+type Gate struct {
+	Open   bool            `json:"open"`
+	Trucks int             `json:"trucks"`
+	Sign   json.RawMessage `json:"sign,omitempty"`
+}
+
+type Open struct {
+	Sign json.RawMessage `json:"sign,omitempty"`
+}
+
+func (m Open) Apply(t *actor.Turn[Gate]) error {
+	t.State.Open, t.State.Sign = true, m.Sign
+	return nil
+}
+
+type Pass struct{}
+
+func (Pass) Apply(t *actor.Turn[Gate]) error {
+	if !t.State.Open {
+		return actor.NotYet("the gate is shut")
+	}
+	t.State.Trucks++
+	return nil
+}
+
+type Ram struct{}
+
+func (Ram) Apply(*actor.Turn[Gate]) error { panic("the gate is rammed") }
+
+func main() {
+	gates := actor.Define("gate", actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"),
+		actor.On[Pass]("pass", actor.IgnoreUnknown, actor.IDFrom("/id"), actor.KeyFrom("/at/gate")))
+	keelhaul.App{Types: []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, gates}}.Main()
+}
