@@ -31,7 +31,27 @@ lint: ## Check formatting, go vet and staticcheck
 	go vet -tags openbugs,life ./...
 	go vet -C bench/peers ./...
 	go vet -C test/monitoring/collector ./...
+	go vet -C connect ./...
 	$(TOOL) staticcheck ./...
+	staticcheck=$$($(TOOL) -n staticcheck) && cd connect && "$$staticcheck" ./...
+
+.PHONY: connect connect-test connect-drill connect-bench
+connect: ## Build bin/keelhaul-connect
+	CGO_ENABLED=0 go build -C connect -trimpath -o ../bin/ ./cmd/keelhaul-connect
+
+connect-test: out/kafka ## Test the connector on real servers; needs PostgreSQL, Java and Maven
+	go test -C connect -count 1 -parallel $(or $(JOBS),4) ./...
+
+connect-drill: out/kafka ## Follow every fee from Kafka to PostgreSQL while nodes, connectors and the broker are killed
+	go test -C connect ./test -v -timeout 0 -run EveryFee -rounds $(or $(ROUNDS),1) -seed $(or $(SEED),1)
+
+connect-bench: out/kafka ## Time the connector's source beside the Go client, and its sinks
+	go test -C connect ./test -timeout 0 -run '^$$' -bench . -benchtime 1x -count $(or $(COUNT),3)
+
+out/kafka: connect/test/pom.xml
+	rm -rf $@ $@.new
+	mvn --quiet --batch-mode --file $< dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/$@.new"
+	mv $@.new $@
 
 clients: client-tools ## Check and test the Python and TypeScript clients
 	CI=true go test ./test/clients
