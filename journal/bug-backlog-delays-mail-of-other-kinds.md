@@ -1,6 +1,6 @@
 # A burst from very many senders delays mail of other kinds
 
-`backlog_delays_mail_of_other_kinds`. **Open.** It breaks P22 and P24. Version 9 has it too. Nothing is lost.
+`backlog_delays_mail_of_other_kinds`. Fixed. It broke P22 and P24. Version 9 has it too. Nothing is lost.
 
 **Who found it.** One of our testers.
 
@@ -8,6 +8,6 @@
 
 **The cause.** `relay.ready` is one queue for all of a node's topics. The routes that wait there hold none of their topic's credit, so only memory bounds them. Mail that cannot leave straight from its commit joins the end of that queue.
 
-**What is left to try.** A queue for each topic, served in turn. The tester's crude patch, which put topics without a backlog first, held in one run. We built no fix. One would change the order in which all mail leaves.
+**The fix** is [a queue for each kind](260-a-courier-for-each-kind-of-mail.md), whose routes count against that kind's credit. In one run of the tester's script the second letter then took up to 0.6 s.
 
-**Test.** [The tester's script](../test/bugs/real/backlog_delays_mail_of_other_kinds/run.py), which is expected to fail, and depends on real time.
+**Test.** The script depended on real time. `TestMailToBeReadWaitsBehindNoOtherKind` replaces it, and allows 1 s where that allowed 15.

@@ -1,6 +1,6 @@
 # Slow receivers took all the memory for backlogs, and so slowed other mail
 
-`backlogs_use_up_their_memory`, and `slow_receivers_delay_their_kind`, which is **open**.
+`backlogs_use_up_their_memory`, and `slow_receivers_delay_their_kind`, which was [fixed later](260-a-courier-for-each-kind-of-mail.md).
 
 **How it showed.** [An earlier fix](bug-stranded-mail-throttles-others.md) had foreseen it. With 32 MiB for messages, 280 receivers each had 50 questions waiting, and took 5 s over one.
 A burst of 2,000 messages of another kind, between sound actors, was not done after a minute. Alone it took 21 ms.

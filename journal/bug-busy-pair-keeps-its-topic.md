@@ -1,6 +1,6 @@
 # A pair that never pauses keeps the topic of its first mail
 
-`busy_pair_keeps_its_topic`. **Open.** It is what [the fix for other pairs](bug-mail-waits-behind-another-kind.md) left, and gives no wrong answer.
+`busy_pair_keeps_its_topic`. Fixed. It was what [the fix for other pairs](bug-mail-waits-behind-another-kind.md) left, and gave no wrong answer.
 
 **Who found it.** One of our testers.
 
@@ -14,6 +14,11 @@
 - `topic_change_puts_off_a_time_out`. Mail that waits for the old topic must name its answers, in case the old mail is parked. That put a time-out of 2 s off by an hour, though nothing had failed.
   Not to name them would turn an answer that was given in time into a time-out.
 
-The second is more ordinary than this bug. A new attempt must have the old topic's route name the answers under both.
+The second is more ordinary than this bug.
 
-**Tests.** `TestBugBusyPairKeepsItsTopic` is expected to fail. `TestBacklogPutsNoTimeOutOff` guards against the second.
+**The fix** parts where mail is filed from where it waits. A pair's mail stays under one topic on the disk, so nothing about order changes. A piece of another kind says so in its row, and
+a route takes the [courier](260-a-courier-for-each-kind-of-mail.md) and the credit of its oldest piece. If that has no credit, the route waits in memory, and not in the old topic's backlog.
+
+**What is left.** A new host comes upon such mail only with the old topic's, unless the pair sends more, as a pair that never pauses does.
+
+**Tests.** `TestBusyPairWaitsOnlyWithItsPresentKindOfMail`, and `TestBacklogPutsNoTimeOutOff` against the second delay.

@@ -4,14 +4,15 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
-	// scanPage is how many routes a backlog reads at a time, and may start before the next has its turn.
+	// scanPage is the fewest routes that a backlog reads at a time.
 	scanPage = 16
-	// backlogSize is the memory of a backlog, with its page and its set of slices.
-	backlogSize = 8 << 10
+	// backlogOverhead is the memory of a backlog besides its names and its set of slices.
+	backlogOverhead = 512
 )
 
 // backlog is mail that stays on the disk until one holder has credit. It knows only which
@@ -30,9 +31,12 @@ type backlog struct {
 	todo     sliceSet
 	scanning bool
 	slice    ident.Slice     // that it is in, or was in last
-	page     []journal.Route // what comes next
-	rest     journal.Stretch // and after that
-	last     bool            // there is nothing after the page
+	rest     journal.Stretch // of that
+}
+
+func (b *backlog) size() int {
+	slices := b.topic.outbox.session.Range()
+	return backlogOverhead + 2*(len(b.sender.From.Key)+len(b.sender.To.Key)) + int(slices.End-slices.Start)/8
 }
 
 // waitsFor reports whether a lack of credit on that level stops the backlog.
@@ -51,7 +55,7 @@ func (r *relay) mark(t *topic, key journal.Route, to ident.Node, l level) {
 
 // backlogOf returns nil if there is no memory for another. A topic's own needs none.
 func (r *relay) backlogOf(t *topic, key journal.Route, to ident.Node, l level) *backlog {
-	p := pathOf(key, to, true)
+	p := pathOf(key, key.Topic, to, true)
 	b := t.backlogs[p[l]]
 	if b != nil {
 		b.path = p // the route's host may have changed
@@ -60,10 +64,11 @@ func (r *relay) backlogOf(t *topic, key journal.Route, to ident.Node, l level) *
 		return nil
 	}
 	b = &backlog{topic: t, level: l, holder: p[l], path: p, sender: key}
-	t.backlogs[b.holder], r.backlogs = b, append(r.backlogs, b)
+	c := r.courierOf(t.name)
+	t.backlogs[b.holder], c.backlogs = b, append(c.backlogs, b)
 	t.noteProgress()
 	r.chargeBacklog(b, 1)
-	r.signal()
+	wake.Up(c.wake)
 	return b
 }
 
@@ -74,90 +79,110 @@ func (r *relay) markSlice(t *topic, slice ident.Slice) {
 
 func (r *relay) chargeBacklog(b *backlog, sign int) {
 	if b.level != byTopic {
-		r.credit.holdBacklog(b.topic.name, sign*backlogSize)
+		r.credit.holdBacklog(b.topic.name, sign*b.size())
+		r.credit.countBacklog(b.holder, sign)
 	}
 }
 
 func (r *relay) dropBacklog(b *backlog) {
 	delete(b.topic.backlogs, b.holder)
-	r.backlogs = slices.DeleteFunc(r.backlogs, func(other *backlog) bool { return other == b })
+	c := r.courierOf(b.topic.name)
+	at := slices.Index(c.backlogs, b)
+	if c.backlogs = slices.Delete(c.backlogs, at, at+1); at < c.nextTurn {
+		c.nextTurn--
+	}
 	b.topic.noteProgress()
 	r.chargeBacklog(b, -1)
 }
 
 // nextBacklog takes the backlogs that have credit in turn.
-func (r *relay) nextBacklog() *backlog {
-	for i, b := range r.backlogs {
-		if _, full := r.credit.room(&b.path); !b.waitsFor(full) {
-			r.backlogs = append(slices.Delete(r.backlogs, i, i+1), b)
+func (c *courier) nextBacklog() *backlog {
+	for i := range c.backlogs {
+		at := (c.nextTurn + i) % len(c.backlogs)
+		b := c.backlogs[at]
+		if _, full := c.credit.room(&b.path); !b.waitsFor(full) {
+			c.nextTurn = at + 1
 			return b
 		}
 	}
 	return nil
 }
 
-// scan gives a backlog its turn. Like all that follows, it is called with the lock, and lets go of it to wait.
-func (r *relay) scan(b *backlog) {
-	t := b.topic
-	if len(b.page) == 0 && !r.turnPage(b) {
-		return
-	}
-	for ; len(b.page) > 0 && !t.outbox.closed; b.page = b.page[1:] {
-		key := b.page[0]
-		if rt := t.outbox.routes[key]; rt != nil && (rt.active || !rt.more) {
-			continue
-		} else if b.level == byReceiver && key.To.Hash() != b.holder.who { // it is in some other backlog
-			continue
-		}
-		to := r.hostOf(key.To.Slice())
-		p := pathOf(key, to, true)
-		switch room, full := r.credit.room(&p); {
-		case room > 0:
-			rt := r.activate(t, key)
-			r.setBacklogged(rt, true)
-			r.pull(rt, &p, room)
-		case b.waitsFor(full) && p[b.level] == b.holder:
-			b.path = p
-			return
-		case full == byTopic:
-			return
-		default:
-			r.mark(t, key, to, full)
-		}
-	}
-	b.scanning = !b.last
-}
-
-// turnPage reads a backlog's next routes. It reports false if it has ended instead.
-func (r *relay) turnPage(b *backlog) bool {
-	t := b.topic
+// scan gives a backlog its turn, which is one page of routes. It is called with the lock, and lets go of it to read.
+func (c *courier) scan(b *backlog) {
+	t, o := b.topic, b.topic.outbox
 	if !b.scanning {
 		if b.slice, b.scanning = b.todo.takeAfter(b.slice); !b.scanning {
-			r.dropBacklog(b)
-			return false
+			c.dropBacklog(b)
+			return
 		}
 		if b.rest = journal.SliceOutbox(t.name, b.slice); b.level == bySender {
 			b.rest = journal.SenderOutbox(b.sender)
 		}
 	}
-	var page []journal.Route
-	if !r.read(t.outbox, func() (err error) {
-		page, err = t.outbox.session.Routes(b.rest, scanPage)
+	var page []journal.Waiting
+	room, _ := c.credit.room(&b.path)
+	limit, trimmings := min(max(room/jobOverhead, scanPage), batchMail), o.trimmings
+	if !c.read(o, func() (err error) {
+		page, err = o.session.Routes(b.rest, limit)
 		return err
 	}) {
-		return false
+		return
 	}
-	if b.page, b.last = page, len(page) < scanPage; b.last {
+	// A sender that fills a page gets a backlog of its own, or those after it would wait for all of its mail.
+	if len(page) == limit && b.level <= byNode && page[0].From == page[limit-1].From {
+		if own := c.backlogOf(t, page[0].Route, c.hostOf(page[0].To.Slice()), bySender); own != nil {
+			own.todo.add(b.slice)
+			b.rest = b.rest.PastSender(page[0].Route)
+			return
+		}
+	}
+	for _, w := range page {
+		if o.trimmings != trimmings { // It may have been delivered since, by a route that is forgotten.
+			w.Only = nil
+		}
+		if o.closed || !c.take(b, w) {
+			b.rest = b.rest.From(w.Route)
+			return
+		}
+	}
+	if b.scanning = len(page) == limit; b.scanning {
+		b.rest = b.rest.Past(page[limit-1].Route)
+	}
+}
+
+// take sees to a route that a backlog has come upon. It reports false if the backlog must wait there for credit.
+//
+// Mail that is posted during the read may find no route, and mark the slice again. So a scan goes by the numbers on the disk, and not by what its route remembers.
+func (c *courier) take(b *backlog, w journal.Waiting) bool {
+	t := b.topic
+	switch rt := t.outbox.routes[w.Route]; {
+	case rt != nil && rt.active:
+		rt.more = rt.more || w.Several || w.First > rt.next
+		return true
+	case rt != nil && !w.Several && w.First < rt.next: // it has yet to be trimmed
+		return true
+	case b.level == byReceiver && w.To.Hash() != b.holder.who: // it is in some other backlog
 		return true
 	}
-	end := page[scanPage-1]
-	b.rest = b.rest.Past(end)
-	// A sender that fills a page gets a backlog of its own, or those after it would wait for all of its mail.
-	if b.level <= byNode && page[0].From == end.From {
-		if own := r.backlogOf(t, end, r.hostOf(end.To.Slice()), bySender); own != nil {
-			own.todo.add(b.slice)
-			b.page, b.rest = nil, b.rest.PastSender(end)
+	to := c.hostOf(w.To.Slice())
+	p := pathOf(w.Route, t.name, to, true)
+	switch room, full := c.credit.room(&p); {
+	case room > 0:
+		rt := c.activate(t, w.Route, t.name)
+		if c.setBacklogged(rt, true); w.Only != nil && w.KindOf(w.Only) == t.name {
+			rt.more = false
+			c.prepare(rt, &p, w.Only)
+		} else {
+			c.pull(rt, &p, room)
 		}
+	case b.waitsFor(full) && p[b.level] == b.holder:
+		b.path = p
+		return false
+	case full == byTopic:
+		return false
+	default:
+		c.mark(t, w.Route, to, full)
 	}
 	return true
 }

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -38,9 +40,11 @@ type holder struct {
 // path is a delivery's holder on each level.
 type path [levels]holder
 
-func pathOf(r journal.Route, to ident.Node, backlogged bool) (p path) {
+func (p *path) kind() journal.Topic { return p[byTopic].topic }
+
+func pathOf(r journal.Route, kind journal.Topic, to ident.Node, backlogged bool) (p path) {
 	for l := range levels {
-		p[l] = holder{level: l, topic: r.Topic, backlogged: backlogged}
+		p[l] = holder{level: l, topic: kind, backlogged: backlogged}
 	}
 	p[byNode].who, p[byReceiver].who, p[bySender].who = uint64(to), r.To.Hash(), r.From.Hash()
 	return p
@@ -52,36 +56,54 @@ func pathOf(r journal.Route, to ident.Node, backlogged bool) (p path) {
 // is free. What is left of that is the room of its mail for one node, and what is left of that is
 // the room of a receiver, and of a sender. So however many holders are slow, each stops while
 // there is still some room beside it, and none needs a fixed limit.
+//
+// Hundreds of slow receivers would still leave a quick one only their own few pieces a round trip. So beyond its
+// first delivery, a receiver that has not shown itself quick must leave half of its node's room to those that have.
 type credit struct {
 	memory   *admission.Budget // the host's, which is charged too
 	used     int
 	idle     int // of that
 	failed   int // of that: the routes
-	held     map[holder]int
+	held     map[holder]holding
 	backlogs map[journal.Topic]int // of idle: each topic's, over all shards
 }
 
+// holding is what is known of a holder, for as long as it has deliveries or backlogs.
+type holding struct {
+	bytes    int
+	backlogs int32
+	quick    bool // a receiver's last delivery took less than quickDelivery
+}
+
+// quickDelivery is longer than a commit takes on a busy node, with a round trip between zones.
+const quickDelivery = 250 * time.Millisecond
+
 func newCredit(memory *admission.Budget) credit {
-	return credit{memory: memory, held: map[holder]int{}, backlogs: map[journal.Topic]int{}}
+	return credit{memory: memory, held: map[holder]holding{}, backlogs: map[journal.Topic]int{}}
 }
 
 // room is how many bytes a delivery may have. If that is not positive, full is the first level without room.
 func (c *credit) room(p *path) (bytes int, full level) {
-	topic := c.share(activeShare) - (c.used - c.idle) - weights[byTopic]*c.held[p[byTopic]]
+	topic := c.share(activeShare) - (c.used - c.idle) - weights[byTopic]*c.held[p[byTopic]].bytes
 	if topic <= 0 {
 		return 0, byTopic
 	}
-	node := topic - weights[byNode]*c.held[p[byNode]]
+	forNode := c.held[p[byNode]].bytes
+	node := topic - weights[byNode]*forNode
 	if node <= 0 {
 		return 0, byNode
 	}
 	bytes = node
 	for _, l := range [...]level{byReceiver, bySender} {
-		left := node - weights[l]*c.held[p[l]]
-		if left <= 0 {
+		held := c.held[p[l]]
+		left := node - weights[l]*held.bytes
+		if l == byReceiver && !held.quick {
+			left -= (1 + weights[byTopic] + weights[byNode]) * (forNode - held.bytes) // as much again as the others have taken from node
+		}
+		if left <= 0 && held.bytes > 0 {
 			return 0, l
 		}
-		bytes = min(bytes, 1+left/weights[l])
+		bytes = min(bytes, 1+max(left, 0)/weights[l])
 	}
 	return bytes, levels
 }
@@ -90,12 +112,38 @@ func (c *credit) room(p *path) (bytes int, full level) {
 func (c *credit) hold(p *path, bytes int) {
 	c.charge(bytes)
 	for _, h := range p {
-		if held := c.held[h] + bytes; held == 0 {
-			delete(c.held, h)
-		} else {
-			c.held[h] = held
-		}
+		held := c.held[h]
+		held.bytes += bytes
+		c.put(h, held)
 	}
+}
+
+// blame counts memory that is charged already against a kind's new mail, so that its ready routes cannot take all.
+func (c *credit) blame(kind journal.Topic, bytes int) {
+	h := holder{level: byTopic, topic: kind}
+	c.put(h, holding{bytes: c.held[h].bytes + bytes})
+}
+
+func (c *credit) put(h holder, held holding) {
+	if held.bytes == 0 && held.backlogs == 0 {
+		delete(c.held, h)
+	} else {
+		c.held[h] = held
+	}
+}
+
+// noteTime takes in how long a delivery has taken, before its credit is given back.
+func (c *credit) noteTime(p *path, took time.Duration) {
+	held := c.held[p[byReceiver]]
+	held.quick = took < quickDelivery
+	c.put(p[byReceiver], held)
+}
+
+// countBacklog has a holder remembered while it has some.
+func (c *credit) countBacklog(h holder, sign int) {
+	held := c.held[h]
+	held.backlogs += int32(sign)
+	c.put(h, held)
 }
 
 // charge counts memory that no holder answers for.

@@ -13,12 +13,14 @@ import (
 
 // Delivery is a run of mail, beginning with the oldest that its route has.
 type Delivery struct {
-	journal.Route
-	Mail        []*pb.Mail
-	Inquiry     *Inquiry // in place of mail
-	BackupEpoch uint64
-	Epoch       uint32 // of the sender's shard
-	Series      uint64 // is added to every number
+	journal.Route // with its first piece's kind for a topic
+	Mail          []*pb.Mail
+	Inquiry       *Inquiry // in place of mail
+	BackupEpoch   uint64
+	Epoch         uint32 // of the sender's shard
+	Series        uint64 // is added to every number
+	// Done is called once, at the sender. A delivery that failed has an empty receipt.
+	Done func(Receipt)
 }
 
 // Receipt answers a [Delivery].
@@ -34,28 +36,31 @@ type Receipt struct {
 	Futile context.Context
 }
 
-// DeliverFunc gets a delivery to its receiver's host. It never blocks, and calls
-// done once. A delivery that failed has an empty receipt.
-type DeliverFunc func(d *Delivery, done func(Receipt))
+// ReceiveBatch applies mail from other actors, which may be for any shards. It never blocks.
+// It calls done once for each delivery, with an error only if none of its mail is saved.
+func (h *Host) ReceiveBatch(batch []*Delivery, done func(i int, receipt Receipt, err error)) {
+	h.requests.Add(uint64(len(batch)))
+	all := make([]arrival, 0, len(batch))
+	for i, d := range batch {
+		sh := h.find(d.To.Slice())
+		if sh == nil || len(d.Mail) == 0 && d.Inquiry == nil {
+			done(i, Receipt{}, ErrNotHost)
+			continue
+		} else if epoch, _ := h.Recovered(d.From.Slice()); d.Epoch < epoch {
+			done(i, Receipt{}, errOldEpoch)
+			continue
+		}
+		sh.session.SeeBackupEpoch(d.BackupEpoch)
+		all = append(all, arrival{shard: sh, actor: d.To, jobs: sh.mailJobs(d, func(r Receipt, err error) { done(i, r, err) })})
+	}
+	acceptAll(admission.Promised, all)
+}
 
-// Receive applies mail from another actor. It calls done once, with an error only
-// if none of the mail is saved.
-func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
-	sh := h.shardOf(d.To.Slice())
-	if sh == nil || len(d.Mail) == 0 && d.Inquiry == nil {
-		done(Receipt{}, ErrNotHost)
-		return
-	}
-	if epoch, _ := h.Recovered(d.From.Slice()); d.Epoch < epoch {
-		done(Receipt{}, errOldEpoch)
-		return
-	}
-	sh.session.SeeBackupEpoch(d.BackupEpoch)
+// mailJobs makes a delivery's jobs, the last of whose answers calls done.
+func (sh *shard) mailJobs(d *Delivery, done func(Receipt, error)) jobList {
 	if d.Inquiry != nil {
-		sh.answerInquiry(d, done)
-		return
+		return inquiryJobs(d, done)
 	}
-
 	from, jobs := d.From.String(), make([]*job, len(d.Mail))
 	for i, m := range d.Mail {
 		jobs[i] = &job{kind: mailJob, message: m.Message, body: m.Body, trace: m.Trace, cause: m.Cause, scope: m.Scope, from: from, number: d.Series + m.Number, oldest: i == 0, exchange: m.Exchange}
@@ -71,28 +76,28 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 			done(Receipt{Saved: saved, BackupEpoch: sh.session.BackupEpoch()}, nil)
 		}
 	})
-	sh.accept(d.To, admission.Promised, jobs...)
+	return listOf(jobs...)
 }
 
 // whenAnswered has done called once all jobs are, with how many came before the first that failed, and its error.
 func whenAnswered(jobs []*job, done func(saved int, failure error)) {
-	var (
-		mu      sync.Mutex
-		open    = len(jobs)
-		saved   = len(jobs) // until one fails
+	all := &struct {
+		sync.Mutex
+		open    int
+		saved   int // all, until one fails
 		failure error
-	)
+	}{open: len(jobs), saved: len(jobs)}
 	for i, j := range jobs {
 		j.done = func(_ api.Ack, err error) {
-			mu.Lock()
-			if err != nil && i < saved {
-				saved, failure = i, err
+			all.Lock()
+			if err != nil && i < all.saved {
+				all.saved, all.failure = i, err
 			}
-			open--
-			last := open == 0
-			mu.Unlock()
+			all.open--
+			last := all.open == 0
+			all.Unlock()
 			if last {
-				done(saved, failure)
+				done(all.saved, all.failure)
 			}
 		}
 	}

@@ -19,3 +19,20 @@ func (h *Host) Unsaved() (callers, shared int64) {
 	}
 	return callers, h.spared.Load()
 }
+
+// DeliverFunc is [Config.Deliver] for one delivery.
+type DeliverFunc func(d *Delivery, done func(Receipt))
+
+// Singly takes batches apart.
+func Singly(deliver DeliverFunc) func([]*Delivery) {
+	return func(batch []*Delivery) {
+		for _, d := range batch {
+			deliver(d, d.Done)
+		}
+	}
+}
+
+// Receive is [Host.ReceiveBatch] for one delivery.
+func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
+	h.ReceiveBatch([]*Delivery{d}, func(_ int, r Receipt, err error) { done(r, err) })
+}

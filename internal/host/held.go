@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -77,36 +76,31 @@ func (r *relay) hurry(rt *route) {
 	}
 }
 
-// inquire stands in for [relay.pull]. It looks for answers in one run of the mail.
-func (r *relay) inquire(rt *route, p *path, room int) {
-	o, h := rt.topic.outbox, &rt.holdUp
+// inquire stands in for [courier.pull]. It looks for answers in one run of the mail.
+func (c *courier) inquire(rt *route, p *path, room int) {
+	h := &rt.holdUp
 	if time.Since(h.since) > remindEvery {
 		h.told, h.since = 0, time.Now()
 	}
-	var (
-		inquiry, next = &Inquiry{Oldest: h.oldest}, max(h.told, h.oldest)
-		run           []*pb.Mail
-		more          bool
-	)
-	first := next
+	inquiry, first := &Inquiry{Oldest: h.oldest}, max(h.told, h.oldest)
 	h.untold = false // an answer that commits from here on sets it again
-	if !r.read(o, func() (err error) {
-		run, more, err = o.session.Outbox(rt.Route, next, room/jobOverhead, room)
-		return err
-	}) {
+	run, more, ok := c.readRun(rt, first, room)
+	if !ok {
 		return
 	}
+	next := first
 	for _, m := range run {
 		if next = m.Number + 1; m.Ending != 0 {
 			inquiry.Answered = append(inquiry.Answered, m.Exchange)
 		}
 	}
 	h.untold = h.untold || more
-	d := &delivery{route: rt, path: *p, bytes: (1 + len(inquiry.Answered)) * jobOverhead}
-	r.credit.hold(p, d.bytes)
-	r.mu.Unlock()
-	defer r.mu.Lock()
-	o.inquire(r.deliver, rt.Route, inquiry, first, next, func(receipt Receipt) { r.settleInquiry(d, next, receipt) })
+	d := &delivery{Delivery: rt.delivery(p.kind()), route: rt, path: *p, bytes: (1 + len(inquiry.Answered)) * jobOverhead}
+	d.Inquiry, d.Done = inquiry, func(receipt Receipt) { c.settleInquiry(d, next, receipt) }
+	c.credit.hold(p, d.bytes)
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	rt.topic.outbox.inquire(c.deliver, rt.Route, &d.Delivery, first, next)
 }
 
 // settleInquiry ends one that has named the answers before a number.
@@ -131,8 +125,8 @@ func (r *relay) settleInquiry(d *delivery, told uint64, receipt Receipt) {
 	}
 }
 
-// answerInquiry is [Host.Receive] for one.
-func (sh *shard) answerInquiry(d *Delivery, done func(Receipt, error)) {
+// inquiryJobs is [shard.mailJobs] for one.
+func inquiryJobs(d *Delivery, done func(Receipt, error)) jobList {
 	from := d.From.String()
 	var jobs []*job
 	for _, exchange := range d.Inquiry.Answered {
@@ -149,7 +143,7 @@ func (sh *shard) answerInquiry(d *Delivery, done func(Receipt, error)) {
 			done(Receipt{Heard: true, Held: failure != nil}, nil)
 		}
 	})
-	sh.accept(d.To, admission.Promised, jobs...)
+	return listOf(jobs...)
 }
 
 // screenInquiry puts off one time-out, or else says whether the mail is held.

@@ -149,7 +149,7 @@ func (w *world) moveTo(n *rig.Node) {
 		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
-		Deliver: func(d *host.Delivery, done func(host.Receipt)) {
+		Deliver: host.Singly(func(d *host.Delivery, done func(host.Receipt)) {
 			if intercept := w.intercept.Load(); intercept != nil {
 				(*intercept)(d, done)
 				return
@@ -160,7 +160,7 @@ func (w *world) moveTo(n *rig.Node) {
 				}
 				done(r)
 			})
-		},
+		}),
 	})
 	w.closeHost = sync.OnceFunc(h.Close)
 	w.t.Cleanup(w.closeHost)

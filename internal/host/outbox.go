@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // outbox is what the relay knows of one shard's mail. The relay's lock guards it.
@@ -33,6 +32,7 @@ type outbox struct {
 	routes    map[journal.Route]*route
 	topics    map[journal.Topic]*topic
 	delivered []journal.Delivered        // and not yet trimmed
+	trimmings int                        // how often routes have been forgotten for that
 	asleep    map[context.Context]*sleep // until that ends; see Receipt.Futile
 }
 
@@ -52,34 +52,22 @@ func (o *outbox) topic(name journal.Topic) *topic {
 	return t
 }
 
-func (o *outbox) delivery(r journal.Route) *Delivery {
-	return &Delivery{Route: r, BackupEpoch: o.session.BackupEpoch(), Epoch: o.session.Epoch(), Series: o.forgotten.Series(r)}
-}
-
-// send delivers a run of mail, having checked it against any that is forgotten. It never blocks.
-func (o *outbox) send(deliver DeliverFunc, r journal.Route, run []*pb.Mail, done func(Receipt)) {
-	if o.forgotten.Empty() {
-		d := o.delivery(r)
-		d.Mail = run
-		deliver(d, done)
-		return
+// checkAndSend delivers a route's mail once it has been checked against any that is forgotten. It never blocks.
+func (o *outbox) checkAndSend(deliver func([]*Delivery), r journal.Route, d Delivery) {
+	done := d.Done
+	d.Done = func(receipt Receipt) {
+		go func() {
+			if o.forgotten.NoteDecided(r, d.Mail[:min(receipt.Saved, len(d.Mail))]) != nil {
+				receipt = Receipt{}
+			}
+			done(receipt)
+		}()
 	}
-	o.check(done, func() error {
-		run, err := o.forgotten.Check(r, run)
-		if err != nil {
-			return err
+	o.check(done, func() (err error) {
+		if d.Mail, err = o.forgotten.Check(r, d.Mail); err == nil {
+			deliver([]*Delivery{&d})
 		}
-		d := o.delivery(r)
-		d.Mail = run
-		deliver(d, func(receipt Receipt) {
-			go func() {
-				if o.forgotten.NoteDecided(r, run[:min(receipt.Saved, len(run))]) != nil {
-					receipt = Receipt{}
-				}
-				done(receipt)
-			}()
-		})
-		return nil
+		return err
 	})
 }
 
@@ -106,16 +94,16 @@ func (o *outbox) awaitChecks() {
 	o.checks.Wait()
 }
 
-// inquire is send for an inquiry, which has looked at the mail from one number up to another.
-func (o *outbox) inquire(deliver DeliverFunc, r journal.Route, inquiry *Inquiry, first, end uint64, done func(Receipt)) {
-	d := o.delivery(r)
-	if d.Inquiry, inquiry.Cleared = inquiry, o.forgotten.Empty(); inquiry.Cleared {
-		deliver(d, done)
+// inquire is checkAndSend for an inquiry, which has looked at the mail from one number up to another.
+func (o *outbox) inquire(deliver func([]*Delivery), r journal.Route, d *Delivery, first, end uint64) {
+	inquiry := d.Inquiry
+	if inquiry.Cleared = o.forgotten.Empty(); inquiry.Cleared {
+		deliver([]*Delivery{d})
 		return
 	}
-	o.check(done, func() (err error) {
+	o.check(d.Done, func() (err error) {
 		if inquiry.Cleared, err = o.forgotten.Clears(r, inquiry.Oldest, first, end); err == nil {
-			deliver(d, done)
+			deliver([]*Delivery{d})
 		}
 		return err
 	})
@@ -129,12 +117,14 @@ type sleep struct{ routes []*route }
 type route struct {
 	journal.Route
 	topic *topic
+	// kind is that of its oldest mail, as far as is known, and chooses its courier and its credit. A read puts it right.
+	kind journal.Topic
 
 	active     bool   // it is ready, under way, or waiting to be tried again
 	backlogged bool   // it has come from a backlog, or become one
 	idle       bool   // it counts towards credit.idle
 	next       uint64 // mail before this number is delivered
-	more       bool   // the disk may have mail that no delivery under way has
+	more       bool   // while it is active: the disk may have mail that no delivery under way has
 	untrimmed  int    // runs
 	failures   int
 	holdUp     holdUp
@@ -144,6 +134,14 @@ type route struct {
 const routeOverhead = 384
 
 func (rt *route) size() int { return routeOverhead + len(rt.From.Key) + len(rt.To.Key) }
+
+func (rt *route) delivery(kind journal.Topic) Delivery {
+	o := rt.topic.outbox
+	return Delivery{
+		Route:       journal.Route{From: rt.From, To: rt.To, Topic: kind},
+		BackupEpoch: o.session.BackupEpoch(), Epoch: o.session.Epoch(), Series: o.forgotten.Series(rt.Route),
+	}
+}
 
 // topic is one shard's mail of one [journal.Topic].
 type topic struct {

@@ -28,84 +28,93 @@ const (
 
 // relay carries the committed mail of all a node's shards to its receivers.
 //
-// The outbox on disk is the queue, and memory holds only what [credit] allows. New mail that
-// has credit leaves at once. The rest is forgotten, but for a mark in a [backlog], and is
+// The outbox on disk is the queue, and memory holds only what [credit] allows. New mail that has credit leaves
+// with its [courier]'s next batch. The rest is forgotten, but for a mark in a [backlog], and is
 // pulled from the disk when there is credit, and time in the admission queue.
 //
 // Each route has at most one delivery under way, which starts at its oldest mail. That is
 // all that order needs, and the receiver ignores repeats. So a route may be forgotten at any time.
 type relay struct {
-	deliver   DeliverFunc
+	deliver   func([]*Delivery)
 	hostOf    func(ident.Slice) ident.Node
 	jitter    func(time.Duration) time.Duration
+	queue     *admission.Queue
 	delivered prometheus.Counter
-	wake      chan struct{}
-
-	// Only run uses these.
-	puller admission.Puller
-	quit   context.Context
+	quit      context.Context
+	running   sync.WaitGroup // the couriers
 
 	mu       sync.Mutex
 	credit   credit
-	ready    []*route   // active, with mail to be read
-	backlogs []*backlog // the one that has waited longest first
+	couriers []*courier
+	byKind   map[journal.Topic]*courier
 }
 
-func newRelay(c Config, delivered prometheus.Counter) *relay {
+func newRelay(quit context.Context, c Config, delivered prometheus.Counter) *relay {
 	return &relay{
-		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, delivered: delivered,
-		wake: make(chan struct{}, 1), puller: admission.Puller{Queue: c.Queue}, credit: newCredit(c.Memory),
+		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, queue: c.Queue, delivered: delivered,
+		quit: quit, credit: newCredit(c.Memory), byKind: map[journal.Topic]*courier{},
 	}
 }
 
 // post announces committed mail.
 func (r *relay) post(o *outbox, sent journal.Sent) {
-	if start := r.offer(o, sent); start != nil {
-		start()
-	}
-}
-
-// offer returns what starts the mail's delivery, if it can go without a read of the disk.
-func (r *relay) offer(o *outbox, sent journal.Sent) (start func()) {
-	key, to := sent.Route, r.hostOf(sent.To.Slice())
+	key, kind, to := sent.Route, sent.KindOf(sent.Mail), r.hostOf(sent.To.Slice())
+	p := pathOf(key, kind, to, false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rt := o.routes[key]
 	if o.closed || !o.open || rt != nil && sent.Number < rt.next { // a read will come upon it, or has
-		return nil
+		return
 	} else if rt != nil && rt.active {
-		if rt.more = true; sent.Ending != 0 {
+		if !rt.more {
+			rt.kind, rt.more = kind, true
+		}
+		if sent.Ending != 0 {
 			r.hurry(rt)
 		}
-		return nil
+		return
 	}
 
-	t, p := o.topic(key.Topic), pathOf(key, to, false)
-	oldest := rt != nil && !rt.more || rt == nil && !t.marked(key.From.Slice())
-	switch room, full := r.credit.room(&p); {
-	case room <= 0:
-		if r.mark(t, key, to, full); rt != nil {
-			rt.more = true
-		}
-	case !oldest || len(sent.Body) > room: // only run may pass the limits, since it does so by one piece at a time
-		r.enqueue(r.activate(t, key))
-	default:
-		rt = r.activate(t, key)
-		rt.next, rt.more = sent.Number, false
-		return r.prepare(rt, &p, []*pb.Mail{sent.Mail})
+	t := o.topic(key.Topic)
+	room, full := r.credit.room(&p)
+	if room <= 0 && kind == key.Topic {
+		r.mark(t, key, to, full)
+		return
 	}
-	return nil
+	oldest := rt != nil && sent.Number == rt.next || rt == nil && (sent.Number == 1 || !t.marked(key.From.Slice()))
+	rt = r.activate(t, key, kind)
+	switch {
+	case room <= 0:
+		r.awaitCredit(rt, to, full)
+	case !oldest || len(sent.Body) > room: // only a courier may pass the limits, since it does so by one piece at a time
+		r.enqueue(rt)
+	default:
+		rt.more = false
+		r.prepare(rt, &p, sent.Mail)
+	}
+}
+
+// awaitCredit leaves an active route to a backlog. But one that is filed under another kind's topic
+// would there wait behind all of that kind, so it looks again after a pause.
+func (r *relay) awaitCredit(rt *route, to ident.Node, full level) {
+	if rt.kind != rt.Topic {
+		rt.failures = 0
+		r.retry(rt, nil)
+		return
+	}
+	r.mark(rt.topic, rt.Route, to, full)
+	r.deactivate(rt)
 }
 
 // activate takes charge of all of a route's mail.
-func (r *relay) activate(t *topic, key journal.Route) *route {
+func (r *relay) activate(t *topic, key journal.Route, kind journal.Topic) *route {
 	rt := t.outbox.routes[key]
 	if rt == nil {
 		rt = &route{Route: key, topic: t}
 		t.outbox.routes[key] = rt
 		r.credit.charge(rt.size())
 	}
-	rt.active, rt.more = true, true
+	rt.active, rt.more, rt.kind = true, true, kind
 	return rt
 }
 
@@ -133,124 +142,55 @@ func (r *relay) setBacklogged(rt *route, is bool) {
 }
 
 func (r *relay) enqueue(rt *route) {
-	r.ready = append(r.ready, rt)
-	r.signal()
+	c := r.courierOf(rt.kind)
+	c.ready = append(c.ready, rt)
+	r.credit.blame(c.kind, rt.size())
+	wake.Up(c.wake)
 }
 
-// signal has run look for something to do.
+// signal tells the backlogs that there may be credit.
 func (r *relay) signal() {
-	if len(r.ready)+len(r.backlogs) > 0 {
-		wake.Up(r.wake)
-	}
-}
-
-// run does all of the relay's reading. Backlogs come first, or routes
-// that never run out of mail would keep their credit for ever.
-func (r *relay) run(quit context.Context) {
-	r.quit = quit
-	for {
-		select {
-		case <-r.wake:
-		case <-quit.Done():
-			return
+	for _, c := range r.couriers {
+		if len(c.backlogs) > 0 {
+			wake.Up(c.wake)
 		}
-		r.mu.Lock()
-		if b := r.nextBacklog(); b != nil {
-			r.scan(b)
-			r.signal()
-		}
-		for range min(len(r.ready), scanPage) {
-			rt := r.ready[0]
-			r.ready[0], r.ready = nil, r.ready[1:]
-			r.resume(rt)
-			r.signal()
-		}
-		r.mu.Unlock()
 	}
-}
-
-// resume starts a ready route's next delivery, or leaves it to a backlog.
-func (r *relay) resume(rt *route) {
-	if rt.topic.outbox.closed {
-		return
-	}
-	to := r.hostOf(rt.To.Slice())
-	p := pathOf(rt.Route, to, rt.backlogged)
-	// A backlog would forget that there are answers to name. Without room, an inquiry names just one.
-	if room, full := r.credit.room(&p); rt.holdUp.inquire && (room > 0 || rt.holdUp.hurried) {
-		r.inquire(rt, &p, room)
-	} else if room > 0 {
-		r.pull(rt, &p, room)
-	} else {
-		r.mark(rt.topic, rt.Route, to, full)
-		r.deactivate(rt)
-	}
-}
-
-// read waits for its turn in the admission queue and then calls f, all without the lock.
-// It reports whether the shard is still there, and drops its outbox if not.
-func (r *relay) read(o *outbox, f func() error) bool {
-	r.mu.Unlock()
-	ok := r.puller.Next(r.quit) && o.session.Context().Err() == nil && f() == nil
-	if r.mu.Lock(); !ok {
-		r.drop(o)
-	}
-	return !o.closed
-}
-
-// pull reads as much of a route's mail as there is room for, and delivers it.
-func (r *relay) pull(rt *route, p *path, room int) {
-	var (
-		o, first = rt.topic.outbox, rt.next
-		run      []*pb.Mail
-		more     bool
-	)
-	rt.more = false // mail that commits from here on sets it again
-	if !r.read(o, func() (err error) {
-		run, more, err = o.session.Outbox(rt.Route, first, room/jobOverhead, room)
-		return err
-	}) {
-		return
-	}
-	if more {
-		rt.more = true
-		r.setBacklogged(rt, true)
-	}
-	if len(run) == 0 {
-		r.proceed(rt)
-		return
-	}
-	start := r.prepare(rt, p, run)
-	r.mu.Unlock()
-	defer r.mu.Lock()
-	start()
 }
 
 // delivery is what the relay remembers of one that is under way.
 type delivery struct {
+	Delivery
 	route   *route
 	path    path
 	bytes   int
 	first   uint64 // the number of its first piece
 	pieces  int
 	answers bool // some of those are
+	began   time.Time
+	only    [1]*pb.Mail // room for the usual run
 }
 
-// prepare takes the credit for a delivery, and returns what starts it. That must be called without the lock.
-func (r *relay) prepare(rt *route, p *path, run []*pb.Mail) (start func()) {
-	d := &delivery{route: rt, path: *p, first: run[0].Number, pieces: len(run)}
+// prepare takes the credit for a delivery, and adds it to its courier's batch.
+func (r *relay) prepare(rt *route, p *path, run ...*pb.Mail) {
+	d := &delivery{Delivery: rt.delivery(p.kind()), route: rt, path: *p, first: run[0].Number, pieces: len(run), began: time.Now()}
+	d.Mail, d.Done = append(d.only[:0], run...), func(receipt Receipt) { r.settle(d, receipt) }
 	for _, m := range run {
 		d.bytes += jobOverhead + len(m.Body)
 		d.answers = d.answers || m.Ending != 0
 	}
+	rt.next = d.first
 	r.credit.hold(p, d.bytes)
-	return func() { rt.topic.outbox.send(r.deliver, rt.Route, run, func(receipt Receipt) { r.settle(d, receipt) }) }
+	c := r.courierOf(p.kind())
+	if c.batch = append(c.batch, d); len(c.batch) == 1 {
+		wake.Up(c.wake)
+	}
 }
 
 // settle ends a delivery, and decides what becomes of its route.
 func (r *relay) settle(d *delivery, receipt Receipt) {
 	rt, o := d.route, d.route.topic.outbox
 	o.session.SeeBackupEpoch(receipt.BackupEpoch)
+	took := time.Since(d.began)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	saved := min(receipt.Saved, d.pieces)
@@ -262,6 +202,7 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 		o.delivered = append(o.delivered, journal.Delivered{Route: rt.Route, First: d.first, Count: saved})
 		wake.Up(o.trims)
 	}
+	r.credit.noteTime(&d.path, took)
 	mayHaveAnswers := d.answers || rt.more
 	rt.more = rt.more || saved < d.pieces
 
@@ -437,6 +378,7 @@ func (r *relay) trim(o *outbox) {
 	r.whileOpen(o, func() { runs, o.delivered = o.delivered, nil })
 	o.session.Trim(runs)
 	r.whileOpen(o, func() {
+		o.trimmings++
 		for _, run := range runs {
 			rt := o.routes[run.Route]
 			if rt.untrimmed--; !rt.active {

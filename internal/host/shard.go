@@ -66,11 +66,31 @@ func (sh *shard) unlock() {
 // accept puts jobs in an actor's mailbox, activating it if need be, or turns
 // them all away.
 func (sh *shard) accept(actor ident.Actor, class admission.Class, jobs ...*job) {
-	sh.mu.Lock()
-	err := sh.admit(actor, class, listOf(jobs...))
-	if sh.unlock(); err != nil {
-		for _, j := range jobs {
-			j.tell(api.Ack{}, err)
+	acceptAll(class, []arrival{{shard: sh, actor: actor, jobs: listOf(jobs...)}})
+}
+
+// arrival is jobs for one actor, which are admitted or refused together.
+type arrival struct {
+	shard   *shard // nil once that is decided
+	actor   ident.Actor
+	jobs    jobList
+	refusal error
+}
+
+// acceptAll is accept for many. It takes each shard's lock once, so that a lane finds them all.
+func acceptAll(class admission.Class, all []arrival) {
+	for i := range all {
+		if sh := all[i].shard; sh != nil {
+			sh.mu.Lock()
+			for k := i; k < len(all); k++ {
+				if a := &all[k]; a.shard == sh {
+					a.shard, a.refusal = nil, sh.admit(a.actor, class, a.jobs)
+				}
+			}
+			sh.unlock()
+		}
+		for a := &all[i]; a.refusal != nil && a.jobs.length > 0; {
+			a.jobs.pop().tell(api.Ack{}, a.refusal)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (s *shards) start(definitions []actor.Definition, providers ...actor.Provid
 		Env: e, Name: "host", Types: types, Services: services, DB: s.node.Disk.DB, Fail: func(err error) { s.t.Error(err) },
 		ClusterVersion: func() uint32 { return journal.Version }, Retention: func() time.Duration { return s.retention },
 		Lineage: func() ident.Cluster { return scopedLineage },
-		Deliver: s.deliver, Peers: s.ask, Recovered: s.recovered,
+		Deliver: host.Singly(s.deliver), Peers: s.ask, Recovered: s.recovered,
 	})
 	s.host.Store(h)
 	s.t.Cleanup(func() {

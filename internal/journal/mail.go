@@ -35,6 +35,9 @@ type Route struct {
 	Topic    Topic
 }
 
+// KindOf is the topic that a piece of the route's mail has by itself. A pair that never pauses keeps filing its mail under its first.
+func (r Route) KindOf(m *pb.Mail) Topic { return cmp.Or(Topic(m.Kind), r.Topic) }
+
 // Sent is a piece of mail that a turn has sent.
 type Sent struct {
 	Route
@@ -51,13 +54,13 @@ func (d *Draft) send(t *Turn) error {
 	causes := mailCauses(t)
 	scopes := d.outgoingOf(t).mail()
 	for i, m := range t.Output.Sends {
-		to := m.To.String()
+		to, kind := m.To.String(), TopicOf(m.To.Type, m.Message, t.Record.Id == "")
 		count := counts[m.To]
 		if count == nil {
 			count = new(pb.Count)
 			if _, err := d.actor.lookup(kindSent, to, count); err != nil {
 				return err
-			} else if err := d.chooseTopic(count, to, TopicOf(m.To.Type, m.Message, t.Record.Id == "")); err != nil {
+			} else if err := d.chooseTopic(count, to, kind); err != nil {
 				return err
 			}
 			counts[m.To] = count
@@ -65,6 +68,9 @@ func (d *Draft) send(t *Turn) error {
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last++
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i], Summed: t.Summed}
+		if kind != route.Topic {
+			mail.Kind = uint32(kind)
+		}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}

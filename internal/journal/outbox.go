@@ -51,6 +51,12 @@ func SenderOutbox(r Route) Stretch {
 	return Stretch{r.Topic, prefixed(ownerOf(r.From).key(kindOutbox, r.Topic.order(), nil))}
 }
 
+// From is the rest of a stretch, beginning with a route.
+func (s Stretch) From(r Route) Stretch {
+	s.span.Start = outboxSpan(r, 0).Start
+	return s
+}
+
 // Past is the rest of a stretch, after a route.
 func (s Stretch) Past(r Route) Stretch {
 	s.span.Start = outboxSpan(r, 0).End
@@ -106,25 +112,58 @@ func eachTopic(it *disk.Iterator, visit func(Topic, ident.Slice) error) error {
 	return nil
 }
 
+// Waiting is a route that has mail in the outbox.
+type Waiting struct {
+	Route
+	First   uint64 // the number of its oldest piece
+	Several bool
+	Only    *pb.Mail // that piece, if it is small and there is no other
+}
+
+// smallMail costs less to read in passing than to come back for.
+const smallMail = 1 << 10
+
 // Routes lists the first routes that have mail in a stretch.
-func (s *Session) Routes(in Stretch, limit int) (routes []Route, err error) {
+func (s *Session) Routes(in Stretch, limit int) (routes []Waiting, err error) {
 	if bytes.Compare(in.span.Start, in.span.End) >= 0 {
 		return nil, s.checked(nil)
 	}
 	err = s.walk(in.span, func(it *disk.Iterator) error {
+		var prefix []byte // of the route's keys
 		for ok := it.First(); ok && len(routes) < limit; {
 			from, name, okFrom := cutActor(it.Key()[min(sliceKeyLen+topicLen, len(it.Key())):])
 			to, number, okTo := cutActor(name)
 			if !okFrom || !okTo || len(number) != 8 {
 				return malformed(it.Key())
 			}
-			route := Route{from, to, in.topic}
-			routes = append(routes, route)
-			ok = it.SeekGE(outboxSpan(route, 0).End)
+			w := Waiting{Route: Route{from, to, in.topic}, First: binary.BigEndian.Uint64(number)}
+			value, err := it.Value()
+			if err == nil && len(value) <= smallMail {
+				w.Only, err = s.mailAt(it, from)
+			}
+			if err != nil {
+				return err
+			}
+			prefix = append(prefix[:0], it.Key()[:len(it.Key())-8]...)
+			if ok = it.Next(); ok && bytes.HasPrefix(it.Key(), prefix) {
+				w.Several, w.Only, ok = true, nil, it.SeekGE(outboxSpan(w.Route, 0).End)
+			}
+			routes = append(routes, w)
 		}
 		return nil
 	})
 	return routes, s.checked(err)
+}
+
+// mailAt reads the iterator's row of a sender's outbox.
+func (s *Session) mailAt(it *disk.Iterator, from ident.Actor) (*pb.Mail, error) {
+	m := new(pb.Mail)
+	if err := current(it, m); err != nil {
+		return nil, err
+	} else if m.Number != binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:]) {
+		return nil, malformed(it.Key())
+	}
+	return m, s.join(from.Slice(), m)
 }
 
 // Outbox reads a route's next run of committed mail, from a number on, and reports whether
@@ -137,13 +176,8 @@ func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Ma
 			if len(run) > 0 && (len(run) >= pieces || bytes <= 0 || number != run[len(run)-1].Number+1) {
 				break
 			}
-			m := new(pb.Mail)
-			if err := current(it, m); err != nil {
-				return err
-			}
-			if m.Number != number {
-				return malformed(it.Key())
-			} else if err := s.join(r.From.Slice(), m); err != nil {
+			m, err := s.mailAt(it, r.From)
+			if err != nil {
 				return err
 			}
 			run, bytes = append(run, m), bytes-len(m.Body)

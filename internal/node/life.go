@@ -145,7 +145,7 @@ func begin(cfg Config) (*life, error) {
 		Lineage:        func() ident.Cluster { return l.directory.Table().Lineage() },
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
-		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
+		Deliver:        func(batch []*host.Delivery) { l.router.Deliver(batch) },
 		Peers:          l.askHost,
 		Recovered:      l.recovered,
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },

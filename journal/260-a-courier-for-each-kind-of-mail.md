@@ -1,0 +1,31 @@
+# A courier for each kind of mail
+
+## The problem
+
+Each delivery went alone: a request, a task of the admission queue, a lock and a lane, a receipt. And one goroutine read the disk for all of a node's mail, from one queue, 16 reads to a round of the admission queue.
+`bench/mail/run.sh`, on three nodes that shared four busy cores with their load, had a client's send at 42 µs, and a piece of mail at 100 to 180. Three open bugs came of the shared queue and the shared credit.
+
+## What was built
+
+- **A courier for each kind,** with its own queue, backlogs and flow in the admission queue. It pays afterwards, for up to 128 reads at a time. Mail that comes alone leaves at once; otherwise it gathers for 2 ms.
+- **A parcel for each node.** It is one request and one task, and takes each shard's lock once.
+- **A scan brings the mail.** It took one iterator for 16 routes, and then one for each. A route's only piece now comes with it, and a backlog keeps a cursor in place of a page, so it takes 0.5 to 2.5 KiB and not 8.
+- **Credit by the time taken.** A receiver that has not shown itself quick leaves half of the room to those that have, beyond its first delivery.
+  An [earlier attempt](bug-backlogs-use-up-their-memory.md) marked the slow ones instead, and they held the credit until they were found out.
+- **A route waits as the kind of its oldest piece,** [wherever that is filed](bug-busy-pair-keeps-its-topic.md).
+
+## A slow receiver in a parcel
+
+| Option | |
+| --- | --- |
+| Answer when all are saved | One slow actor would hold up 127 routes, and their credit. |
+| Answer early, and have the rest sent again alone | Needs no state, but a busy receiver would get most of its mail twice, just when it is behind. |
+| Keep a call for each, and only share the packets | Saves the system calls, and none of the tasks, locks and timers. |
+| Answer after 10 ms with what there is, and a ticket for the rest | Chosen, and the only one built. |
+
+What a parcel does not settle goes alone, by the old way, which knows how to wait for a shard's host. So a failover costs what it did.
+
+## Wrong at first
+
+Once a scan carries mail, what it has read can be stale. A piece that is posted during the read finds no route, and only marks the slice; the next scan then skipped the route as one that "has no more".
+We found that by reading. A scan now goes by the numbers on the disk.
