@@ -72,7 +72,8 @@ type Config struct {
 	ClusterVersion func() uint32
 	// CallHold says whether a shard's calls may leave. By default they always may.
 	CallHold func(replication.Descriptor) journal.CallHold
-	Deliver  DeliverFunc
+	// Deliver gets a batch of one kind of mail to its receivers' hosts. It never blocks.
+	Deliver func([]*Delivery)
 	// Peers reaches [Host.Answer] on any node. By default there is only this one.
 	Peers journal.Peers
 	// Recovered gives, by this node's table, the epoch of a slice's shard and the cluster's history.
@@ -207,8 +208,7 @@ func New(c Config) *Host {
 	h.shards.Store(new([]*shard))
 	h.edited = make(chan struct{})
 	h.metrics = newMetrics(h)
-	h.relay = newRelay(c, h.metrics.delivered)
-	h.leads.Go(func() { h.relay.run(h.quit) })
+	h.relay = newRelay(h.quit, c, h.metrics.delivered)
 	return h
 }
 
@@ -219,6 +219,7 @@ func (h *Host) Close() {
 	h.mu.Unlock()
 	h.stop()
 	h.leads.Wait()
+	h.relay.running.Wait()
 	h.workers.close()
 }
 

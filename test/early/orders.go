@@ -3,6 +3,7 @@ package early
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 )
@@ -60,7 +61,7 @@ type Forward struct {
 // Apply implements [actor.Message].
 func (m Forward) Apply(t *actor.Turn[Order]) error {
 	if to := m.Event.Data.Order; to == t.Key() {
-		t.SetTimer(m.Event.ID, 0, m.Event)
+		t.SetTimerAt(m.Event.ID, time.UnixMilli(1), m.Event) // due at once, even if all clocks are ahead for now
 	} else {
 		actor.Send(t, to, m.Event)
 	}

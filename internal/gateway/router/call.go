@@ -128,7 +128,7 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 		return
 	}
 	request.TimeoutMs = timeoutMs(deadline)
-	if request.GetDelivery() != nil {
+	if request.GetDelivery() != nil || request.GetParcel() != nil {
 		deadline = deadline.Add(longestReceipt)
 	}
 	payload := codec.Encode(request)

@@ -13,7 +13,6 @@ package router
 import (
 	"context"
 	"encoding/json"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +49,7 @@ type Router struct {
 	Config
 	routes  sync.Map // ident.Shard to *route
 	detours sync.Map // ident.Node to *detour
+	tickets sync.Map // uint64 to *receipts
 	scouts  sync.Map // ident.Node to *scout
 	windows windows
 	intake  intake
@@ -108,22 +108,6 @@ func waitOf(a *pb.Answer) time.Duration { return time.Duration(a.WaitedMs) * tim
 
 func callerOf(request *pb.Request) api.Caller {
 	return api.Caller{Token: request.Caller, Batch: request.Batch}
-}
-
-// Deliver implements [host.DeliverFunc].
-func (r *Router) Deliver(d *host.Delivery, done func(host.Receipt)) {
-	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch, Epoch: d.Epoch, Series: d.Series}
-	if d.Inquiry != nil {
-		delivery.Inquiry = &pb.Inquiry{Oldest: d.Inquiry.Oldest, Answered: d.Inquiry.Answered, Cleared: d.Inquiry.Cleared}
-	}
-	// With the topic as its caller, the receiver's admission queue is fair between topics.
-	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Caller: strconv.FormatUint(uint64(d.Topic), 36), Work: &pb.Request_Delivery{Delivery: delivery}}
-	c := &call{request: request, slice: sliceOf(request), deadline: time.Now().Add(deliveryTimeout)}
-	c.done = func(a *pb.Answer) {
-		busy := api.Code(a.Code) == api.CodeOverloaded || api.Code(a.Code) == api.CodeUnavailable
-		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Heard: d.Inquiry != nil && a.Code == "", Held: a.Held, Busy: busy, Futile: c.futile})
-	}
-	r.route(c)
 }
 
 // HostOf is the node that a request for a slice would go to now, or 0 if none is known.

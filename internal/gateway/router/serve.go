@@ -12,7 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/host"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // callOverhead is what a request holds besides its own bytes, while it is in the admission queue.
@@ -34,7 +33,9 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 	if err := request.UnmarshalVT(payload); err != nil {
 		return nil, err
 	}
-	if request.Slice != nil {
+	if parcel := request.GetParcel(); parcel != nil {
+		return request, checkParcel(request, parcel)
+	} else if request.Slice != nil {
 		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil && request.GetIndex() == nil {
 			return nil, errors.New("bad slice")
 		}
@@ -44,10 +45,8 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 	if s := cmp.Or(request.GetSend(), request.GetFirstAnswer()); s != nil && s.Id == "" {
 		return nil, errors.New("a send without an id")
 	}
-	if d := request.GetDelivery(); d != nil {
-		if _, ok := ident.ParseActor(d.From); !ok || len(d.Mail)+len(d.Inquiry.GetAnswered()) > journal.MaxMails {
-			return nil, errors.New("bad delivery")
-		}
+	if d := request.GetDelivery(); d != nil && !validDelivery(d) {
+		return nil, errors.New("bad delivery")
 	}
 	return request, nil
 }
@@ -59,8 +58,14 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	if probe := request.GetProbe(); probe != nil {
 		r.serveProbe(probe, done)
 		return
+	} else if request.GetParcel() != nil {
+		r.serveParcel(from, request, deadline, done)
+		return
 	} else if r.Ready() != nil || !r.Host.Hosts(slice) {
 		done(answerOf(nil, host.ErrNotHost))
+		return
+	} else if request.GetDelivery() != nil {
+		r.serveDelivery(from, request, deadline, done)
 		return
 	} else if request.GetSend() != nil {
 		r.intake.admit(from, []arrival{{send: decodeSend(request), slice: slice, origin: peerCall(done)}}, deadline)
@@ -70,12 +75,6 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	task := &admission.Task{
 		Flow: admission.Flow{Class: admission.Client, Node: from, Caller: callerOf(request)},
 		Cost: admission.CostOf(size), Bytes: callOverhead + size, Deadline: deadline,
-	}
-	if d := request.GetDelivery(); d != nil {
-		task.Class, task.Cost = admission.Promised, task.Cost+max(len(d.Mail)-1, len(d.Inquiry.GetAnswered()))
-		if len(d.Mail) > 0 { // one actor takes them in turn, so a round sees only the first
-			task.Cost += r.Host.CostOfHandler(request.Type, d.Mail[0].Message)
-		}
 	}
 	task.Start = func(waited time.Duration, refusal *api.Error) {
 		answer := func(a *pb.Answer) {
@@ -100,16 +99,6 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	switch work := request.Work.(type) {
 	case *pb.Request_FirstAnswer:
 		r.serveFirstAnswer(request, work.FirstAnswer, errNoTurn, deadline, done)
-	case *pb.Request_Delivery:
-		from, _ := ident.ParseActor(work.Delivery.From)
-		d := &host.Delivery{Route: journal.Route{From: from, To: actor}, Mail: work.Delivery.Mail, BackupEpoch: work.Delivery.BackupEpoch}
-		d.Epoch, d.Series = work.Delivery.Epoch, work.Delivery.Series
-		if inquiry := work.Delivery.Inquiry; inquiry != nil {
-			d.Inquiry = &host.Inquiry{Oldest: inquiry.Oldest, Answered: inquiry.Answered, Cleared: inquiry.Cleared}
-		}
-		r.Host.Receive(d, func(receipt host.Receipt, err error) {
-			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch, Held: receipt.Held}, err))
-		})
 	case *pb.Request_Scan:
 		r.serveScan(request, deadline, done)
 	case *pb.Request_Read:

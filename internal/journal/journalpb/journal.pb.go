@@ -2420,6 +2420,7 @@ type Mail struct {
 	Ending        uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
 	Cause         []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
 	Scope         *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
+	Kind          uint32                 `protobuf:"fixed32,205,opt,name=kind,proto3" json:"kind,omitempty"`                              // its own topic, if it is filed under that of earlier mail
 	Repeat        bool                   `protobuf:"varint,105,opt,name=repeat,proto3" json:"repeat,omitempty"`                           // it equalled forgotten mail, and only its number is left
 	Doubt         Doubt                  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // in a delivery
 	Summed        bool                   `protobuf:"varint,107,opt,name=summed,proto3" json:"summed,omitempty"`                           // its turn stood for several beats
@@ -2512,6 +2513,13 @@ func (x *Mail) GetScope() *Scope {
 		return x.Scope
 	}
 	return nil
+}
+
+func (x *Mail) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
 }
 
 func (x *Mail) GetRepeat() bool {
@@ -4193,7 +4201,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\"\xd4\x02\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xe9\x02\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -4202,7 +4210,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x16\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x13\n" +
+	"\x04kind\x18\xcd\x01 \x01(\aR\x04kind\x12\x16\n" +
 	"\x06repeat\x18i \x01(\bR\x06repeat\x12-\n" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +

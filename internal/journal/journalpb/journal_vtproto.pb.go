@@ -2027,6 +2027,14 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Kind != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Kind))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xed
+	}
 	if m.Emptied != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Emptied))
@@ -4154,6 +4162,9 @@ func (m *Mail) SizeVT() (n int) {
 	}
 	if m.Emptied != 0 {
 		n += 10
+	}
+	if m.Kind != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10098,6 +10109,16 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Emptied = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 205:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18830,6 +18851,16 @@ func (m *Mail) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Emptied = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 205:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

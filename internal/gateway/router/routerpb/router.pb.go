@@ -120,7 +120,7 @@ func (x Parked_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Parked_Action.Descriptor instead.
 func (Parked_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Request is work for an actor's host.
@@ -133,6 +133,7 @@ type Request struct {
 	//
 	//	*Request_Send
 	//	*Request_Delivery
+	//	*Request_Parcel
 	//	*Request_Scan
 	//	*Request_Read
 	//	*Request_History
@@ -229,6 +230,15 @@ func (x *Request) GetDelivery() *Delivery {
 	if x != nil {
 		if x, ok := x.Work.(*Request_Delivery); ok {
 			return x.Delivery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetParcel() *Parcel {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Parcel); ok {
+			return x.Parcel
 		}
 	}
 	return nil
@@ -411,6 +421,10 @@ type Request_Delivery struct {
 	Delivery *Delivery `protobuf:"bytes,5,opt,name=delivery,proto3,oneof"`
 }
 
+type Request_Parcel struct {
+	Parcel *Parcel `protobuf:"bytes,205,opt,name=parcel,proto3,oneof"`
+}
+
 type Request_Scan struct {
 	Scan *journalpb.ScanQuestion `protobuf:"bytes,105,opt,name=scan,proto3,oneof"`
 }
@@ -478,6 +492,8 @@ type Request_FirstAnswer struct {
 func (*Request_Send) isRequest_Work() {}
 
 func (*Request_Delivery) isRequest_Work() {}
+
+func (*Request_Parcel) isRequest_Work() {}
 
 func (*Request_Scan) isRequest_Work() {}
 
@@ -660,6 +676,7 @@ type Delivery struct {
 	Inquiry       *Inquiry               `protobuf:"bytes,4,opt,name=inquiry,proto3" json:"inquiry,omitempty"` // in place of mail
 	Epoch         uint32                 `protobuf:"varint,105,opt,name=epoch,proto3" json:"epoch,omitempty"`  // of the sender's shard
 	Series        uint64                 `protobuf:"varint,106,opt,name=series,proto3" json:"series,omitempty"`
+	To            string                 `protobuf:"bytes,205,opt,name=to,proto3" json:"to,omitempty"` // in a parcel
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +753,143 @@ func (x *Delivery) GetSeries() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+// Parcel is deliveries for any of a node's shards, or else asks for further receipts of an earlier one.
+type Parcel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deliveries    []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	Ticket        uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parcel) Reset() {
+	*x = Parcel{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parcel) ProtoMessage() {}
+
+func (x *Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
+func (*Parcel) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Parcel) GetDeliveries() []*Delivery {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *Parcel) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+// Receipt is a host.Receipt for one of a parcel's deliveries.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Outcome       Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=keelhaul.router.Outcome" json:"outcome,omitempty"`
+	Saved         uint32                 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	BackupEpoch   uint64                 `protobuf:"varint,4,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Receipt) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Receipt) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_NOT_HOST
+}
+
+func (x *Receipt) GetSaved() uint32 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *Receipt) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
+}
+
+func (x *Receipt) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
 // Inquiry is a host.Inquiry.
 type Inquiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +902,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +914,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +927,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Inquiry) GetOldest() uint64 {
@@ -805,7 +959,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[4]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +971,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[4]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +984,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{4}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{6}
 }
 
 type History struct {
@@ -843,7 +997,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[5]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1009,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[5]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1022,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{5}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *History) GetFrom() uint64 {
@@ -896,7 +1050,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1062,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1075,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{6}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetKnown() uint64 {
@@ -942,7 +1096,7 @@ type Hosted struct {
 
 func (x *Hosted) Reset() {
 	*x = Hosted{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1108,7 @@ func (x *Hosted) String() string {
 func (*Hosted) ProtoMessage() {}
 
 func (x *Hosted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1121,7 @@ func (x *Hosted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hosted.ProtoReflect.Descriptor instead.
 func (*Hosted) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{7}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hosted) GetVersion() uint64 {
@@ -995,7 +1149,7 @@ type ListStuck struct {
 
 func (x *ListStuck) Reset() {
 	*x = ListStuck{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1161,7 @@ func (x *ListStuck) String() string {
 func (*ListStuck) ProtoMessage() {}
 
 func (x *ListStuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1174,7 @@ func (x *ListStuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStuck.ProtoReflect.Descriptor instead.
 func (*ListStuck) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{8}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStuck) GetRefused() bool {
@@ -1048,7 +1202,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1214,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1227,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parked) GetId() string {
@@ -1101,7 +1255,7 @@ type ListCalls struct {
 
 func (x *ListCalls) Reset() {
 	*x = ListCalls{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1267,7 @@ func (x *ListCalls) String() string {
 func (*ListCalls) ProtoMessage() {}
 
 func (x *ListCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1280,7 @@ func (x *ListCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCalls.ProtoReflect.Descriptor instead.
 func (*ListCalls) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListCalls) GetFailing() bool {
@@ -1155,7 +1309,7 @@ type EndCall struct {
 
 func (x *EndCall) Reset() {
 	*x = EndCall{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1321,7 @@ func (x *EndCall) String() string {
 func (*EndCall) ProtoMessage() {}
 
 func (x *EndCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1334,7 @@ func (x *EndCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCall.ProtoReflect.Descriptor instead.
 func (*EndCall) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndCall) GetId() string {
@@ -1214,7 +1368,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1380,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1393,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Await) GetPosition() uint64 {
@@ -1260,7 +1414,7 @@ type ListActors struct {
 
 func (x *ListActors) Reset() {
 	*x = ListActors{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1426,7 @@ func (x *ListActors) String() string {
 func (*ListActors) ProtoMessage() {}
 
 func (x *ListActors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1439,7 @@ func (x *ListActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActors.ProtoReflect.Descriptor instead.
 func (*ListActors) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListActors) GetFrom() []byte {
@@ -1314,7 +1468,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1480,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1493,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Values) GetEnd() uint32 {
@@ -1372,7 +1526,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1538,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1551,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -1412,7 +1566,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1578,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1591,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Items) GetCollection() string {
@@ -1481,7 +1635,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1647,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1660,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Feed) GetHistory() uint64 {
@@ -1593,7 +1747,7 @@ type FeedBounds struct {
 
 func (x *FeedBounds) Reset() {
 	*x = FeedBounds{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1759,7 @@ func (x *FeedBounds) String() string {
 func (*FeedBounds) ProtoMessage() {}
 
 func (x *FeedBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1772,7 @@ func (x *FeedBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBounds.ProtoReflect.Descriptor instead.
 func (*FeedBounds) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedBounds) GetEnd() uint32 {
@@ -1668,7 +1822,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1834,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1847,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FeedPage) GetBounds() *FeedBounds {
@@ -1738,7 +1892,7 @@ type IndexRead struct {
 
 func (x *IndexRead) Reset() {
 	*x = IndexRead{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1904,7 @@ func (x *IndexRead) String() string {
 func (*IndexRead) ProtoMessage() {}
 
 func (x *IndexRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1917,7 @@ func (x *IndexRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRead.ProtoReflect.Descriptor instead.
 func (*IndexRead) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexRead) GetName() string {
@@ -1848,7 +2002,7 @@ type IndexAnswer struct {
 
 func (x *IndexAnswer) Reset() {
 	*x = IndexAnswer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2014,7 @@ func (x *IndexAnswer) String() string {
 func (*IndexAnswer) ProtoMessage() {}
 
 func (x *IndexAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2027,7 @@ func (x *IndexAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAnswer.ProtoReflect.Descriptor instead.
 func (*IndexAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexAnswer) GetEnd() uint32 {
@@ -1916,7 +2070,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2082,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2095,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{22}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1978,6 +2132,8 @@ type Answer struct {
 	Erased        bool                   `protobuf:"varint,175,opt,name=erased,proto3" json:"erased,omitempty"`
 	Json          []byte                 `protobuf:"bytes,7,opt,name=json,proto3" json:"json,omitempty"` // a reply, a state or a history
 	Saved         uint32                 `protobuf:"varint,8,opt,name=saved,proto3" json:"saved,omitempty"`
+	Receipts      []*Receipt             `protobuf:"bytes,205,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Ticket        uint64                 `protobuf:"fixed64,206,opt,name=ticket,proto3" json:"ticket,omitempty"` // with which to ask for the rest of those
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
@@ -1995,7 +2151,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2163,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2176,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{23}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -2096,6 +2252,20 @@ func (x *Answer) GetJson() []byte {
 func (x *Answer) GetSaved() uint32 {
 	if x != nil {
 		return x.Saved
+	}
+	return 0
+}
+
+func (x *Answer) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Answer) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
 	}
 	return 0
 }
@@ -2181,14 +2351,15 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xe3\b\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\x97\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12+\n" +
 	"\x04send\x18\x04 \x01(\v2\x15.keelhaul.router.SendH\x00R\x04send\x127\n" +
-	"\bdelivery\x18\x05 \x01(\v2\x19.keelhaul.router.DeliveryH\x00R\bdelivery\x124\n" +
+	"\bdelivery\x18\x05 \x01(\v2\x19.keelhaul.router.DeliveryH\x00R\bdelivery\x122\n" +
+	"\x06parcel\x18\xcd\x01 \x01(\v2\x17.keelhaul.router.ParcelH\x00R\x06parcel\x124\n" +
 	"\x04scan\x18i \x01(\v2\x1e.keelhaul.journal.ScanQuestionH\x00R\x04scan\x12+\n" +
 	"\x04read\x18\x06 \x01(\v2\x15.keelhaul.router.ReadH\x00R\x04read\x124\n" +
 	"\ahistory\x18\a \x01(\v2\x18.keelhaul.router.HistoryH\x00R\ahistory\x12.\n" +
@@ -2229,14 +2400,26 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\tR\x06sender\x12\x18\n" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
-	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xcf\x01\n" +
+	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xe0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
 	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x122\n" +
 	"\ainquiry\x18\x04 \x01(\v2\x18.keelhaul.router.InquiryR\ainquiry\x12\x14\n" +
 	"\x05epoch\x18i \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06series\x18j \x01(\x04R\x06series\"W\n" +
+	"\x06series\x18j \x01(\x04R\x06series\x12\x0f\n" +
+	"\x02to\x18\xcd\x01 \x01(\tR\x02to\"[\n" +
+	"\x06Parcel\x129\n" +
+	"\n" +
+	"deliveries\x18\x01 \x03(\v2\x19.keelhaul.router.DeliveryR\n" +
+	"deliveries\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"\xa0\x01\n" +
+	"\aReceipt\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x122\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x14\n" +
+	"\x05saved\x18\x03 \x01(\rR\x05saved\x12!\n" +
+	"\fbackup_epoch\x18\x04 \x01(\x04R\vbackupEpoch\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"W\n" +
 	"\aInquiry\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\x04R\x06oldest\x12\x1a\n" +
 	"\banswered\x18\x02 \x03(\tR\banswered\x12\x18\n" +
@@ -2332,7 +2515,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xd7\x05\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xa7\x06\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2344,7 +2527,9 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\btaken_in\x18Z \x01(\x04R\atakenIn\x12\x17\n" +
 	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12\x12\n" +
 	"\x04json\x18\a \x01(\fR\x04json\x12\x14\n" +
-	"\x05saved\x18\b \x01(\rR\x05saved\x12!\n" +
+	"\x05saved\x18\b \x01(\rR\x05saved\x125\n" +
+	"\breceipts\x18\xcd\x01 \x03(\v2\x18.keelhaul.router.ReceiptR\breceipts\x12\x17\n" +
+	"\x06ticket\x18\xce\x01 \x01(\x06R\x06ticket\x12!\n" +
 	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
@@ -2378,72 +2563,78 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),             // 1: keelhaul.router.Parked.Action
 	(*Request)(nil),                // 2: keelhaul.router.Request
 	(*Send)(nil),                   // 3: keelhaul.router.Send
 	(*Delivery)(nil),               // 4: keelhaul.router.Delivery
-	(*Inquiry)(nil),                // 5: keelhaul.router.Inquiry
-	(*Read)(nil),                   // 6: keelhaul.router.Read
-	(*History)(nil),                // 7: keelhaul.router.History
-	(*Probe)(nil),                  // 8: keelhaul.router.Probe
-	(*Hosted)(nil),                 // 9: keelhaul.router.Hosted
-	(*ListStuck)(nil),              // 10: keelhaul.router.ListStuck
-	(*Parked)(nil),                 // 11: keelhaul.router.Parked
-	(*ListCalls)(nil),              // 12: keelhaul.router.ListCalls
-	(*EndCall)(nil),                // 13: keelhaul.router.EndCall
-	(*Await)(nil),                  // 14: keelhaul.router.Await
-	(*ListActors)(nil),             // 15: keelhaul.router.ListActors
-	(*Values)(nil),                 // 16: keelhaul.router.Values
-	(*Pending)(nil),                // 17: keelhaul.router.Pending
-	(*Items)(nil),                  // 18: keelhaul.router.Items
-	(*Feed)(nil),                   // 19: keelhaul.router.Feed
-	(*FeedBounds)(nil),             // 20: keelhaul.router.FeedBounds
-	(*FeedPage)(nil),               // 21: keelhaul.router.FeedPage
-	(*IndexRead)(nil),              // 22: keelhaul.router.IndexRead
-	(*IndexAnswer)(nil),            // 23: keelhaul.router.IndexAnswer
-	(*Detour)(nil),                 // 24: keelhaul.router.Detour
-	(*Answer)(nil),                 // 25: keelhaul.router.Answer
-	(*journalpb.ScanQuestion)(nil), // 26: keelhaul.journal.ScanQuestion
-	(*journalpb.Mail)(nil),         // 27: keelhaul.journal.Mail
-	(*journalpb.ScanAnswer)(nil),   // 28: keelhaul.journal.ScanAnswer
+	(*Parcel)(nil),                 // 5: keelhaul.router.Parcel
+	(*Receipt)(nil),                // 6: keelhaul.router.Receipt
+	(*Inquiry)(nil),                // 7: keelhaul.router.Inquiry
+	(*Read)(nil),                   // 8: keelhaul.router.Read
+	(*History)(nil),                // 9: keelhaul.router.History
+	(*Probe)(nil),                  // 10: keelhaul.router.Probe
+	(*Hosted)(nil),                 // 11: keelhaul.router.Hosted
+	(*ListStuck)(nil),              // 12: keelhaul.router.ListStuck
+	(*Parked)(nil),                 // 13: keelhaul.router.Parked
+	(*ListCalls)(nil),              // 14: keelhaul.router.ListCalls
+	(*EndCall)(nil),                // 15: keelhaul.router.EndCall
+	(*Await)(nil),                  // 16: keelhaul.router.Await
+	(*ListActors)(nil),             // 17: keelhaul.router.ListActors
+	(*Values)(nil),                 // 18: keelhaul.router.Values
+	(*Pending)(nil),                // 19: keelhaul.router.Pending
+	(*Items)(nil),                  // 20: keelhaul.router.Items
+	(*Feed)(nil),                   // 21: keelhaul.router.Feed
+	(*FeedBounds)(nil),             // 22: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),               // 23: keelhaul.router.FeedPage
+	(*IndexRead)(nil),              // 24: keelhaul.router.IndexRead
+	(*IndexAnswer)(nil),            // 25: keelhaul.router.IndexAnswer
+	(*Detour)(nil),                 // 26: keelhaul.router.Detour
+	(*Answer)(nil),                 // 27: keelhaul.router.Answer
+	(*journalpb.ScanQuestion)(nil), // 28: keelhaul.journal.ScanQuestion
+	(*journalpb.Mail)(nil),         // 29: keelhaul.journal.Mail
+	(*journalpb.ScanAnswer)(nil),   // 30: keelhaul.journal.ScanAnswer
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
 	4,  // 1: keelhaul.router.Request.delivery:type_name -> keelhaul.router.Delivery
-	26, // 2: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
-	6,  // 3: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
-	7,  // 4: keelhaul.router.Request.history:type_name -> keelhaul.router.History
-	8,  // 5: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
-	10, // 6: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
-	11, // 7: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	12, // 8: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
-	13, // 9: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
-	14, // 10: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	15, // 11: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	17, // 12: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	18, // 13: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	19, // 14: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	22, // 15: keelhaul.router.Request.index:type_name -> keelhaul.router.IndexRead
-	16, // 16: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
-	3,  // 17: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	27, // 18: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	5,  // 19: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	1,  // 20: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	20, // 21: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	20, // 22: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 23: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	9,  // 24: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	21, // 25: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	23, // 26: keelhaul.router.Answer.index:type_name -> keelhaul.router.IndexAnswer
-	28, // 27: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 2: keelhaul.router.Request.parcel:type_name -> keelhaul.router.Parcel
+	28, // 3: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
+	8,  // 4: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
+	9,  // 5: keelhaul.router.Request.history:type_name -> keelhaul.router.History
+	10, // 6: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
+	12, // 7: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
+	13, // 8: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
+	14, // 9: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
+	15, // 10: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
+	16, // 11: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	17, // 12: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	19, // 13: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	20, // 14: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	21, // 15: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	24, // 16: keelhaul.router.Request.index:type_name -> keelhaul.router.IndexRead
+	18, // 17: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	3,  // 18: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	29, // 19: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	7,  // 20: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	4,  // 21: keelhaul.router.Parcel.deliveries:type_name -> keelhaul.router.Delivery
+	0,  // 22: keelhaul.router.Receipt.outcome:type_name -> keelhaul.router.Outcome
+	1,  // 23: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	22, // 24: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	22, // 25: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 26: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	6,  // 27: keelhaul.router.Answer.receipts:type_name -> keelhaul.router.Receipt
+	11, // 28: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	23, // 29: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	25, // 30: keelhaul.router.Answer.index:type_name -> keelhaul.router.IndexAnswer
+	30, // 31: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -2454,6 +2645,7 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 	file_internal_gateway_router_routerpb_router_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Delivery)(nil),
+		(*Request_Parcel)(nil),
 		(*Request_Scan)(nil),
 		(*Request_Read)(nil),
 		(*Request_History)(nil),
@@ -2471,15 +2663,15 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Values)(nil),
 		(*Request_FirstAnswer)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
