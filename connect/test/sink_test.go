@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -190,4 +191,35 @@ func TestTextThatPostgreSQLCannotStoreStopsNoTable(t *testing.T) {
 	}
 	w.wantRows(`SELECT rtrim(key), state->>'sign' FROM "My ""own""".gate ORDER BY key`,
 		"[[\\x6100 a\uFFFDb] [a\uFFFD \\u0000] [b'); -- 9007199254740993] [c 1e999999]]")
+}
+
+func TestErasureReachesSinksThatHaveLostTheirCursors(t *testing.T) {
+	w := newWorld(t)
+	want := w.allSinks()
+	c := w.run()
+	w.produce(payment("a", 1), payment("b", 2))
+	want("[[a 1] [b 2]]")
+	c.stop()
+	w.keelhaul("erase", "shipment/a", "--yes")
+	must.Do(t, os.RemoveAll(w.dir+"/cursors"))
+	must.Get(w.kafka.admin.DeleteTopic(t.Context(), "keelhaul-connect."+w.name+"-topic.cursors"))
+	w.wantRows("DROP TABLE keelhaul._cursors", "[]")
+	c.start()
+	for _, sink := range []string{"-sql", "-topic"} {
+		c.says("refill FILE $NAME" + sink)
+		w.command(0, "is empty", "refill", w.name+sink)
+	}
+	want("[[b 2]]")
+}
+
+func TestTablesThatAreEmptiedUnderARunningSinkAreFilledAgain(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+	w.configure(servers + "sinks:\n" + toPostgres + "  parts: 2") // whose locks are free
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.pay("b", 2)
+	w.wantRows(paid, "[[a 1] [b 2]]")
 }

@@ -178,7 +178,7 @@ func TestRecordsThatTheTopicDroppedUnreadStopTheSource(t *testing.T) {
 	c.start()
 	c.says("may have been dropped unread")
 	w.wantState("shipment/a", "paid_cents", 1)
-	w.command(1, "cannot be read from there", "resume", w.name+"-in", "committed")
-	w.command(0, "goes on at offset 2", "resume", w.name+"-in", "oldest")
+	w.command(1, "cannot be read from there", "resume", w.name+"-in", time.Now().Format(time.RFC3339))
+	w.command(0, "goes on at offset 2", "resume", w.name+"-in", "committed")
 	w.wantState("shipment/a", "paid_cents", 5)
 }

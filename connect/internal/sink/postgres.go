@@ -24,8 +24,9 @@ const cursorsTable = "_cursors"
 // connection that also writes, so a connector that has lost the lock cannot write either.
 type tables struct {
 	*config.Sink
-	part string
-	db   *pgx.Conn
+	part   string
+	db     *pgx.Conn
+	cursor string // as the database has it
 }
 
 func connectTables(ctx context.Context, s *config.Sink, part string) (writer, error) {
@@ -36,7 +37,7 @@ func connectTables(ctx context.Context, s *config.Sink, part string) (writer, er
 	settings.ConnectTimeout = cmp.Or(settings.ConnectTimeout, 10*time.Second)
 	settings.RuntimeParams["client_encoding"] = "UTF8"
 	db, err := pgx.ConnectConfig(ctx, settings)
-	return &tables{s, part, db}, err
+	return &tables{Sink: s, part: part, db: db}, err
 }
 
 func (t *tables) close() {
@@ -71,6 +72,7 @@ func (t *tables) claim(ctx context.Context) (map[string]string, error) {
 		}
 		return tx.QueryRow(ctx, `SELECT jsonb_object_agg(part, cursor) FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name).Scan(&cursors)
 	})
+	t.cursor = cursors[t.part]
 	return cursors, err
 }
 
@@ -119,6 +121,7 @@ func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 	if err != nil {
 		return fmt.Errorf("writing to PostgreSQL: %w", err)
 	}
+	t.cursor = page.Cursor
 	return nil
 }
 
@@ -146,9 +149,11 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, fit func(state
 		}
 	}
 	// A copy may have empty pages, so only a turn, or having caught up, shows that it is over.
-	batch.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, $3, $4, now()) ON CONFLICT (sink, part)
+	// If the cursor is no longer this writer's, as after a refill with other parts, the NULL fails the page.
+	unchanged := `coalesce((SELECT cursor FROM ` + t.table(cursorsTable) + ` WHERE sink = $1 AND part = $2 FOR UPDATE), '') = $5`
+	batch.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN $3 END, $4, now()) ON CONFLICT (sink, part)
 		DO UPDATE SET cursor = excluded.cursor, copying = saved.copying AND excluded.copying, written = excluded.written`,
-		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp)
+		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor)
 	return t.db.SendBatch(ctx, &batch).Close()
 }
 

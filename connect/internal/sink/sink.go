@@ -19,8 +19,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-// writeTimeout bounds one page, so that a connection which has died in silence is replaced.
-const writeTimeout = time.Minute
+const (
+	// writeTimeout bounds one page, so that a connection which has died in silence is replaced.
+	writeTimeout = time.Minute
+	// stalledAfter is several times as long as an idle feed takes to give an empty page.
+	stalledAfter = 15 * time.Second
+)
 
 // writer is a connection to a sink's destination, on behalf of one part.
 type writer interface {
@@ -114,6 +118,10 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 			}
 		}
 	}()
+	stalled := time.AfterFunc(stalledAfter, func() {
+		status.Report("pages", fmt.Errorf("no page has got through for %v; a shard may be down, or the destination slow", stalledAfter))
+	})
+	defer stalled.Stop()
 	for page := range pages {
 		if page.Cursor != o.Cursor {
 			writing, cancel := context.WithTimeout(ctx, writeTimeout)
@@ -123,7 +131,9 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 			}
 		}
 		o.Cursor = page.Cursor
+		stalled.Reset(stalledAfter)
 		status.Started()
+		status.Report("pages", nil)
 		status.Records.Add(float64(len(page.Actors) + len(page.Turns)))
 		status.Behind.Set(age(page).Seconds())
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +29,7 @@ type topic struct {
 	name, cursorsTopic string
 	id                 string // of the topic; a cursor is for that one only
 	part, owner        string
+	types              []string
 	lost               func(error)
 
 	ctx      context.Context // of all the clients
@@ -41,7 +43,7 @@ type topic struct {
 func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, part string, lost func(error)) (writer, error) {
 	t := &topic{
 		settings: settings, name: string(s.Topic), cursorsTopic: s.Name.Group() + ".cursors",
-		part: part, owner: s.Name.Group() + "." + strings.Replace(part, "/", "-of-", 1), lost: lost,
+		part: part, owner: s.Name.Group() + "." + strings.Replace(part, "/", "-of-", 1), types: s.Types, lost: lost,
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	kafka, err := t.client()
@@ -87,7 +89,11 @@ func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
 		return nil, fmt.Errorf("taking the transactional id %s: %w", t.owner, err)
 	}
 	t.cursors = map[string]string{}
-	return t.cursors, t.readAll(ctx, t.cursorsTopic, func(r *kgo.Record) {
+	return t.cursors, t.readCursors(ctx)
+}
+
+func (t *topic) readCursors(ctx context.Context) error {
+	return t.readAll(ctx, t.cursorsTopic, func(r *kgo.Record) {
 		if cursor, ok := strings.CutPrefix(string(r.Value), t.id+" "); ok {
 			t.cursors[string(r.Key)] = cursor
 		} else {
@@ -160,7 +166,29 @@ func (t *topic) readAll(ctx context.Context, name string, each func(*kgo.Record)
 	return nil
 }
 
-func (t *topic) prepare(context.Context) error { return nil }
+// liveKeys are those of the sink's types that compaction would keep.
+func (t *topic) liveKeys(ctx context.Context) (map[string]struct{}, error) {
+	live := map[string]struct{}{}
+	return live, t.readAll(ctx, t.name, func(r *kgo.Record) {
+		actorType, _, _ := strings.Cut(string(r.Key), "/")
+		if delete(live, string(r.Key)); r.Value != nil && slices.Contains(t.types, actorType) {
+			live[string(r.Key)] = struct{}{}
+		}
+	})
+}
+
+func (t *topic) prepare(ctx context.Context) error {
+	if len(t.cursors) > 0 {
+		return nil
+	}
+	live, err := t.liveKeys(ctx)
+	if err != nil || len(live) == 0 {
+		return err
+	} else if err := t.readCursors(ctx); err != nil || len(t.cursors) > 0 { // another part may have just begun
+		return err
+	}
+	return outOfStep{fmt.Errorf("the topic %s has actors that this sink did not write", t.name)}
+}
 
 func (t *topic) write(ctx context.Context, page client.FeedPage) (err error) {
 	records := make([]*kgo.Record, 0, len(page.Actors)+len(page.Turns)+1)
@@ -213,29 +241,27 @@ func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
 
 // empty writes a tombstone for each actor in the topic, since a new copy says nothing of those that are gone.
 func (t *topic) empty(ctx context.Context) error {
-	live := map[string]bool{}
-	if err := t.readAll(ctx, t.name, func(r *kgo.Record) { live[string(r.Key)] = r.Value != nil }); err != nil {
+	live, err := t.liveKeys(ctx)
+	if err != nil {
 		return err
 	}
 	var tombstones []*kgo.Record
-	for key, isLive := range live {
-		if isLive {
-			tombstones = append(tombstones, &kgo.Record{Topic: t.name, Key: []byte(key)})
-		}
+	for key := range live {
+		tombstones = append(tombstones, &kgo.Record{Topic: t.name, Key: []byte(key)})
 		if len(tombstones) == api.MaxFeedLimit {
-			// Should this be cut short, no part may go on as if the topic still had its actors.
-			if err := t.commit(ctx, t.withCursors(tombstones, []byte(t.id+" emptying"))); err != nil {
+			if err := t.commit(ctx, t.droppingCursors(tombstones)); err != nil {
 				return err
 			}
 			tombstones = nil
 		}
 	}
-	return t.commit(ctx, t.withCursors(tombstones, nil))
+	return t.commit(ctx, t.droppingCursors(tombstones))
 }
 
-func (t *topic) withCursors(records []*kgo.Record, value []byte) []*kgo.Record {
+// droppingCursors is for each transaction of a refill, so that no part goes on after one that was cut short.
+func (t *topic) droppingCursors(records []*kgo.Record) []*kgo.Record {
 	for part := range t.cursors {
-		records = append(records, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part), Value: value})
+		records = append(records, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
 	}
 	return records
 }

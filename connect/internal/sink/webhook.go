@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -64,14 +65,24 @@ func (w *webhook) file(part, suffix string) string {
 func (w *webhook) claim(ctx context.Context) (_ map[string]string, err error) {
 	if err := os.MkdirAll(w.folder, 0o700); err != nil {
 		return nil, err
-	} else if w.lock, err = os.Create(w.file(w.part, ".lock")); err != nil {
+	} else if w.lock, err = lock(ctx, w.file(w.part, ".lock")); err != nil {
+		return nil, err
+	}
+	return w.cursors()
+}
+
+// lock waits until this process alone has a file, which it keeps until it closes that.
+func lock(ctx context.Context, path string) (*os.File, error) {
+	f, err := os.Create(path)
+	if err != nil {
 		return nil, err
 	}
 	for {
-		if err := unix.Flock(int(w.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return w.cursors()
+		if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return f, nil
 		} else if err != unix.EWOULDBLOCK || !job.Sleep(ctx, 200*time.Millisecond) {
-			return nil, fmt.Errorf("locking %s: %w", w.lock.Name(), err)
+			f.Close()
+			return nil, fmt.Errorf("locking %s: %w", path, err)
 		}
 	}
 }
@@ -89,7 +100,24 @@ func (w *webhook) cursors() (map[string]string, error) {
 	return cursors, err
 }
 
-func (w *webhook) prepare(context.Context) error { return nil }
+// prepare posts a reset before the first page of any part. If the folder has been lost, a copy alone would leave the receiver with the actors erased meanwhile.
+func (w *webhook) prepare(ctx context.Context) error {
+	alone, err := lock(ctx, w.file("all", ".lock"))
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
+	if _, err := os.Stat(w.file("all", ".begun")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if cursors, err := w.cursors(); err != nil {
+		return err
+	} else if len(cursors) > 0 {
+		return outOfStep{fmt.Errorf("%s lacks some of its files", w.folder)}
+	} else if err := w.post(ctx, posting{Reset: true}); err != nil {
+		return err
+	}
+	return files.Replace(w.file("all", ".begun"), nil, 0o600)
+}
 
 func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
 	if len(page.Actors)+len(page.Turns) > 0 {
@@ -100,8 +128,8 @@ func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
 	return files.Replace(w.file(w.part, ".cursor"), []byte(page.Cursor), 0o600)
 }
 
-func (w *webhook) empty(ctx context.Context) error {
-	if err := w.post(ctx, posting{Reset: true}); err != nil {
+func (w *webhook) empty(context.Context) error {
+	if err := os.RemoveAll(w.file("all", ".begun")); err != nil {
 		return err
 	}
 	cursors, err := w.cursors()

@@ -118,5 +118,5 @@ func (e *ends) checkBookmarks(ctx context.Context) error {
 
 func (e *ends) errGone(partition int32) error {
 	return fmt.Errorf("partition %d of %s no longer has the next record, so some may have been dropped unread; "+
-		"to go on with those that it has, run: keelhaul-connect resume FILE %s oldest", partition, e.Topic, e.Name)
+		"to go on with those that it has, run: keelhaul-connect resume FILE %s committed", partition, e.Topic, e.Name)
 }

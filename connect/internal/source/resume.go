@@ -39,7 +39,7 @@ func ParseStart(text string) (Start, error) {
 
 // place moves a partition's offset and bookmark.
 func (s Start) place(p saved, now basis) (offset int64, _ bookmark, _ error) {
-	b, offset, known := p.bookmark, p.committed, true
+	b, offset, known := p.bookmark, max(p.first, p.committed), true
 	switch {
 	case b.Rule != now.Rule && s != Start{}:
 		return 0, b, errors.New("its records were sent with other actors or ids than they would now get, and would count twice")
@@ -47,9 +47,7 @@ func (s Start) place(p saved, now basis) (offset int64, _ bookmark, _ error) {
 		b.Trail = nil // so that nothing before this is ever read again
 	case s.oldest && len(b.Trail) > 0 && b.Trail[0].offset() <= p.end:
 		offset = max(p.first, b.Trail[0].offset())
-	case s.oldest && p.committed <= p.end:
-		offset = max(p.first, p.committed) // where Kafka's tools have had it begin
-	case s.oldest:
+	case s.oldest && offset > p.end: // or else it stays where Kafka's tools have had it begin
 		offset = p.first
 	case !s.time.IsZero() && len(b.Trail) > 0:
 		offset, known = b.Trail.at(s.time.Add(-clockSlack))
