@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -25,20 +24,8 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // in the node's queues. It needs no lock: what it reads of a call does not change while
 // that is in flight. It counts in connecting until it has a connection.
 func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
-	var counted atomic.Int32
-	var over atomic.Bool
-	var connected atomic.Pointer[time.Time]
-	count := func(n int32) {
-		connecting.Add(n - counted.Swap(n))
-		if over.Load() { // a caller's transport may trace after it has returned
-			connecting.Add(-counted.Swap(0))
-		}
-	}
-	wanted := &need{handshake: handshake}
-	ctx := httptrace.WithClientTrace(context.WithValue(q.ctx, needKey{}, wanted), &httptrace.ClientTrace{
-		GetConn: func(string) { count(1); wanted.begin() },
-		GotConn: func(httptrace.GotConnInfo) { count(0); wanted.end(); connected.Store(new(time.Now())) },
-	})
+	wanted := &need{handshake: handshake, connecting: connecting}
+	ctx := context.WithValue(q.ctx, needKey{}, wanted)
 	cutOffs, attempt := 0, api.Attempt{Sender: q.name, Number: q.requests.Add(1)}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
@@ -74,11 +61,10 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 			err = errNoFrames
 		}
 	}
-	over.Store(true)
-	count(0)
+	wanted.over.Store(true)
 	wanted.end()
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.
-	if since := connected.Load(); err == nil {
+	if since := wanted.connected.Load(); err == nil {
 		cutOffs = 0
 	} else if since != nil && time.Since(*since) >= (q.attemptTimeout+upload)/2 {
 		cutOffs++

@@ -85,14 +85,30 @@ func (n *node) handshake(l lane) chan struct{} {
 type need struct {
 	handshake chan struct{}                 // its lane's, at its node
 	met       atomic.Pointer[chan struct{}] // nil unless it is waiting, and closed when it no longer is
+
+	connecting *atomic.Int32 // in which it counts while it waits
+	counted    atomic.Int32
+	over       atomic.Bool
+	connected  atomic.Pointer[time.Time]
 }
 
 type needKey struct{}
 
 // begin may come again after end, if the connection that the batch got was dead.
-func (n *need) begin() { n.met.Store(new(make(chan struct{}))) }
+func (n *need) begin() {
+	n.count(1)
+	n.met.Store(new(make(chan struct{})))
+}
+
+func (n *need) count(as int32) {
+	n.connecting.Add(as - n.counted.Swap(as))
+	if n.over.Load() { // a caller's transport may trace after it has returned
+		n.connecting.Add(-n.counted.Swap(0))
+	}
+}
 
 func (n *need) end() {
+	n.count(0)
 	if met := n.met.Swap(nil); met != nil {
 		close(*met)
 	}

@@ -80,12 +80,11 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 	// The time to connect is not silence, or a far node could never answer a first request.
 	var by atomic.Pointer[link]
 	var kept atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	connected := func(l *link) {
 		watchdog.Reset(patience + upload)
-		l := linkOf(got.Conn)
 		by.Store(l)
 		kept.Store(l != nil && l.requests.Add(1) > 1)
-	}})
+	}
 
 	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
 	if err != nil {
@@ -99,7 +98,7 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		req.GetBody = nil
 	}
 	leave := n.silence.join(cancel, upload)
-	resp, err := q.roundTrip(n, req)
+	resp, err := q.roundTrip(n, req, connected)
 	leave(err == nil)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
@@ -130,14 +129,25 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 }
 
 // roundTrip makes a request of the Client's own cluster, and of no other.
-func (q *requester) roundTrip(n *node, req *http.Request) (*http.Response, error) {
+func (q *requester) roundTrip(n *node, req *http.Request, connected func(*link)) (*http.Response, error) {
 	q.identity.name(req)
 	api.AskFresh(req)
 	transport := q.transport
 	if req.Context().Value(ownConnectionKey{}) != nil {
 		transport = q.unshared
 	}
-	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), n.links.trace()), time.Now()
+	// There is just one trace, since httptrace would join several by reflection.
+	wanted, _ := req.Context().Value(needKey{}).(*need)
+	trace := n.links.trace(func(l *link) {
+		if connected(l); wanted != nil {
+			wanted.end()
+			wanted.connected.Store(new(time.Now()))
+		}
+	})
+	if wanted != nil {
+		trace.GetConn = func(string) { wanted.begin() }
+	}
+	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), trace), time.Now()
 	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
 		if context.Cause(ctx) == errSilent {

@@ -36,7 +36,7 @@ func (s *links) remove(l *link) {
 }
 
 // trace counts one request on the connection that it gets.
-func (s *links) trace() *httptrace.ClientTrace {
+func (s *links) trace(connected func(*link)) *httptrace.ClientTrace {
 	var by *link
 	count := func(l *link, change int) {
 		if u, ok := s.open[l]; ok {
@@ -45,6 +45,7 @@ func (s *links) trace() *httptrace.ClientTrace {
 	}
 	return &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) {
+			connected(linkOf(got.Conn))
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			by = linkOf(got.Conn)

@@ -112,7 +112,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	if w.token != "" {
 		req.Header.Set(api.HeaderLastToken, w.token)
 	}
-	resp, err := w.requester.roundTrip(n, req)
+	resp, err := w.requester.roundTrip(n, req, func(*link) {})
 	if err != nil {
 		return 0, err
 	}
