@@ -79,6 +79,7 @@ func (b *backlog) settle(k *call, ack Ack, err error, out *results) {
 }
 
 func (b *backlog) drop(l *line) {
+	tell(&l.eased)
 	last := len(b.lines) - 1
 	b.lines[last].place = l.place
 	b.lines[l.place] = b.lines[last]

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package client_test
 
 import (

@@ -36,7 +36,7 @@ type dialer struct {
 func (q *requester) newTransports(config Config) (shared, unshared *http.Transport) {
 	d := &dialer{life: q.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: q.mostPatience(), far: q.attemptTimeout}
 	if d.dial == nil {
-		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, q.attemptTimeout}.connect
+		d.dial = api.AnyAddress{Lookup: net.DefaultResolver.LookupHost, Dial: new(net.Dialer).DialContext, Within: q.attemptTimeout}.Connect
 	}
 	if d.tls == nil {
 		d.tls = new(tls.Config)
@@ -144,6 +144,14 @@ func inTurn(dial dialFunc) dialFunc {
 	}
 }
 
+// firstAddress goes round the addresses once the node has failed. A paused node's kernel still connects, and would win every dial.
+func (n *node) firstAddress() uint32 {
+	if !n.everLost.Load() {
+		return 0
+	}
+	return n.dials.Add(1)
+}
+
 // nodeKey is under which every request's context has the node that it is for.
 type nodeKey struct{}
 
@@ -162,7 +170,7 @@ func (d *dialer) plain(address string, to *node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.within)
 	defer cancel()
 	began := time.Now()
-	conn, err := d.dial(context.WithValue(ctx, firstAddressKey{}, to.firstAddress()), address)
+	conn, err := d.dial(context.WithValue(ctx, api.FirstAddressKey{}, to.firstAddress()), address)
 	if err != nil {
 		return nil, err
 	}

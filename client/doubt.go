@@ -120,6 +120,7 @@ func (b *backlog) setBlocked(l *line, blocked bool) {
 	}
 	if l.blocked = blocked; blocked {
 		b.blocked++
+		tell(&l.eased)
 	} else {
 		b.blocked--
 	}

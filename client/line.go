@@ -142,6 +142,7 @@ type line struct {
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
 	caution caution
+	eased   chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
 }
 
 // sendable returns the next call that may be sent now, or nil.
@@ -157,7 +158,7 @@ func (l *line) sendable() *call {
 		return k
 	case l.failures > 0: // what follows a failing head would only sit at the host
 		return nil
-	case l.caution.alone:
+	case l.caution.alone || k.lent != nil:
 		return nil
 	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
 		return nil

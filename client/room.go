@@ -15,6 +15,7 @@ type room struct {
 	lent    int           // of which, in calls that their callers hold anyway; see [room.noteStuck]
 	held    list.List     // the calls whose callers wait in [room.hold], oldest first
 	changed chan struct{} // if not nil, closed when one of those counts changes
+	eased   chan struct{} // if not nil, closed when those who wait with a stalled message should look again
 }
 
 // plenty reports whether there is room for any message.
@@ -40,10 +41,18 @@ func (r *room) account(l *line, bytes int) {
 
 // noteStuck keeps a stuck actor's message from taking others' room while its caller blocks. That caller would hold it just the
 // same if it were kept out, so to refuse others saves no memory. Once the caller leaves it counts again, and can be dropped (doubt.go).
+//
+// The head of a line speaks for those behind it. They are then sent one at a time (see [line.sendable]),
+// or any number could come into doubt, and have to be kept when their callers have left.
 func (r *room) noteStuck(k *call) {
-	if k.patient && k.lent == nil {
-		k.lent = &r.lent
-		r.lent += k.size()
+	for all := k.line != nil && k == k.line.head; k != nil; k = k.next {
+		if k.patient && k.lent == nil {
+			k.lent = &r.lent
+			r.lent += k.size()
+		}
+		if !all {
+			return
+		}
 	}
 }
 
@@ -56,31 +65,54 @@ func (r *room) setStalled(l *line, stalled bool) {
 		r.stalled += l.bytes
 	} else {
 		r.stalled -= l.bytes
+		tell(&l.eased)
 	}
 	r.signal()
 }
 
 // await releases r.lock until r.changed is next closed.
-func (r *room) await(ctx context.Context) error {
-	if r.changed == nil {
-		r.changed = make(chan struct{})
+func (r *room) await(ctx context.Context) error { return r.sleep(ctx, listen(&r.changed), nil) }
+
+// awaitStalled is await for a message that would be stalled, in a line that may be nil.
+// Thousands may wait so for hours, and must not be woken by every other actor's answer.
+func (r *room) awaitStalled(ctx context.Context, l *line) error {
+	if l == nil {
+		return r.sleep(ctx, listen(&r.eased), nil)
 	}
-	room := r.changed
+	return r.sleep(ctx, listen(&r.eased), listen(&l.eased))
+}
+
+func (r *room) sleep(ctx context.Context, one, other <-chan struct{}) error {
 	r.lock.Unlock()
 	defer r.lock.Lock()
 	select {
-	case <-room:
-		return nil
+	case <-one:
+	case <-other:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return nil
 }
 
 func (r *room) signal() {
 	r.releaseHeld()
-	if r.changed != nil {
-		close(r.changed)
-		r.changed = nil
+	if tell(&r.changed); r.plenty() || r.has(true) {
+		tell(&r.eased)
+	}
+}
+
+// listen returns a channel that the next tell closes.
+func listen(news *chan struct{}) <-chan struct{} {
+	if *news == nil {
+		*news = make(chan struct{})
+	}
+	return *news
+}
+
+func tell(news *chan struct{}) {
+	if *news != nil {
+		close(*news)
+		*news = nil
 	}
 }
 

@@ -160,7 +160,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		if stalled && !patient {
 			return ErrBacklog
 		}
-		if err := c.backlog.room.await(ctx); err != nil {
+		if err := c.awaitRoom(ctx, l, slice, stalled); err != nil {
 			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
 		}
 		if c.emptyInbox() {
@@ -168,6 +168,15 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		}
 	}
 	return ErrClosed
+}
+
+func (c *Client) awaitRoom(ctx context.Context, l *line, slice ident.Slice, stalled bool) error {
+	if !stalled {
+		return c.backlog.room.await(ctx)
+	} else if l == nil || !l.stalled {
+		c.pollLater(c.routing.find(slice)) // which tells when the shard is no longer failing
+	}
+	return c.backlog.room.awaitStalled(ctx, l)
 }
 
 // maxNameBytes is far more than any type or message name has.

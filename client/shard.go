@@ -96,7 +96,7 @@ func (c *Client) pollBreakers() {
 	now, waiting := time.Now(), len(c.broken)
 	c.broken = slices.DeleteFunc(c.broken, func(sh *shard) bool {
 		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
-			c.backlog.room.signal() // see failing
+			tell(&c.backlog.room.eased) // see failing
 			return true
 		}
 		if sh.stranded {

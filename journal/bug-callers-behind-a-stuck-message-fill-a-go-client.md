@@ -1,6 +1,6 @@
 # Callers behind a stuck message fill a Go client
 
-`callers_behind_a_stuck_message_fill_a_go_client`. **Open,** as part of `waiting_callers_fill_a_go_client`. [The fix for waiting callers](bug-waiting-callers-fill-a-go-client.md) had missed it. It gave no wrong answer.
+`callers_behind_a_stuck_message_fill_a_go_client`. **Fixed.** [The fix for waiting callers](bug-waiting-callers-fill-a-go-client.md) had missed it. It gave no wrong answer.
 
 **Who found it.** One of our testers.
 
@@ -12,6 +12,8 @@
 A tester showed that those which are sent while the nodes are silent stay in doubt when their callers time out, and count again (`lent_messages_in_doubt_stop_a_go_client`).
 The client kept nine times its limit with no caller left, and took no message for a sound actor. That harms callers that set a time limit, which is the way out of this bug. It was undone.
 
+**The fix** is that attempt, with one more rule: a message that does not count is sent only as the head of its line. So each line can bring just one of them into doubt at a time.
+
 Python and TypeScript have no such limit, so nothing of theirs can fill.
 
-**Test.** `TestBugCallersBehindAStuckMessageFillAGoClient`, which is expected to fail.
+**Test.** `TestBugCallersBehindAStuckMessageFillAGoClient` and `TestMessagesThatTakeNoRoomAreSentOneAtATime`.

@@ -1,6 +1,6 @@
 # Callers that wait for room slow a Go client
 
-`callers_that_wait_for_room_slow_a_go_client`. It is open, as part of `waiting_callers_fill_a_go_client`, and breaks P80.
+`callers_that_wait_for_room_slow_a_go_client`. **Fixed.** It broke P80.
 
 **Who found it.** One of our testers.
 
@@ -9,6 +9,8 @@
 **The cause.** They wait in `admit` on a channel that every answer closes. All wake, queue for the lock, and sleep again.
 
 **The attempt.** We admitted such a caller at once, since it holds its message anyway. The test then passed, as did the client's other tests of its room. But the client would then retry every such message, with no bound on their number.
-We did not measure what that does to the nodes, and did not keep it. A second channel for those callers was not tried.
+We did not measure what that does to the nodes, and did not keep it.
 
-**Test.** `TestBugCallersThatWaitForRoomSlowAGoClient`, which is expected to fail.
+**The fix.** Those callers wait on channels of their own: one that is closed when stalled messages have room or a shard recovers, and one of their actor's line.
+
+**Test.** `TestBugCallersThatWaitForRoomSlowAGoClient`. It checks who is woken; the rate was not measured again.

@@ -1,6 +1,6 @@
 # Clients keep to the first address of a name
 
-`clients_keep_to_the_first_address_of_a_name`. **Open.** It breaks P26 and P78. Version 9 has it too. Nothing is lost.
+`clients_keep_to_the_first_address_of_a_name`. **Fixed.** It broke P26 and P78. Version 9 has it too. Nothing is lost.
 
 **Who found it.** One of our testers.
 
@@ -11,6 +11,9 @@
 **Fixed in part.** Once a URL has been silent or said `minority`, each dial begins at the next address. The Go and Python clients then got through in 2 s or less. Until that failure they keep the resolver's order, which puts unreachable families last.
 TypeScript's `trusting` does the same, but the script uses plain HTTP, so that has not been tried on a name with a paused node.
 
-**What is left.** JavaScript's own `fetch` offers no way to choose an address. And the command makes its first request without the Go client, so it still fails beside a paused node.
+**What was left.** JavaScript's own `fetch` offers no way to choose an address. And the command makes its first request without the Go client, so it still failed beside a paused node.
 
-**Test.** [The tester's script](../test/bugs/real/clients_keep_to_the_first_address_of_a_name/run.py), which is expected to fail, and depends on real time.
+**The rest of the fix.** The command tries a name once for each of its addresses. Under Node.js, a name of several addresses that has failed passes from the global `fetch` to the connections that `trusting` uses, and back if those fail.
+To use those always would have been simpler, but would pass by a proxy or a mock that the program has set on `fetch`. A browser still cannot choose.
+
+**Test.** `TestEveryClientGetsPastTheFirstAddressOfAName` plays [the tester's script](../test/clients/onename/run.py). All four get through in 2 s or less.

@@ -54,7 +54,7 @@ func (c *cli) connect() (err error) {
 
 func (c *cli) use(credentials api.Credentials) {
 	c.credentials = credentials
-	c.http = credentials.Client(&http.Transport{Proxy: c.proxy})
+	c.http = credentials.Client(&http.Transport{Proxy: c.proxy, DialContext: dialInTurn()})
 }
 
 func (c *cli) newClient() (*client.Client, error) {

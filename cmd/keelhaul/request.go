@@ -39,7 +39,7 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 		}
 	}
 	var doubt error // of an attempt that may have been carried out
-	for _, base := range c.urls {
+	for _, base := range c.tries(ctx) {
 		if err = c.callNode(ctx, method, base, path, body, out); !errors.Is(err, errUnreachable) {
 			break
 		} else if dial, ok := errors.AsType[*net.OpError](err); !ok || dial.Op != "dial" {
@@ -80,7 +80,8 @@ func (c *cli) read(ctx context.Context, path string, out any, headStart time.Dur
 		document reflect.Value // its own, since attempts overlap
 		err      error
 	}
-	answers := make(chan answer, len(c.urls))
+	urls := c.tries(ctx)
+	answers := make(chan answer, len(urls))
 	ask := func(base string) {
 		var a answer
 		var into any
@@ -93,10 +94,10 @@ func (c *cli) read(ctx context.Context, path string, out any, headStart time.Dur
 	}
 
 	var failure error
-	for asked, answered := 0, 0; answered < len(c.urls); {
+	for asked, answered := 0, 0; answered < len(urls); {
 		var next <-chan time.Time
-		if asked < len(c.urls) {
-			go ask(c.urls[asked])
+		if asked < len(urls) {
+			go ask(urls[asked])
 			asked, next = asked+1, time.After(headStart)
 		}
 		select {

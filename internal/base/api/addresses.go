@@ -1,4 +1,4 @@
-package client
+package api
 
 import (
 	"context"
@@ -9,31 +9,24 @@ import (
 // addressHeadStart is the longest that one of a name's addresses is tried alone.
 const addressHeadStart = 200 * time.Millisecond
 
-// anyAddress connects to whichever of a name's addresses answers first. A [net.Dialer] tries them in
+// AnyAddress connects to whichever of a name's addresses answers first. A [net.Dialer] tries them in
 // order, and gives the first all of a short time-out. If that machine is down, it never gets to the others.
-type anyAddress struct {
-	lookup func(ctx context.Context, host string) ([]string, error)
-	dial   dialFunc
-	within time.Duration // by half of which all have been begun
+type AnyAddress struct {
+	Lookup func(ctx context.Context, host string) ([]string, error)
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Within time.Duration // by half of which all have been begun
 }
 
-// firstAddressKey is under which a dial's context may say with which of the name's addresses to begin.
-type firstAddressKey struct{}
+// FirstAddressKey is under which a dial's context may say, by a uint32, with which of the name's addresses to begin.
+type FirstAddressKey struct{}
 
-// firstAddress goes round the addresses once the node has failed. A paused node's kernel still connects, and would win every dial.
-func (n *node) firstAddress() uint32 {
-	if !n.everLost.Load() {
-		return 0
-	}
-	return n.dials.Add(1)
-}
-
-func (a anyAddress) connect(ctx context.Context, address string) (net.Conn, error) {
+// Connect takes a host:port.
+func (a AnyAddress) Connect(ctx context.Context, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
-	ips, err := a.lookup(ctx, host)
+	ips, err := a.Lookup(ctx, host)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +42,7 @@ func (a anyAddress) connect(ctx context.Context, address string) (net.Conn, erro
 	outcomes, over := make(chan outcome), make(chan struct{})
 	defer close(over)
 	try := func(ip string) {
-		conn, err := a.dial(ctx, "tcp", net.JoinHostPort(ip, port))
+		conn, err := a.Dial(ctx, "tcp", net.JoinHostPort(ip, port))
 		select {
 		case outcomes <- outcome{conn, err}:
 		case <-over:
@@ -59,12 +52,12 @@ func (a anyAddress) connect(ctx context.Context, address string) (net.Conn, erro
 		}
 	}
 
-	first, _ := ctx.Value(firstAddressKey{}).(uint32)
+	first, _ := ctx.Value(FirstAddressKey{}).(uint32)
 	for begun, failed := 0, 0; ; {
 		var next <-chan time.Time
 		if begun < len(ips) {
 			go try(ips[(first+uint32(begun))%uint32(len(ips))])
-			begun, next = begun+1, time.After(min(addressHeadStart, a.within/2/time.Duration(len(ips))))
+			begun, next = begun+1, time.After(min(addressHeadStart, a.Within/2/time.Duration(len(ips))))
 		}
 		select {
 		case <-next:

@@ -1,0 +1,29 @@
+import { lookup } from "node:dns/promises";
+import { type Fetch, Silence } from "./exchange.js";
+import { pooled } from "./pool.js";
+
+/**
+ * The global `fetch`, but for a name of several nodes at which that has failed. It would keep to the name's first
+ * address, so our own connections take over, which go round them all. If those fail it gets its turn again, since it may know a proxy.
+ */
+export function defaultFetch(): Fetch {
+  const [builtIn, own]: [Fetch, Fetch] = [globalThis.fetch, pooled(() => "", true)];
+  const chosen = new Map<string, Fetch>();
+  return async (url, init) => {
+    const { origin, hostname } = new URL(url);
+    const fetch = chosen.get(origin) ?? builtIn;
+    const change = async () => {
+      const all = await lookup(hostname, { all: true }).catch(() => []);
+      const several = all.filter(({ family }) => family === all[0]?.family).length > 1;
+      chosen.set(origin, several && fetch === builtIn ? own : builtIn);
+    };
+    try {
+      const response = await fetch(url, init);
+      if (response.status === 503 && response.headers.get("Connection") === "close") void change(); // "ask another node"
+      return response;
+    } catch (error) {
+      if (init.signal.reason instanceof Silence || (fetch === own && !init.signal.aborted)) void change();
+      throw error;
+    }
+  };
+}
