@@ -1,3 +1,4 @@
+import { defaultFetch } from "#fetch";
 import { Actor, type CallOptions } from "./actor.js";
 import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
@@ -29,7 +30,7 @@ export class Client {
   readonly #lines: Lines;
   readonly #timeoutMs: number;
 
-  constructor({ urls, token, fetch = globalThis.fetch, timeoutMs = 30_000, attemptTimeoutMs = 2000 }: ClientOptions) {
+  constructor({ urls, token, fetch = defaultFetch(), timeoutMs = 30_000, attemptTimeoutMs = 2000 }: ClientOptions) {
     if (urls.length === 0) throw new TypeError("urls is empty; give the address of at least one node");
     for (const url of urls) {
       if (!/^https?:\/\/./.test(url)) {
