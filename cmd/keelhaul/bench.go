@@ -66,6 +66,7 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags.StringVar(&config.Via, "via", config.Via, "client (the Go client), http (a request an event, to each --url in turn), batch (of a hundred, likewise) or balancer (a request an event, to a random --url)")
 	flags.IntVar(&config.Connections, "connections", 0, "the most plain HTTP requests under way (default: --window)")
 	flags.BoolVar(&config.HangUp, "hang-up", false, "send no Keelhaul-Timeout-Ms, and close the connection after 2 s")
+	flags.BoolVar(&config.Chained, "chained", false, "by plain HTTP, name each shipment's last event in Keelhaul-After")
 	flags.BoolVar(&config.Flood, "flood", false, "keep to --rate whatever the cluster does, and give up what is unanswered at the end")
 	flags.BoolVar(&config.NoRetry, "no-retry", false, "in a --flood, give each plain HTTP request one attempt")
 	flags.BoolVar(&config.EveryFee, "every-fee", false, "afterwards, look up when each fee was charged")

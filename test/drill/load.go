@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	queueSeconds = 100
 	// plainConnections is the most requests that a load by plain HTTP has under way.
 	plainConnections = 8000
+	// With more than connectionsPerCore, a load with a backlog times out on its own handshakes, whatever the nodes do.
+	connectionsPerCore = 1000
 	// loadLead is for the clients to connect.
 	loadLead = calm / 2
 )
@@ -43,6 +46,10 @@ func (s *stage) carryLoad() (finish func()) {
 		w.Parts, w.Window, w.Connections = 1, 2*s.Load*queueSeconds, plainConnections
 		start = time.Now().Add(time.Second)           // it is one client, whose first seconds go to handshakes
 		w.Duration += loadLead + checker.ResumeWithin // an outage that feeds on the load must have time to show it
+	}
+	if w.Chained = s.chainedLoad; w.Chained {
+		w.Mix.Read, w.Duration = bench.Default().Mix.Read, w.Duration+calm
+		w.Connections = min(w.Connections, connectionsPerCore*runtime.GOMAXPROCS(0))
 	}
 
 	parts, errs := make([]*bench.Result, w.Parts), make([]error, w.Parts)
@@ -75,6 +82,7 @@ func (s *stage) judgeLoad(parts []*bench.Result) error {
 		s.note("its p99 under a second again, within", after.Slow)
 		a := load.Attempts
 		s.count(Noted, "its attempts", float64(a.Total()), 0)
+		s.count(Noted, "of which answered 425", float64(a.ByStatus[http.StatusTooEarly]), 0)
 		s.count(Noted, "of which answered 429", float64(a.ByStatus[http.StatusTooManyRequests]), 0)
 		s.count(Noted, "of which answered 503", float64(a.ByStatus[http.StatusServiceUnavailable]), 0)
 		s.count(Target, "of which not answered within their Keelhaul-Timeout-Ms", float64(a.Late), 0)

@@ -59,6 +59,7 @@ var scenarios = []scenario{
 	{name: "split-long", play: split, fault: Cut, hold: 5 * time.Minute, victims: randomSide(false)},
 	{name: "split-narrow", play: splitNarrow, fault: Cut, hold: 24 * time.Second, victims: mostOfTheClique, shape: shape{founders: 30, shards: 1024}, operates: true},
 	{name: "split-starved", play: splitStarved, fault: Cut, hold: 24 * time.Second, victims: mostOfTheClique, shape: shape{founders: 12}, operates: true},
+	{name: "squeeze", play: squeeze, fault: None, hold: 20 * time.Second, victims: nobody, operates: true},
 	{name: "cold-start", play: coldStart, fault: Kill, hold: 5 * time.Second, victims: everyNode},
 	{name: "rolling", play: rollingRestart, fault: None, victims: tenthInOneZone, operates: true},
 	{name: "join", play: join, fault: None, victims: nobody, operates: true},

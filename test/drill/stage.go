@@ -45,17 +45,18 @@ type stage struct {
 	local      *cluster.Cluster // nil when observing
 	size       int              // that the local cluster is meant to have
 
-	ctx       context.Context
-	prefix    string // of this run's keys
-	fates     []fate
-	struck    []string // the victims' URLs
-	spared    []string // the other nodes'
-	seeds     []string // those that clients begin with
-	stream    *sender  // steady traffic to every shard
-	volleys   *sender  // a client apart, so that a volley holds up no steady send in ours
-	history   *checker.History
-	plainLoad bool   // the load comes by plain HTTP, and not from Go clients
-	endLoad   func() // nil unless the load runs
+	ctx         context.Context
+	prefix      string // of this run's keys
+	fates       []fate
+	struck      []string // the victims' URLs
+	spared      []string // the other nodes'
+	seeds       []string // those that clients begin with
+	stream      *sender  // steady traffic to every shard
+	volleys     *sender  // a client apart, so that a volley holds up no steady send in ours
+	history     *checker.History
+	plainLoad   bool   // the load comes by plain HTTP, and not from Go clients
+	chainedLoad bool   // and each of its events names the one before
+	endLoad     func() // nil unless the load runs
 
 	began, faulted, healed, ended time.Time
 

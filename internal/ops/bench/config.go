@@ -64,6 +64,8 @@ type Workload struct {
 	Connections int `json:"connections,omitempty"`
 	// HangUp has plain HTTP callers send no Keelhaul-Timeout-Ms, and close the connection when their time is up.
 	HangUp bool `json:"hang_up,omitempty"`
+	// Chained has each event by plain HTTP name the one before it at its shipment, in Keelhaul-After.
+	Chained bool `json:"chained,omitempty"`
 	// Flood is for a rate that the cluster cannot take. What finds the window full is
 	// not sent, and what is unanswered at the end is given up, so that the load ends sharply.
 	Flood bool `json:"flood,omitempty"`
@@ -193,6 +195,8 @@ func (c *Config) Complete() error {
 		return errors.New("--every-fee needs every answer, and --flood gives some up")
 	case c.Via == ViaClient && (c.NoRetry || c.HangUp):
 		return errors.New("--no-retry and --hang-up are for plain HTTP; give another --via")
+	case c.Chained && (c.Flood || c.Via != ViaHTTP && c.Via != ViaBalancer):
+		return errors.New("--chained needs --via http or balancer, and no --flood, which would break the chains")
 	case c.Distribution != Zipf && c.Distribution != Uniform && c.Distribution != Hot:
 		return fmt.Errorf("--distribution must be %s, %s or %s", Zipf, Uniform, Hot)
 	case c.Duration <= 0 || c.Keys < c.Parts:

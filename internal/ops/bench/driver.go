@@ -62,7 +62,8 @@ type httpDriver struct {
 	requests sync.WaitGroup
 
 	mu        sync.Mutex
-	gathering *[]send // the next batch, or nil
+	gathering *[]send           // the next batch, or nil
+	latest    map[string]string // for [Workload.Chained]: the id of each shipment's last event
 }
 
 type send struct {
@@ -73,7 +74,7 @@ type send struct {
 func newHTTPDriver(w Workload, urls []string, transport http.RoundTripper) *httpDriver {
 	d := &httpDriver{
 		Workload: w, urls: urls, transport: transport, connections: make(chan struct{}, w.Connections),
-		attempts: newAttemptMeter(), avoid: make([]atomic.Int64, len(urls)),
+		attempts: newAttemptMeter(), avoid: make([]atomic.Int64, len(urls)), latest: map[string]string{},
 	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	return d
@@ -84,21 +85,32 @@ func (d *httpDriver) Go(_ context.Context, m client.Message, done func(client.Ac
 		d.gather(send{m, done})
 		return nil
 	}
+	after := d.predecessor(m)
 	d.requests.Go(func() {
 		var ack client.Ack
 		path := api.ActorPath(ident.Actor{Type: m.Type, Key: m.Key}) + "/" + m.Name
 		err := d.persist(func(base string) (time.Duration, error) {
-			return d.attempt(http.MethodPost, base+path, m.ID, m.Body, &ack)
+			return d.attempt(http.MethodPost, base+path, m.ID, after, m.Body, &ack)
 		})
 		done(ack, err)
 	})
 	return nil
 }
 
+// predecessor returns the id that a message is to name, if any, and makes it the last of its chain.
+func (d *httpDriver) predecessor(m client.Message) (id string) {
+	if d.Chained && m.Ordering != client.AnyOrder {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		id, d.latest[m.Key] = d.latest[m.Key], m.ID
+	}
+	return id
+}
+
 func (d *httpDriver) Read(_ context.Context, actorType, key string) (state client.State, err error) {
 	path := api.ActorPath(ident.Actor{Type: actorType, Key: key})
 	err = d.persist(func(base string) (time.Duration, error) {
-		return d.attempt(http.MethodGet, base+path, "", nil, &state)
+		return d.attempt(http.MethodGet, base+path, "", "", nil, &state)
 	})
 	return state, err
 }
@@ -140,7 +152,7 @@ func (d *httpDriver) sendBatch(sends []send) {
 			return 0, err
 		}
 		var answer api.BatchResults
-		retryAfter, err := d.attempt(http.MethodPost, base+"/v1/batch", "", body, &answer)
+		retryAfter, err := d.attempt(http.MethodPost, base+"/v1/batch", "", "", body, &answer)
 		if err != nil {
 			return retryAfter, err
 		}
@@ -209,7 +221,7 @@ func (d *httpDriver) nextNode() (node int) {
 	return node
 }
 
-func (d *httpDriver) attempt(method, url, id string, body []byte, answer any) (retryAfter time.Duration, err error) {
+func (d *httpDriver) attempt(method, url, id, after string, body []byte, answer any) (retryAfter time.Duration, err error) {
 	select {
 	case d.connections <- struct{}{}:
 		defer func() { <-d.connections }()
@@ -239,6 +251,9 @@ func (d *httpDriver) attempt(method, url, id string, body []byte, answer any) (r
 	}
 	if id != "" {
 		req.Header.Set(api.HeaderID, id)
+	}
+	if after != "" {
+		req.Header.Set(api.HeaderAfter, after)
 	}
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
