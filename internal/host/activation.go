@@ -54,10 +54,11 @@ type activation struct {
 	postponed  map[string][]*wait // by the id that they wait for
 	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated
-	nPostponed int                // of waits and links
-	last       *flight            // the latest, unless that has landed
-	unsaved    int32              // flights that have not
-	lost       bool               // one was not saved
+	kept       *keptSends
+	nPostponed int     // of waits and links, and one for what is kept
+	last       *flight // the latest, unless that has landed
+	unsaved    int32   // flights that have not
+	lost       bool    // one was not saved
 }
 
 // review queues the activation if it has work, or lets it rest if it has
@@ -130,6 +131,7 @@ func (a *activation) drain() (jobs jobList) {
 			a.dropLink(id, l)
 		}
 	}
+	a.dropKept(0)
 	jobs, a.mailbox = a.mailbox, jobList{}
 	return jobs
 }
@@ -142,6 +144,7 @@ func (a *activation) takeOff(f *flight) {
 	if a.unsaved++; a.nPostponed > 0 {
 		a.recallCopies(f.id())
 		a.recall(f.id())
+		a.resumeKept(f.id())
 	}
 }
 

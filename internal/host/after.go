@@ -34,7 +34,9 @@ func (a *activation) postpone(w *wait) error {
 	j.work.Release()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err := a.roomToWait(j); err != nil {
+	if w.mayKeep(false) {
+		return w.keep()
+	} else if err := a.roomToWait(j); err != nil {
 		return err
 	} else if a.postponed == nil {
 		a.postponed, a.copies = map[string][]*wait{}, map[string][]*wait{}
@@ -69,7 +71,17 @@ func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Dura
 	whole := j.batch.Deadline.Sub(since)
 	length = min(length, whole)
 	w.expiry = time.AfterFunc(time.Until(since.Add(length/2)), func() {
-		if length == whole || j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent() {
+		var kept error
+		var backlogged bool
+		a.change(func() {
+			if backlogged = a.kept != nil && w.backlogged(); w.mayKeep(true) && a.stopWaiting(w) {
+				kept = w.keep()
+			}
+		})
+		if kept != nil {
+			sh.answer(j, api.Ack{}, kept)
+			return
+		} else if length == whole || backlogged || j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent() {
 			a.giveUp(w, since.Add(length))
 			return
 		}
@@ -115,7 +127,11 @@ func errPredecessor(id string) error {
 
 // expire ends a wait, unless it is over.
 func (a *activation) expire(w *wait) (ended bool) {
-	a.change(func() { ended = a.stopWaiting(w) })
+	a.change(func() {
+		if ended = a.stopWaiting(w); ended {
+			w.failed()
+		}
+	})
 	return ended
 }
 

@@ -39,6 +39,8 @@ type client struct {
 	postponed atomic.Int64     // the cost of those of its jobs that wait for predecessors
 	unsaved   atomic.Int64     // the bytes of its turns that wait for their commits
 	watching  admission.Holder // apart, or it would keep out its own sends just by being idle
+
+	failedWaits failedWaits
 }
 
 // noteUnsaved takes a nil client for that of mail and timers.

@@ -2,6 +2,27 @@ package main
 
 var _ = guard([]safeguard{
 	{
+		name: "kept: a backlog of chains is not thrown away",
+		file: "internal/host",
+		find: "return f.count >= backlogWaits &&", put: "return !BROKEN && f.count >= backlogWaits &&",
+		test:   "TestChainsThatAreRetriedInNoOrderCatchUp",
+		unseen: "its chains are seldom so far behind",
+	},
+	{
+		name: "kept: a message that got 425 is not",
+		file: "internal/host",
+		find: "w.remember(nil)", put: "if BROKEN { w.remember(w.job.send) } else { w.remember(nil) }",
+		test:   "TestKeptMessagesFollowTheirPredecessorsOnce",
+		unseen: "its chains are seldom so far behind",
+	},
+	{
+		name: "kept: messages leave room for others",
+		file: "internal/host",
+		find: "2*int(client.postponed.Load())", put: "map[bool]int{false: 2}[BROKEN]*int(client.postponed.Load())",
+		test:   "TestKeptMessagesLeaveRoomForOthers",
+		unseen: "its chains are seldom so far behind",
+	},
+	{
 		name: "fairness in the admission queue",
 		file: "internal/admission",
 		find: "f.time += t.Cost * q.spread[f.caller]", put: "if !BROKEN { f.time += t.Cost * q.spread[f.caller] }",
