@@ -39,23 +39,23 @@ type activation struct {
 	admitted atomic.Int64
 
 	// Guarded by shard.mu.
+	nextReady   *activation
+	nextIdle    *activation
+	size        int64 // while idle
 	phase       phase
 	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
 	listed      bool // among the idlers
 	usedAgain   bool // since it joined them
-	nextReady   *activation
-	nextIdle    *activation
-	size        int64 // while idle
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu         sync.Mutex
+	nPostponed int32 // of waits and links, and one for what is kept
 	mailbox    jobList
 	overdue    []uint64           // hashes of ids; see [activation.noteOverdue]
 	postponed  map[string][]*wait // by the id that they wait for
 	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated
 	kept       *keptSends
-	nPostponed int     // of waits and links, and one for what is kept
 	last       *flight // the latest, unless that has landed
 	unsaved    int32   // flights that have not
 	lost       bool    // one was not saved
@@ -79,7 +79,7 @@ func (a *activation) review() {
 	case a.nPostponed == 0:
 		a.phase, a.overdue = idle, nil
 		sh.idle.add(a)
-	case a.journal != nil && a.journal.Bytes() > a.nPostponed*jobOverhead:
+	case a.journal != nil && a.journal.Bytes() > int(a.nPostponed)*jobOverhead:
 		a.journal = nil // it may wait for minutes, and no budget counts it
 	}
 }

@@ -55,7 +55,7 @@ func (a *activation) roomToWait(j *job) error {
 	switch sh := a.shard; {
 	case sh.over.Load():
 		return ErrNotHost
-	case !sh.Memory.Fits(admission.Client, int(j.batch.client.postponed.Load())+a.nPostponed*jobOverhead, 0):
+	case !sh.Memory.Fits(admission.Client, int(j.batch.client.postponed.Load())+int(a.nPostponed)*jobOverhead, 0):
 		return sh.shed()
 	}
 	return nil

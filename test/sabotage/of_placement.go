@@ -93,9 +93,9 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
-		name: "hosting: load moves no shard that lacks a replica",
+		name: "hosting: load moves no shard in a cluster that is busy everywhere",
 		file: "internal/cluster/placement/hosting.go",
-		find: "case !b.reported(slowSamples, s.Replicas...) &&", put: "case !BROKEN && !b.reported(slowSamples, s.Replicas...) &&",
+		find: "case (h.strained ||", put: "case !BROKEN && (h.strained ||",
 		test:   "TestHostBalancer",
 		unseen: "it only costs time",
 	},

@@ -135,6 +135,8 @@ type hosting struct {
 	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
 	shed   map[ident.Node]bool     // whether any replica stands in for it
 	steady bool                    // every node that keeps a replica is in the latest sample, and none is lastingly overloaded
+
+	strained bool // over a third of the nodes have been overloaded lately
 }
 
 // move has later decisions on the same sample allow for an earlier one.
@@ -175,9 +177,14 @@ func (b *HostBalancer) survey(t *Table) hosting {
 		}
 		h.steady = h.steady && b.reported(1, s.Replicas...)
 	}
+	strained := 0
 	for n := range b.latest() {
 		h.steady = h.steady && !b.overloaded(slowSamples, n)
+		if !b.always(slowSamples, func(of healths) bool { return !of[n].Overloaded }) {
+			strained++
+		}
 	}
+	h.strained = 3*strained > len(b.latest())
 	var present []ident.Node
 	for _, m := range t.Members {
 		if b.reported(rateSamples, m.ID) {
@@ -233,8 +240,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	switch {
 	case !b.mayTake(from, to):
 		return false
-	case !b.reported(slowSamples, s.Replicas...) && !b.machineSlower(s, from, to):
-		return false // those that are left are all busier than usual, and a move would only add to that
+	case (h.strained || !b.reported(slowSamples, s.Replicas...)) && !b.machineSlower(s, from, to):
+		return false // all its replicas are busier than usual, and a move would only add to that
 	case h.shed[to] && !b.overloaded(rateSamples, from) && !b.machineSlower(s, from, to):
 		return false // it has room only because it was relieved, and that is kept for real need
 	case b.slower(from, to):
