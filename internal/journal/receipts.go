@@ -15,8 +15,8 @@ import (
 // the actor's [names], both go by kindReceipt. One that an earlier version meant to expire is
 // in [inheritedRing], and is kept for the actor's life too.
 
-// The disk keeps fewer runs of the kinds that have ids. These compile only while it knows which those are.
-var _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindInheritedReceipt-disk.KindReceiptPartition]
+// The disk keeps each kind as suits its use. These compile only while it knows which is which.
+var _, _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindReceived-disk.KindReceived], [1]int{}[kindInheritedReceipt-disk.KindReceiptPartition]
 
 // receiptKinds lists where a saved receipt may be, the likeliest first.
 func (s *Session) receiptKinds() []kind {

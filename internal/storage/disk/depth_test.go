@@ -12,11 +12,11 @@ func TestFlushesThatOverlapOnlyTheirNeighboursAreNoDebt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := mustOpen(t, vfs.NewMem())
 		defer d.Close()
-		writeOut(t, d, func(b *Batch) { b.Set([]byte{KindJournal}, nil); b.Set([]byte{KindJournal, 0xff}, nil) })
+		writeOut(t, d, func(b *Batch) { b.Set([]byte{kindInPebble}, nil); b.Set([]byte{kindInPebble, 0xff}, nil) })
 		for i := range byte(3 * d.tolerated) {
 			writeOut(t, d, func(b *Batch) {
-				b.Delete([]byte{KindJournal, i})
-				b.Set([]byte{KindJournal, i + 1}, nil)
+				b.Delete([]byte{kindInPebble, i})
+				b.Set([]byte{kindInPebble, i + 1}, nil)
 			})
 			if synctest.Wait(); d.Debt() > 0 {
 				t.Fatalf("after %d flushes there is a debt that no compaction will pay", i+1)

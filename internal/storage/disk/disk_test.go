@@ -19,6 +19,9 @@ import (
 
 const testDir = "/var/data"
 
+// kindInPebble is one of the journal's that is not kept in runs.
+const kindInPebble = KindReceived + 1
+
 func tryOpen(files vfs.FS, name string, options ...Option) (*Disk, error) {
 	e := env.System(slog.New(slog.DiscardHandler))
 	e.FS, e.Metrics = files, prometheus.NewRegistry()

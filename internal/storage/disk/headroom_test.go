@@ -30,13 +30,13 @@ func TestCompactionThatDoesNotFitIsPutOff(t *testing.T) {
 			for row := range byte(112) {
 				value := make([]byte, 64<<10)
 				rand.Read(value)
-				b.Set([]byte{KindJournal, 0, row, round}, value)
+				b.Set([]byte{kindInPebble, 0, row, round}, value)
 			}
 			b.commitUnlogged()
 			must(t, errors.Join(b.Close(), d.flusher.flush()))
 		}
 		backup := d.DB.NewSnapshot()
-		writeOut(t, d, func(b *Batch) { b.DeleteSpan(slicesOf(KindJournal, 0, 64)) })
+		writeOut(t, d, func(b *Batch) { b.DeleteSpan(slicesOf(kindInPebble, 0, 64)) })
 		d.compactions.start()
 		time.Sleep(25 * time.Second)
 		backup.Close()

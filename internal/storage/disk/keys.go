@@ -16,8 +16,11 @@ const (
 
 	// Rows that are replicated.
 	KindDirectory = 0x10
-	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x4f
-	KindReceipt   = 0x21 // the one that has ids for their actor's life
+	KindJournal   = 0x20        // the first of the journal's kinds, which run up to 0x4f
+	KindHead      = KindJournal // the one that has actors' states
+	KindReceipt   = 0x21        // the one that has ids for their actor's life
+	KindSent      = 0x22        // and the two that count mail
+	KindReceived  = 0x23
 	// From this one on, each of those is a partition: it is written for a while, and later
 	// deleted whole. No file holds rows of two, so none is rewritten for the sake of another.
 	KindPartition        = 0x30

@@ -39,7 +39,7 @@ type replicaState struct {
 	first, next uint64 // of its entries
 }
 
-var replicaKinds = []byte{KindJournal, KindPartition, KindPartition + 1}
+var replicaKinds = []byte{KindHead, kindInPebble, KindPartition, KindPartition + 1}
 
 func (r *replica) rows(kind byte) Span {
 	return Span{Start: []byte{kind, byte(r.shard)}, End: []byte{kind, byte(r.shard) + 1}}

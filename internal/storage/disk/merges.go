@@ -14,7 +14,7 @@ import (
 
 const (
 	// The runs' cache is this part of the store's memory.
-	runsCachePart = 6
+	runsCachePart = 3
 	// segmentsPerRunFile makes a file half a write buffer. A merge then needs less than half of the reserve.
 	segmentsPerRunFile = 2
 

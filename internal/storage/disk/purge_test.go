@@ -168,7 +168,7 @@ func TestNoTableHoldsTwoPartitions(t *testing.T) {
 		d := mustOpen(t, vfs.NewMem())
 		defer d.Close()
 		writeOut(t, d, func(b *Batch) {
-			for _, kind := range []byte{KindJournal, KindPartition, KindPartition + 1, KindPartition + 5} {
+			for _, kind := range []byte{kindInPebble, KindPartition, KindPartition + 1, KindPartition + 5} {
 				b.Set([]byte{kind, 1}, nil)
 			}
 		})

@@ -28,7 +28,7 @@ type rowFuzzer struct {
 }
 
 func (f rowFuzzer) key() []byte {
-	key := []byte{[]byte{KindHistory, KindJournal, KindJournal, KindJournal + 1}[f.IntN(4)], []byte{0, 0, 9, 63, 200}[f.IntN(5)]}
+	key := []byte{[]byte{KindHistory, kindInPebble, KindJournal, KindJournal + 1}[f.IntN(4)], []byte{0, 0, 9, 63, 200}[f.IntN(5)]}
 	for range f.IntN(6) {
 		key = append(key, []string{"\x00", "a", "b", "\xff", "shipment/"}[f.IntN(5)]...)
 	}
@@ -181,7 +181,10 @@ func (f rowFuzzer) run() {
 					for range 200 {
 						f.write(b, rows)
 					}
-					must(f.T, errors.Join(b.Commit(), b.Close(), walkers[w].Close()))
+					commit := d.DB.commits.begin() // as Commit does, but that may wait for the flusher, whose part this plays
+					d.DB.apply(b, d.DB.log.Append(countSize+b.Len(), b.encode))
+					commit.Done()
+					must(f.T, errors.Join(b.Close(), walkers[w].Close()))
 					walkers[w] = f.newWalker(d.DB, rows)
 					f.walk(walkers[w])
 					f.checkGets(d.DB, rows)
@@ -211,7 +214,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 			for n := range uint64(3000) {
 				b := d.DB.NewBatch()
 				b.Set([]byte{KindJournal, writer, writer}, binary.BigEndian.AppendUint64(nil, n))
-				b.Set([]byte{KindJournal + 1, writer + 1, writer}, binary.BigEndian.AppendUint64(nil, n))
+				b.Set([]byte{kindInPebble, writer + 1, writer}, binary.BigEndian.AppendUint64(nil, n))
 				b.Set([]byte{KindHistory, writer}, binary.BigEndian.AppendUint64(nil, -n-n))
 				if _, _ = b.Commit(), b.Close(); n%300 == 0 {
 					d.flusher.begin()

@@ -25,7 +25,7 @@ func TestScrubFindsDamageThatTheCachesHide(t *testing.T) {
 			return errors.Join(err, f.Close())
 		},
 	}
-	for suffix, kind := range map[string]byte{".sst": KindJournal, runs.Suffix: KindReceipt} {
+	for suffix, kind := range map[string]byte{".sst": kindInPebble, runs.Suffix: KindReceipt} {
 		for name, harm := range harms {
 			t.Run(name+suffix, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

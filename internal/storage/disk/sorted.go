@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
-// History and receipts are kept in sorted runs, beside Pebble: see package runs. Pebble has the list of their files,
+// Heads, receipts, counts of mail and history are kept in sorted runs, beside Pebble: see package runs. Pebble has the list of their files,
 // as rows of [KindRunFile], and takes a change to it in one step with the tables of the same moment. It syncs
 // the folder first, and the guard has it wait for the files' own fsyncs. So no crash parts the runs from the tables.
 //
@@ -19,12 +19,12 @@ import (
 
 // runKinds is the kinds that are kept in runs.
 var runKinds = []Span{
-	{Start: []byte{KindReceipt}, End: []byte{KindReceipt + 1}},
+	{Start: []byte{KindHead}, End: []byte{KindReceived + 1}},
 	{Start: []byte{KindPartition}, End: []byte{kindsEnd}},
 }
 
 func inRuns(key []byte) bool {
-	return len(key) > 0 && (key[0] == KindReceipt || key[0] >= KindPartition && key[0] < kindsEnd)
+	return len(key) > 0 && (key[0] >= KindHead && key[0] <= KindReceived || key[0] >= KindPartition && key[0] < kindsEnd)
 }
 
 // meetsRuns reports whether any of a span's keys are of those kinds, and whether all are.
@@ -37,9 +37,9 @@ func meetsRuns(s Span) (some, all bool) {
 	return false, false
 }
 
-// fanOf keeps fewer runs of ids than of history, since a busy actor's every turn looks in each of those.
+// fanOf keeps fewer runs of the other kinds than of history, since a cold actor, and a busy one's every turn, looks in each of those.
 func fanOf(kind byte) int {
-	if kind == KindReceipt || kind >= KindReceiptPartition {
+	if kind < KindPartition || kind >= KindReceiptPartition {
 		return 4
 	}
 	return 8
@@ -62,7 +62,7 @@ func openRuns(db *pebble.DB, cfg runs.Config) (*runs.Store, error) {
 		return nil, err
 	}
 	_ = old.Close() // whoever needs a damaged one will hear of it
-	cfg.Fan = fanOf
+	cfg.Fan, cfg.Mutable = fanOf, []byte{KindHead, KindSent, KindReceived}
 	return runs.Open(cfg, list, beneath)
 }
 

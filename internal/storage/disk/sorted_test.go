@@ -20,8 +20,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
-// turnKinds are those of a turn's rows: one in Pebble, and two in runs.
-var turnKinds = []byte{KindJournal, KindReceipt, KindPartition}
+// turnKinds are those of a turn's rows: one in Pebble, and the others in runs.
+var turnKinds = []byte{KindHead, KindReceipt, kindInPebble, KindPartition}
 
 func slicesOf(kind, from, to byte) Span {
 	return Span{Start: []byte{kind, from}, End: []byte{kind, to}}

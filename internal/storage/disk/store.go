@@ -27,7 +27,7 @@ const (
 	// A store's memory is so many write buffers, which are the unit of the sizes of its files.
 	buffersInMemory = 8
 	// And it is so many of the memtable's windows. A start may have to replay two, which is why they grow no larger.
-	windowsInMemory, maxWindow = 4, 512 << 20
+	windowsInMemory, maxWindow = 5, 512 << 20
 
 	// compactionMemory is how much the store must have for each compaction that runs at once.
 	// One holds about six copies of the largest row that it meets, outside the cache.
@@ -76,7 +76,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	if err != nil {
 		return err
 	}
-	window := max(1<<20, min(d.cache.MaxSize()/windowsInMemory, maxWindow))
+	window := max(1<<20, min((d.cache.MaxSize()+sorted.CacheBytes)/windowsInMemory, maxWindow))
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
 	_, writers := options.CompactionConcurrencyRange()
 	d.flusher = flusher{

@@ -15,7 +15,7 @@ type fileCursor struct {
 	root, index    *page
 	section, block int
 	blockSize      int
-	rows           decoder // the rest of the block
+	rows           []byte // the rest of the block
 
 	key, stored []byte
 	form        uint64
@@ -52,7 +52,7 @@ func (c *fileCursor) seekBlock(key []byte) (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	c.rows.rest, c.blockSize, c.ahead = block.data, len(block.data), c.ahead[:0]
+	c.rows, c.blockSize, c.ahead = block.data, len(block.data), c.ahead[:0]
 	return c.next()
 }
 
@@ -73,14 +73,14 @@ func (c *fileCursor) before(key []byte) (last []byte, _ error) {
 }
 
 func (c *fileCursor) next() (found bool, err error) {
-	if len(c.rows.rest) == 0 {
+	if len(c.rows) == 0 {
 		if found, err = c.nextBlock(); !found {
 			return false, err
 		}
 	}
-	shared, length, value := c.rows.number(), c.rows.number(), c.rows.number()
-	c.key = append(c.key[:shared], c.rows.take(length)...)
-	c.form, c.stored = value%forms, c.rows.take(value/forms)
+	var r storedRow
+	c.rows = r.cut(c.rows)
+	c.key, c.form, c.stored = append(c.key[:r.shared], r.rest...), r.form, r.stored
 	return true, nil
 }
 
@@ -108,31 +108,26 @@ func (c *fileCursor) nextBlock() (found bool, err error) {
 			}
 		}
 	}
-	c.rows.rest, err = f.unseal(at.offset, c.ahead[at.offset-c.aheadAt:][:at.size], &c.room)
-	c.blockSize = len(c.rows.rest)
+	c.rows, err = f.unseal(at.offset, c.ahead[at.offset-c.aheadAt:][:at.size], &c.room)
+	c.blockSize = len(c.rows)
 	return err == nil, err
 }
 
 // value is valid until the next move.
 func (c *fileCursor) value() ([]byte, error) {
 	if c.form == formLarge {
-		return c.file.readInto(c.peers.largeBuffer(), c.large())
+		return c.file.readInto(c.peers.largeBuffer(), largeExtent(c.stored))
 	}
 	return c.stored, nil
-}
-
-func (c *fileCursor) large() extent {
-	d := decoder{rest: c.stored}
-	return extent{int64(d.number()), int(d.number())}
 }
 
 // offset is about how much of the file lies before the row.
 func (c *fileCursor) offset() int64 {
 	if c.form == formLarge {
-		return c.large().offset
+		return largeExtent(c.stored).offset
 	}
 	at := c.index.entries[c.block]
-	return at.end() - int64(at.size*(len(c.rows.rest)+len(c.stored))/c.blockSize)
+	return at.end() - int64(at.size*(len(c.rows)+len(c.stored))/c.blockSize)
 }
 
 // runCursor is a [source] of the rows of a run, up to a limit.

@@ -110,17 +110,6 @@ func (f *file) filter(root *page, section int) (*page, error) {
 	return f.cached(in, root.entries[section].filter(), plainPage)
 }
 
-func (f *file) get(key []byte) ([]byte, Presence, error) {
-	c := fileCursor{file: f}
-	if found, err := c.seek(key); !found || !bytes.Equal(c.key, key) {
-		return nil, Absent, err
-	} else if c.form == formDeleted {
-		return nil, Deleted, nil
-	}
-	value, err := c.value()
-	return value, Present, err
-}
-
 func (f *file) whole() *piece { return &piece{f.bounds, f, f.size} }
 
 // part is the piece for a span within the bounds, or none if that has no row. If the file

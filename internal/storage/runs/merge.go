@@ -7,12 +7,16 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Rewriting is the category of the files that hold no new row. The file system may pace their writes.
 const Rewriting vfs.DiskWriteCategory = "runs-merge"
+
+// shortMergeRate is how many bytes a second are spent, on average, on looking for room among [Config.Mutable].
+const shortMergeRate = 1 << 20
 
 // A merge moves the rows of some neighbouring runs into the oldest of them, a file at a time and in the order
 // of their keys. Each step leaves whole runs with the same rows as before. So a merge needs little room, can wait
@@ -60,8 +64,11 @@ func (s *Store) debtOf(v *View) (most int) {
 }
 
 // plan begins a merge in each tier that has enough runs which are in none.
-func (s *Store) plan(v *View) {
+func (s *Store) plan(v *View, room Room) {
 	for kind, runs := range &v.kinds {
+		if s.cfg.mutable(kind) && !slices.ContainsFunc(s.merges, func(m *merge) bool { return m.kind == kind }) && s.dueForFullMerge(kind, runs, room) {
+			s.merges, s.fullMerges[kind] = append(s.merges, s.newMerge(kind, runs)), time.Now()
+		}
 		fan := s.cfg.Fan(byte(kind))
 		for tier := range s.tiers(runs, fan) {
 			free := 0
@@ -74,6 +81,21 @@ func (s *Store) plan(v *View) {
 			}
 		}
 	}
+}
+
+// dueForFullMerge bounds the room that replaced rows take, of which tiers alone would keep several copies. The newer
+// runs may have replaced all of the oldest once they are as large. But a small row can also replace a large one, which
+// only a merge shows. So a disk that is short of room looks now and then.
+func (s *Store) dueForFullMerge(kind int, runs stack, room Room) bool {
+	if len(runs) < 2 {
+		return false
+	}
+	oldest, newer := runs[0].bytes(), int64(0)
+	for _, r := range runs[1:] {
+		newer += r.bytes()
+	}
+	rest := time.Minute + time.Duration(oldest/shortMergeRate)*time.Second
+	return newer >= max(oldest, 4*s.cfg.FileBytes) || room.Short && !room.Pinned && time.Since(s.fullMerges[kind]) >= rest
 }
 
 func (s *Store) merging(kind int, r *run) bool {
@@ -112,7 +134,7 @@ func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 			return true, err
 		}
 	}
-	if s.plan(v); len(s.merges) > 0 {
+	if s.plan(v, room); len(s.merges) > 0 {
 		m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
 		if m.bytes <= room.Bytes || !room.Pinned && s.cfg.FileBytes <= room.Bytes {
 			return true, s.advance(ctx, v, m)

@@ -82,7 +82,11 @@ func appendEntry(b, last []byte, at extent, filterSize int) []byte {
 func plainPage(data []byte) *page { return &page{data: data} }
 
 func indexPage(data []byte) *page {
-	p := &page{data: data}
+	p, count := &page{data: data}, 0
+	for d := (decoder{rest: data}); len(d.rest) > 0; count++ {
+		_, _, _, _ = d.key(), d.number(), d.number(), d.number()
+	}
+	p.entries, p.heads = make([]entry, 0, count), make([]uint64, 0, count)
 	for d := (decoder{rest: data}); len(d.rest) > 0; {
 		key := d.key()
 		end := len(data) - len(d.rest)

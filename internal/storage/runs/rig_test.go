@@ -99,7 +99,7 @@ func (r *rig) open(fileBytes int64) *rig {
 			}
 			return nil
 		})),
-		FileBytes: fileBytes, CacheBytes: 64 << 10, OpenFiles: 3,
+		FileBytes: fileBytes, CacheBytes: 64 << 10, OpenFiles: 3, Mutable: []byte("ae"),
 		Fan: func(kind byte) int { return 2 + int(kind)%3 }, Seed: func() uint64 { return 7 }, Damaged: func(error) {},
 		Applied: func() int64 { return r.applied.Load() },
 	}, list, len(r.beneath) > 0)

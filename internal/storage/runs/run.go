@@ -96,7 +96,7 @@ func (st stack) get(key []byte) ([]byte, Presence, error) {
 			return nil, Absent, err
 		}
 		if mayHave(filter.data, hash.under(s.file.seed)) {
-			if value, is, err := s.file.get(key); is != Absent || err != nil {
+			if value, is, err := s.file.get(s.root, s.index, key); is != Absent || err != nil {
 				return value, is, err
 			}
 		}

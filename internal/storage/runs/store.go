@@ -1,4 +1,4 @@
-// Package runs keeps rows that are written once and seldom replaced: history and receipts.
+// Package runs keeps the rows that every turn writes: heads, history and receipts.
 //
 // Such rows fall evenly among the old ones, so a levelled tree rewrites a whole level to add a few.
 // Here each batch of them becomes a run: sorted files that are never changed. A run is merged only
@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -38,6 +39,8 @@ type Config struct {
 
 	// Fan is how many runs of a kind are merged into one. More cost fewer writes, and more reads.
 	Fan func(kind byte) int
+	// Mutable is the kinds whose rows are read one at a time, and replaced again and again.
+	Mutable []byte
 	// Seed is a secret for new files' hashes, so that nobody can choose keys that pass the filters.
 	Seed func() uint64
 	// Applied is how many bytes of all kinds the caller has been given so far. It paces the merges.
@@ -45,6 +48,8 @@ type Config struct {
 	// Damaged is told of each [ErrDamaged] before it is returned.
 	Damaged func(error)
 }
+
+func (c *Config) mutable(kind int) bool { return slices.Contains(c.Mutable, byte(kind)) }
 
 // Store is the runs in one folder. It is safe for concurrent use.
 type Store struct {
@@ -64,6 +69,8 @@ type Store struct {
 	working chan struct{} // held for a step that rewrites files
 	merges  []*merge      // under way; guarded by working
 	pacer   pacer         // likewise
+
+	fullMerges [kinds]time.Time // when the last merge of all of a kind's runs began; likewise
 }
 
 // A Listing is one row of the list of files. Its value is nil if the row is to be deleted.

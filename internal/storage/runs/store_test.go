@@ -261,3 +261,28 @@ func TestAnAdoptionBringsBackNoDeletedSpan(t *testing.T) {
 	}
 	r.now().checkAndRelease(t)
 }
+
+func TestReplacedRowsGiveTheirRoomBack(t *testing.T) {
+	const actors, size = 4000, 200
+	r, d := newRig(t, 32<<10, rows{}), newDraws()
+	replace := func(count, size int, room Room) (kept int64) {
+		some := rows{}
+		for _, actor := range d.Perm(actors)[:count] {
+			some[fmt.Sprintf("e%04d", actor)] = d.noise(size)
+		}
+		r.commit(Change{}, some)
+		r.settle(room)
+		return r.current.Load().Size()
+	}
+	whole := replace(actors, size, ample)
+	for range 60 {
+		if kept := replace(actors/10, size, ample); kept > 2*whole+whole/10 {
+			t.Fatalf("rows of %d bytes take %d", whole, kept)
+		}
+	}
+	clear(r.fullMerges[:]) // as if the last was long ago
+	if kept := replace(actors, 1, Room{Bytes: whole, Short: true}); kept > whole/10 {
+		t.Errorf("on a short disk, rows that have shrunk to next to nothing still take %d bytes", kept)
+	}
+	r.now().checkAndRelease(t)
+}

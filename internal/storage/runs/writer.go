@@ -27,7 +27,8 @@ const (
 )
 
 const (
-	blockSize = 8 << 10
+	// A lookup costs its whole block, so those of [Config.Mutable] are smaller.
+	blockSize, mutableBlockSize = 8 << 10, 4 << 10
 	// A larger value has a page of its own, so that whoever passes its row or merges many runs need not hold it.
 	largeValue = 4 << 10
 	// A section ends with the block that brings it to either of these.
@@ -104,6 +105,7 @@ type fileWriter struct {
 
 	*writeBuffers // until it is finished
 	last          []byte
+	blockSize     int
 	blocks        int // in index
 	plain         int // blocks to go before compression is tried again
 }
@@ -123,7 +125,9 @@ func (w *fileWriter) add(key, value []byte, deleted bool) error {
 		return fmt.Errorf("key %x does not follow %x", key, w.last)
 	}
 	if w.last == nil {
-		w.file.bounds.Start = bytes.Clone(key)
+		if w.file.bounds.Start, w.blockSize = bytes.Clone(key), blockSize; w.file.store.cfg.mutable(kindOf(key)) {
+			w.blockSize = mutableBlockSize
+		}
 	}
 	w.last = append(w.last[:shared], key[shared:]...)
 	w.hashes = append(w.hashes, hashOf(key, w.file.seed))
@@ -139,7 +143,7 @@ func (w *fileWriter) add(key, value []byte, deleted bool) error {
 		shared = 0
 	}
 	w.block = appendNumbers(w.block, uint64(shared), uint64(len(key)-shared), uint64(form+forms*len(value)))
-	if w.block = append(append(w.block, key[shared:]...), value...); len(w.block) >= blockSize {
+	if w.block = append(append(w.block, key[shared:]...), value...); len(w.block) >= w.blockSize {
 		if w.endBlock(); len(w.hashes) >= sectionRows || w.blocks >= sectionBlocks {
 			w.endSection()
 		}
