@@ -36,7 +36,7 @@ func TestBugCompactionBesideAStalledCopyFillsADisk(t *testing.T) {
 		for i := range byte(192) {
 			_, _ = source.Read(value)
 			b := full.Disk.DB.NewBatch()
-			b.Set([]byte{disk.KindReceived + 1, i % 8, i}, value)
+			b.Set([]byte{disk.KindReceived + 3, i % 8, i}, value)
 			w.Must(errors.Join(full.Disk.Sync(b), b.Close()))
 			time.Sleep(time.Millisecond)
 		}

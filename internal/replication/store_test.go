@@ -25,7 +25,7 @@ import (
 type cells struct{}
 
 func cellKey(s ident.Slice) []byte {
-	return binary.BigEndian.AppendUint16([]byte{disk.KindJournal}, uint16(s))
+	return binary.BigEndian.AppendUint16([]byte{disk.KindReceived + 1}, uint16(s)) // a kind that Pebble keeps, whose work the rig can delay
 }
 
 func (cells) Spans(d replication.Descriptor) []replication.Span {
