@@ -1,11 +1,9 @@
 package memtable
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 	"unsafe"
 )
 
@@ -44,24 +42,8 @@ func (p part) stripe() int {
 type stripe struct {
 	arena
 	ordinal [256]uint16 // of a kind among parts, from 1
-	parts   [][]fence
+	parts   []root
 	shape   uint32 // counts the rows that were added, since each may move others
-}
-
-// A fence leads to the leaf of the keys from its own on. That of a part's first leaf has no key.
-type fence struct {
-	prefix    uint64
-	key, leaf ref
-}
-
-// prefixOf is the bytes after the kind. Within a part it sorts as keys do, but for ties.
-func prefixOf(key []byte) uint64 {
-	if len(key) > 8 {
-		return binary.BigEndian.Uint64(key[1:])
-	}
-	var padded [9]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[1:])
 }
 
 const leafRows = 63
@@ -84,7 +66,7 @@ func (s *stripe) newLeaf() ref {
 
 func (s *stripe) fences(kind byte) []fence {
 	if n := s.ordinal[kind]; n != 0 {
-		return s.parts[n-1]
+		return s.parts[n-1].fences
 	}
 	return nil
 }
@@ -103,7 +85,11 @@ type place struct {
 
 // find is three steps, each of which begins with a cache miss: see [lookahead].
 func (s *stripe) find(kind byte, key []byte) place {
-	p := s.findLeaf(kind, key)
+	d := s.descend(kind, key)
+	for !d.done() {
+		d.step(s, key)
+	}
+	p := d.place(s)
 	if p.leaf != nil {
 		p.slot = p.leaf.closest(key)
 		s.findSlot(&p, key)
@@ -111,32 +97,28 @@ func (s *stripe) find(kind byte, key []byte) place {
 	return p
 }
 
-func (s *stripe) findLeaf(kind byte, key []byte) (p place) {
-	fences := s.fences(kind)
-	if len(fences) == 0 {
-		return p
-	}
-	prefix := prefixOf(key)
-	for end := len(fences); end-p.fence > 1; {
-		middle := (p.fence + end) / 2
-		if f := &fences[middle]; f.prefix < prefix || f.prefix == prefix && bytes.Compare(s.version(f.key).key(), key) <= 0 {
-			p.fence = middle
-		} else {
-			end = middle
-		}
-	}
-	p.leaf = s.leaf(fences[p.fence].leaf)
-	return p
-}
-
 // closest follows each branch that the key has, and otherwise the first. No row shares more with the key than the one at the end.
+//
+//go:noinline
 func (l *leaf) closest(key []byte) (slot int) {
-	branches, skipped := l.branches[:l.count], uint32(math.MaxUint32)
+	if len(key) == 0 {
+		return 0
+	}
+	// The processor cannot predict which branches a key has, so the loop is written to need no jump for them.
+	// Inlined, its result would be an address, and then the compiler does jump.
+	const none = math.MaxUint32
+	branches, skipped := l.branches[:l.count], uint32(none)
 	for i := 1; i < len(branches); i++ {
-		if depth := branches[i] >> 8; depth <= skipped {
-			if skipped = depth; int(depth) < len(key) && key[depth] == byte(branches[i]) {
-				slot, skipped = i, math.MaxUint32
-			}
+		depth := branches[i] >> 8
+		outcome := depth
+		if at := min(depth, uint32(len(key)-1)); at<<8|uint32(key[at]) == branches[i] {
+			outcome = none
+		}
+		if depth <= skipped {
+			skipped = outcome
+		}
+		if skipped == none {
+			slot = i
 		}
 	}
 	return slot
@@ -197,7 +179,7 @@ func (s *stripe) insert(kind byte, p place, row ref) {
 	s.shape++
 	if p.leaf == nil {
 		first := s.newLeaf()
-		s.parts = append(s.parts, []fence{{leaf: first}})
+		s.parts = append(s.parts, root{fences: []fence{{leaf: first}}})
 		s.ordinal[kind], p.leaf = uint16(len(s.parts)), s.leaf(first)
 	}
 	l := p.leaf
@@ -218,6 +200,6 @@ func (s *stripe) insert(kind byte, p place, row ref) {
 	copy(u.rows[:], l.rows[stay:])
 	copy(u.branches[:], l.branches[stay:])
 	l.count, u.count = stay, leafRows-stay
-	key, fences := s.version(u.rows[0]).key(), &s.parts[s.ordinal[kind]-1]
-	*fences = slices.Insert(*fences, p.fence+1, fence{prefixOf(key), s.newVersion(0, 0, 0, key, nil), upper})
+	key := s.version(u.rows[0]).key()
+	s.parts[s.ordinal[kind]-1].insert(kind, p.fence+1, fence{prefixOf(key), s.newVersion(0, 0, 0, key, nil), upper})
 }
