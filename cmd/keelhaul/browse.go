@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,9 +29,8 @@ func (c *cli) listCommand() *cobra.Command {
 			}
 			list := api.ActorList{Actors: []api.ListedActor{}, Next: after}
 			for more := true; more; more = list.Next != "" && len(list.Actors) < limit {
-				var page api.ActorList
-				path := fmt.Sprintf("/v1/actors/%s?prefix=%s&after=%s&limit=%d", url.PathEscape(args[0]), url.QueryEscape(prefix), url.QueryEscape(list.Next), limit-len(list.Actors))
-				if err := c.get(cmd.Context(), path, &page); err != nil {
+				page, err := c.listPage(cmd.Context(), args[0], prefix, list.Next, limit-len(list.Actors))
+				if err != nil {
 					return err
 				}
 				list.Actors, list.Next = append(list.Actors, page.Actors...), page.Next

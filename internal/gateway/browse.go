@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/url"
@@ -16,6 +17,7 @@ type Browser interface {
 	// before ctx ends. For want 0 it reflects every committed turn.
 	Await(ctx context.Context, a ident.Actor, want ident.Position) (ident.Position, error)
 	ListActors(ctx context.Context, typ, prefix, after string, limit int) (api.ActorList, error)
+	ListStates(ctx context.Context, typ, after string, limit int) (_ api.FeedRecords, next string, _ error)
 	Pending(ctx context.Context, a ident.Actor) (api.Pending, error)
 	Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error)
 }
@@ -38,6 +40,30 @@ func (g *Gateway) listActors(x *exchange) error {
 	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
 		return g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)
 	})
+}
+
+// listStates serves GET /v1/states/{type}.
+func (g *Gateway) listStates(x *exchange) error {
+	_, unknown := g.checkType(x.actor.Type)
+	after, limit, bad := pageQuery(x.r.URL.RawQuery)
+	if err := cmp.Or(unknown, bad, x.memory.grow(requestCost)); err != nil {
+		return err
+	}
+	ctx, cancel := x.workContext()
+	defer cancel()
+	actors, next, err := g.Browser.ListStates(ctx, x.actor.Type, after, limit)
+	if err != nil {
+		return err
+	}
+	body := parts{last: []byte(`{"actors":[`)}
+	if actors.Count > 0 {
+		body.addJSON(actors.JSON)
+	}
+	if next != "" {
+		next = `,"next":"` + next + `"`
+	}
+	x.respondInParts(body, "]"+next+"}\n")
+	return nil
 }
 
 // pending serves GET /v1/actors/{type}/{key}/pending.

@@ -28,6 +28,7 @@ type routes struct {
 	fixed                                   map[string]*route
 	views                                   map[string]*route // of an actor, by the segment after its key
 	list, send, read, erase, items, unknown *route
+	states                                  *route
 	indexes                                 *indexRoutes
 	webhooks                                webhookRoutes
 }
@@ -44,6 +45,7 @@ func (g *Gateway) newRoutes() routes {
 		read:     get("read", g.read).to(typeReaders),
 		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
 		list:     get("list", g.listActors).to(typeReaders),
+		states:   get("states", g.listStates).to(typeReaders),
 		unknown:  get("unknown", noSuchRoute).to(anyToken),
 		items:    get("items", g.items).to(typeReaders),
 		indexes:  newIndexRoutes(g, get),
@@ -116,6 +118,9 @@ func (rs *routes) find(x *exchange) *route {
 	}
 	if found == nil {
 		found = rs.webhooks.find(x)
+	}
+	if typ, ok := strings.CutPrefix(x.r.URL.Path, "/v1/states/"); ok {
+		found, x.actor.Type = rs.states, typ
 	}
 	if found == nil {
 		return rs.unknown

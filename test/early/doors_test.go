@@ -24,11 +24,12 @@ import (
 //go:embed testdata/event.json
 var event string
 
+const order actor.Key[early.Order] = "eu/7"
+
 const (
-	order actor.Key[early.Order] = "eu/7"
-	hook                         = "/v1/webhooks/order/event"
-	keyed                        = "/v1/actors/order/eu%2F7/"
-	bom                          = "\ufeff"
+	hook  = "/v1/webhooks/order/event"
+	keyed = "/v1/actors/order/eu%2F7/"
+	bom   = "\ufeff"
 )
 
 type shop struct {

@@ -83,7 +83,7 @@ func requiredMembers(document any) []string {
 		return []string{"count"}
 	case *IndexList:
 		return []string{"indexes"}
-	case *ActorList, *IndexPage:
+	case *ActorList, *StateList, *IndexPage:
 		return []string{"actors"}
 	case *Items:
 		return []string{"position", "length", "items"}

@@ -28,6 +28,12 @@ type ActorList struct {
 	Next string `json:"next,omitempty"`
 }
 
+// StateList is an [ActorList] whose entries are each a [FeedActor], with its state.
+type StateList struct {
+	Actors []json.RawMessage `json:"actors"`
+	Next   string            `json:"next,omitempty"`
+}
+
 // ListedActor is an actor's key, and the position of its latest turn.
 type ListedActor struct {
 	Key      string         `json:"key"`

@@ -67,6 +67,8 @@ func (d *document) addActor(t *app.Type) {
 	d.add("get", path+"/watch", watch)
 	d.add("get", "/v1/actors/"+t.Name, keyless(operation(t, "List", "List the actors that have state", ref("ActorList"), "Cursor", "PageLimit", "Timeout"),
 		inQuery("prefix", "Only those whose keys begin with this.", text)))
+	states := carrying[api.StateList]("actors", &jsonschema.Schema{Type: "array", Items: carrying[api.FeedActor]("state", ref(t.Name+".State"))})
+	d.add("get", "/v1/states/"+t.Name, keyless(operation(t, "States", "List the actors with their states", states, "Cursor", "PageLimit", "Timeout")))
 	d.addIndexes(t)
 	for name, value := range t.Collections {
 		page := carrying[api.Items]("items", &jsonschema.Schema{Type: "array", Items: carrying[api.Item]("value", d.define(t.Name+".Value."+name, schemaOf(value)))})

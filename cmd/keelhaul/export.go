@@ -1,0 +1,186 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/ops/bulk"
+)
+
+// saveEvery is how much of an export a kill may cost.
+const saveEvery = time.Second
+
+// exportJob is one run of the command export.
+type exportJob struct {
+	*bulkJob
+	// gapped says that an actor has been left out. No later place is saved, so that the next run tries it again.
+	gapped atomic.Bool
+
+	mu    sync.Mutex
+	lines io.Writer
+	place bulk.Place
+	saved time.Time
+}
+
+func (c *cli) exportCommand() *cobra.Command {
+	var output string
+	cmd := &cobra.Command{
+		Use:   "export TYPE",
+		Short: "Write the state of every actor of a type, as JSON Lines",
+		Long: `Export writes {"type", "key", "state", "state_position"} for each actor that has state.
+One that cannot be shown is named, and the rest go on. With --output the file appears
+only once it is whole, and the same command resumes an export that was cut short.`,
+		Example: "  keelhaul export shipment --output shipments.jsonl",
+		Args:    cobra.ExactArgs(1),
+	}
+	j := &exportJob{bulkJob: c.newBulkJob(cmd, "actors")}
+	cmd.Flags().StringVarP(&output, "output", "o", "", "the `file` to write (default: standard output)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if j.place, j.lines = bulk.Start(args[0]), c.out; output != "" && output != "-" {
+			return j.toFile(cmd.Context(), output)
+		}
+		return j.copy(cmd.Context())
+	}
+	return cmd
+}
+
+func (j *exportJob) toFile(ctx context.Context, name string) error {
+	var cluster api.Standing
+	if err := j.get(ctx, "/v1/cluster?brief=true", &cluster); err != nil {
+		return err
+	}
+	j.place.Cluster = cluster.ID
+	out, err := bulk.OpenOutput(name, &j.place)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	if j.lines = out; j.place.Actors > 0 {
+		fmt.Fprintf(j.log, "Resuming after %s actors. To begin anew instead, delete %s.resume.\n", humanize.Comma(j.place.Actors), name)
+	}
+	began := time.Now()
+	if err := j.copy(ctx); err != nil && j.place.Actors > 0 {
+		return fmt.Errorf("%w\nWhat has been read is in %s.partial. Run the command again to go on", err, name)
+	} else if err != nil {
+		return err
+	} else if err := out.Finish(); err != nil {
+		return err
+	}
+	return j.print(bulk.Counts{Done: j.place.Actors}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s exported to %s, in %v.\n", humanize.Comma(j.place.Actors), name, time.Since(began).Round(10*time.Millisecond))
+	})
+}
+
+// copy writes the pages from its place on.
+func (j *exportJob) copy(ctx context.Context) error {
+	stop, limiter := j.meter.Start(), bulk.Limiter(j.rate)
+	readers, reading := errgroup.WithContext(ctx)
+	j.saved = time.Now()
+	for part, after := range j.place.After {
+		readers.Go(func() error {
+			for after != "" {
+				page, err := j.page(reading, after, limiter.Burst())
+				if err != nil {
+					return err
+				} else if bulk.PartAt(page.Next) != part {
+					page = lastOfPart(page, part)
+				}
+				if err := limiter.WaitN(reading, len(page.Actors)); err != nil {
+					return err
+				} else if err := j.write(part, page); err != nil {
+					return err
+				}
+				after = page.Next
+			}
+			return nil
+		})
+	}
+	err := readers.Wait()
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return errors.Join(err, failuresIn(stop()))
+}
+
+// lastOfPart takes out of a page what the next part's reader gets.
+func lastOfPart(page api.StateList, part int) api.StateList {
+	return api.StateList{Actors: slices.DeleteFunc(page.Actors, func(line json.RawMessage) bool {
+		var a api.FeedActor
+		return json.Unmarshal(line, &a) == nil && bulk.PartOf(ident.Actor{Type: a.Type, Key: a.Key}) != part
+	})}
+}
+
+func (j *exportJob) write(part int, page api.StateList) error {
+	var lines []byte
+	for _, actor := range page.Actors {
+		lines = append(append(lines, actor...), '\n')
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if _, err := j.lines.Write(lines); err != nil {
+		j.gapped.Store(true)
+		return err
+	}
+	j.place.After[part], j.place.Actors = page.Next, j.place.Actors+int64(len(page.Actors))
+	j.meter.Done(len(page.Actors), false)
+	j.meter.Reach(j.place.Share())
+	if file, resumable := j.lines.(*bulk.Output); resumable && !j.gapped.Load() && time.Since(j.saved) >= saveEvery {
+		j.saved = time.Now()
+		return file.Save(j.place)
+	}
+	return nil
+}
+
+// page reads the next page. One actor that cannot be shown fails all of it, so its actors are then read one by one.
+func (j *exportJob) page(ctx context.Context, after string, limit int) (page api.StateList, err error) {
+	path := fmt.Sprintf("/v1/states/%s?after=%s&limit=%d", url.PathEscape(j.place.Type), url.QueryEscape(after), limit)
+	if err := j.getShown(ctx, path, &page); !isActorsOwn(err) {
+		return page, err
+	}
+	list, err := j.listPage(ctx, j.place.Type, "", after, limit)
+	for _, listed := range list.Actors {
+		var state api.State
+		a := ident.Actor{Type: j.place.Type, Key: listed.Key}
+		if bulk.PartOf(a) != bulk.PartAt(after) {
+			break
+		} else if err := j.getShown(ctx, api.ActorPath(a), &state); isActorsOwn(err) {
+			j.gapped.Store(true)
+			j.meter.Fail(a.String(), err)
+			continue
+		} else if err != nil {
+			return page, err
+		}
+		line, _ := api.Encode(api.FeedActor{Type: a.Type, Key: a.Key, State: state.State, StatePosition: state.Position}) // it has just been decoded
+		page.Actors = append(page.Actors, line[:len(line)-1])
+	}
+	page.Next = list.Next
+	return page, err
+}
+
+// getShown is [cli.get], but does not wait for an actor that only another release can show.
+func (c *cli) getShown(ctx context.Context, path string, out any) error {
+	if err := c.read(ctx, path, out, headStart); err == nil || isActorsOwn(err) {
+		return err
+	}
+	return c.get(ctx, path, out)
+}
+
+func isActorsOwn(err error) bool {
+	problem, ok := errors.AsType[*api.Error](err)
+	return ok && (problem.ActorOnly || problem.Code == api.CodeHandlerFailed)
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/ops/bulk"
+)
+
+var (
+	layoutFlags = []string{"key-field", "id-field", "id"}
+	csvFlags    = []string{"skip", "rename", "ignore", "as", "decimal", "spaces"}
+)
+
+// importJob is one run of the command import.
+type importJob struct {
+	*bulkJob
+	layout  bulk.Layout
+	dialect bulk.Dialect
+}
+
+func (c *cli) importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import [TYPE MESSAGE] [FILE]",
+		Short: "Send a message for each line of a file",
+		Long: `Import reads CSV or JSON Lines, which may be gzipped, from FILE or standard input.
+Each row or line is the body of a MESSAGE. Without TYPE and MESSAGE, each line is
+{"type", "key", "message", "id", "body"}.
+
+An actor gets its messages in the file's order. A bad line is named, and the rest
+go on. To resume, run the command again: ids keep anything from counting twice,
+even if lines have been added, moved or mended.`,
+		Example: `  keelhaul import shipment customs_fee fees.csv --key-field shipment --id-field invoice
+  keelhaul import shipment set_manifest boxes.jsonl --key-field box --id first-load`,
+		Args: cobra.MaximumNArgs(3),
+	}
+	j, flags := &importJob{bulkJob: c.newSendingJob(cmd)}, cmd.Flags()
+	flags.StringVar(&j.layout.Key, "key-field", "", "the column, `field` or JSON Pointer that has the actor's key")
+	flags.StringSliceVar(&j.layout.IDFields, "id-field", nil, "the `field` that has the message's id, or several that make one")
+	flags.StringVar(&j.layout.ID, "id", "", "the id of every message, if no actor gets two; with --id-field, the start of each")
+	flags.BoolVar(&j.anyOrder, "any-order", false, "give up each actor's order, which is far faster if one has many lines")
+	flags.IntVar(&j.dialect.Skip, "skip", 0, "CSV: how many lines are above the header")
+	flags.StringToStringVar(&j.dialect.Rename, "rename", nil, "CSV: `COLUMN=FIELD` for a column that is not named as its field")
+	flags.StringSliceVar(&j.dialect.Ignore, "ignore", nil, "CSV: the `columns` to leave out")
+	flags.StringToStringVar(&j.dialect.As, "as", nil, "CSV: `COLUMN=text` or COLUMN=json, for a field that takes any JSON")
+	flags.StringVar(&j.dialect.Decimal, "decimal", "", "CSV: the decimal `mark`, point or comma")
+	flags.StringVar(&j.dialect.Spaces, "spaces", "", "CSV: `trim` or keep the spaces around a text")
+	cmd.RunE = j.run
+	return cmd
+}
+
+func (j *importJob) run(cmd *cobra.Command, args []string) error {
+	ctx, name, bodies, d := cmd.Context(), "-", len(args) >= 2, j.dialect
+	if len(args)%2 == 1 {
+		name = args[len(args)-1]
+	}
+	var err error
+	switch given := cmd.Flags().Changed; {
+	case !slices.Contains([]string{"", "point", "comma"}, d.Decimal), !slices.Contains([]string{"", "trim", "keep"}, d.Spaces), d.Skip < 0,
+		slices.ContainsFunc(slices.Collect(maps.Values(d.As)), func(as string) bool { return as != "text" && as != "json" }):
+		return usagef("--decimal takes point or comma, --spaces trim or keep, --as COLUMN=text or COLUMN=json, and --skip a count")
+	case given("id") && j.layout.ID == "", given("id-field") && len(j.layout.IDFields) == 0, slices.Contains(j.layout.IDFields, ""):
+		return usagef("--id or --id-field is empty") // as from an unset variable, which would give every message another id
+	case bodies:
+		err = j.completeLayout(ctx, args[0], args[1])
+	case slices.ContainsFunc(layoutFlags, given):
+		return usagef("--key-field, --id-field and --id need a TYPE and a MESSAGE")
+	default:
+		err = j.read(ctx, "/healthz", nil, 0)
+	}
+	if err != nil {
+		return err
+	}
+
+	input := j.in
+	if name != "-" {
+		opened, err := os.Open(name)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		input = opened
+	}
+	switch file, err := bulk.Open(name, j.watched(ctx, input)); {
+	case err != nil:
+		return fmt.Errorf("%s: %w", name, err)
+	case file.IsCSV() && bodies:
+		return j.send(ctx, file.Rows(&j.layout, d))
+	case file.IsCSV():
+		return usagef("%s is not JSON Lines, and CSV needs a TYPE and a MESSAGE", name)
+	case slices.ContainsFunc(csvFlags, cmd.Flags().Changed):
+		return usagef("%s is JSON Lines, and the flags %q are for CSV", name, csvFlags)
+	case bodies:
+		return j.send(ctx, file.Bodies(&j.layout))
+	default:
+		return j.send(ctx, file.Sends())
+	}
+}
+
+// completeLayout adds what the cluster knows of the message.
+func (j *importJob) completeLayout(ctx context.Context, actorType, message string) error {
+	l := &j.layout
+	var declared api.Webhook
+	if message == api.EraseMessage {
+		return usagef("use keelhaul erase")
+	} else if err := j.get(ctx, api.WebhookPath(actorType, message), &declared); err != nil {
+		return err
+	}
+	l.Type, l.Message, l.Key = actorType, message, cmp.Or(l.Key, declared.KeyFrom)
+	if l.Key == "" {
+		return usagef("say which field has the actor's key, with --key-field")
+	} else if l.ID == "" && len(l.IDFields) == 0 {
+		if l.IDFields = []string{declared.IDFrom}; declared.IDFrom == "" {
+			return usagef("say what names a message, so that a second run repeats none: --id-field FIELD, or --id NAME if the file has one line for each actor")
+		}
+	}
+	var openAPI struct {
+		Components struct{ Schemas map[string]json.RawMessage }
+	}
+	if err := j.get(ctx, "/openapi.json", &openAPI); err != nil {
+		return err
+	} else if err := json.Unmarshal(openAPI.Components.Schemas[actorType+".Message."+message], &l.Schema); err != nil {
+		return fmt.Errorf("/openapi.json does not describe %s; is a deploy under way? (%w)", message, err)
+	}
+	return nil
+}
+
+// watched moves the bar as a file is read. Any other input may block, and so its reads end with ctx.
+func (j *importJob) watched(ctx context.Context, input io.Reader) io.Reader {
+	if file, ok := input.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return io.TeeReader(file, &byteCount{meter: j.meter, of: max(info.Size(), 1)})
+		}
+	}
+	r, w := io.Pipe()
+	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		_, err := io.Copy(w, input)
+		w.CloseWithError(err)
+	}()
+	return r
+}
+
+type byteCount struct {
+	meter    *bulk.Meter
+	read, of int64
+}
+
+func (b *byteCount) Write(p []byte) (int, error) {
+	b.read += int64(len(p))
+	b.meter.Reach(float64(b.read) / float64(b.of))
+	return len(p), nil
+}

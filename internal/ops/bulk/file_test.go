@@ -1,0 +1,125 @@
+package bulk
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+const feeSchema = `{"type": "object", "additionalProperties": false, "required": ["cents"], "properties": {
+	"cents": {"type": "integer"}, "kilos": {"type": "number"}, "note": {"type": "string"}, "paid": {"type": "boolean"},
+	"at": {"type": "string", "format": "date-time"}, "tags": {"type": ["null", "array"]}, "any": {"description": "Any JSON value."},
+	"to": {"type": "object", "additionalProperties": false, "properties": {"port": {"type": "string"}}}}}`
+
+// transcript has a line for each item of a file, and one for the error that ends it.
+func transcript(text string, l Layout, d Dialect) string {
+	_ = json.Unmarshal([]byte(feeSchema), &l.Schema)
+	f, err := Open("", strings.NewReader(text))
+	if err != nil {
+		return fmt.Sprintln("stop:", err)
+	}
+	items, out := f.Bodies(&l), ""
+	if f.IsCSV() {
+		items = f.Rows(&l, d)
+	}
+	for item, err := range items {
+		if err != nil {
+			out += fmt.Sprintln("stop:", err)
+		} else if item.Flaw != nil {
+			out += fmt.Sprintf("%v: %v\n", item, item.Flaw)
+		} else {
+			out += fmt.Sprintf("%s %s %s\n", item.Key, item.ID, item.Body)
+		}
+	}
+	return out
+}
+
+// wantLines takes the start of each line.
+func wantLines(t *testing.T, text, got, want string) {
+	t.Helper()
+	lines, starts := strings.Split(strings.TrimSuffix(got, "\n"), "\n"), strings.Split(want, "\n")
+	for i := range lines {
+		if len(lines) != len(starts) || !strings.HasPrefix(lines[i], starts[i]) {
+			t.Errorf("%.200q gave\n%swant\n%s", text, got, want)
+			return
+		}
+	}
+}
+
+var byID = Layout{Key: "box", IDFields: []string{"id"}}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	const plain, fee = "box,id,cents\n007,a,5\n", `007 a {"cents":5}`
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	must.Get(w.Write([]byte(plain + "008,b,12")))
+	w.Close()
+	for _, c := range [][2]string{
+		{plain, fee},
+		{"\ufeffsep=;\r\n\r\nCents; BOX ;id;\r\n5;007;a;\r\n;;;\r\n", fee},
+		{must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("box\tid\tcents\n007\ta\t5")), fee},
+		{plain + "\ufeff" + plain, fee + "\n" + fee},
+		{packed.String(), fee + "\n008 b"},
+		{packed.String()[:packed.Len()-8], fee + "\nstop: unexpected EOF"},
+		{"box,id,cents,note\nx,y,1,234,\nx,y,1,\"two\nlines\"\nx,y\"\n,y,1,\n1.23457E+11,y,1,\nx ,y,1,\nx,y,1,\xe5\n007,a,5,\n",
+			"line 2: it has 5 cells\nx y\nline 5: it has a stray quote\nline 6: it has no value\nline 7: box: \"1.23457E+11\" is a number\nline 8: box: \"x \" has space\nline 9: it is not UTF-8\n" + fee},
+		{plain + "x,\"y,1\nx,z,2\n", fee + "\nstop: line 3: a quote is not closed"},
+		{"Fees\n" + plain, "stop: line 1 should be a header"},
+		{"box,id,cnets\n", `stop: line 1: the column "cnets"`},
+		{"box,id,cents,Cents\n", "stop: line 1: two columns"},
+		{"box,id,to,to.port\n", `stop: line 1: the column "to.port" is for a field that another`},
+		{"box,id,any\n", `stop: line 1: the column "any" is for a field that takes any JSON`},
+		{strings.ReplaceAll(plain, "\n", "\r"), "stop: the file's lines end in CR"},
+		{"PK\x03\x04", "stop: it is a workbook"},
+		{"\ufeff" + `{"box":"007","cents":5,"id":"a"}` + "\r\n\n{\"box\":\n7\n" + `{"box":7,"id":1.5}` + "\n" + `{"id":8,"box":7}`,
+			fee + "\nline 3: it is not JSON\nline 4: it is not a JSON object\nline 5: id: that must be\n7 8 {}"},
+		{"{" + strings.Repeat(" ", maxRecord) + "}\n" + `{"box":"007","id":"a","cents":5}`, "line 1: it is longer\n" + fee},
+		{"[\n{\"box\":7,\"id\":8}\n]", "stop: the file is a JSON array"},
+	} {
+		wantLines(t, c[0], transcript(c[0], byID, Dialect{}), c[1])
+	}
+}
+
+func TestCellsAreReadByTheirFieldsWithoutAGuess(t *testing.T) {
+	for _, c := range []struct{ column, cell, decimal, want string }{
+		{"cents", " +0900.0 ", "", "900"},
+		{"cents", "18446744073709551615", "", "18446744073709551615"},
+		{"cents", "1.000", "", ""}, {"cents", "9.5", "", ""}, {"cents", "1E+3", "", ""}, {"cents", "", "", ""},
+		{"kilos", "-.50", "", "-0.50"}, {"kilos", "1234,5", "", "1234.5"}, {"kilos", "0", "", "0"}, {"kilos", "01e3", "", "1e3"},
+		{"kilos", "1.234", "", ""}, {"kilos", "1,234", "", ""}, {"kilos", "1,234.5", "", ""}, {"kilos", "NaN", "", ""}, {"kilos", "-e3", "", ""},
+		{"kilos", "1.234", "point", "1.234"}, {"kilos", "1,234", "comma", "1.234"}, {"kilos", "1.234", "comma", ""}, {"kilos", "1,234", "point", ""},
+		{"note", "007", "", `"007"`},
+		{"paid", "TRUE", "", "true"}, {"paid", "x", "", ""},
+		{"at", "2027-01-02 10:30:00.25+01", "", `"2027-01-02T10:30:00.25+01:00"`}, {"at", "2027-01-02 10:30:00", "", ""}, {"at", "01/02/2027", "", ""},
+		{"tags", "[1]", "", "[1]"}, {"tags", "a,b", "", ""},
+	} {
+		text, want := fmt.Sprintf("box;id;%s\nk;i;%s\n", c.column, c.cell), fmt.Sprintf("k i {%q:%s}", c.column, c.want)
+		if c.want == "" {
+			want = "line 2: " + c.column
+		}
+		wantLines(t, text, transcript(text, byID, Dialect{Decimal: c.decimal}), want)
+	}
+}
+
+func TestDialectSettlesWhatAFileLeavesOpen(t *testing.T) {
+	const text = "Fees\nbox,id,Port of call,any,remark\n k , i, \"Oslo, east\",12,x\n"
+	d := Dialect{Skip: 1, Spaces: "trim", Ignore: []string{"Remark"}, Rename: map[string]string{"port of call": "to.port"}, As: map[string]string{"any": "text"}}
+	wantLines(t, text, transcript(text, byID, d), `k i {"to":{"port":"Oslo, east"},"any":"12"}`)
+	d.Ignore = append(d.Ignore, "box")
+	wantLines(t, text, transcript(text, Layout{Key: "/to/port", IDFields: []string{"/id"}}, d), `Oslo, east i {`)
+}
+
+// A file that is imported again by a later release must get these very ids.
+func TestIDsComeFromWhatNamesAMessage(t *testing.T) {
+	text := "box,x,y\nk,a/b,c\nk,a,b/c\nk,a," + strings.Repeat("b", 200)
+	wantLines(t, text, transcript(text, Layout{Key: "box", ID: "may", IDFields: []string{"x", "y"}}, Dialect{}), "k may/a%2Fb/c {}\nk may/a/b%2Fc {}\nk lkZOIn9O7pWw1CZIgr-HphRzXUbrhiJJCnIGVv5oSRY {}")
+	text = "box,cents\nk,5\nl,5\nk,5"
+	wantLines(t, text, transcript(text, Layout{Key: "box", ID: "load"}, Dialect{}), "k load {\nl load {\nline 4: line 2 is for \"k\" too")
+}
