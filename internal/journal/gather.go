@@ -1,6 +1,10 @@
 package journal
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
 
 // Turns that share an entry share its cost. But to gather they must wait for the
 // entry before theirs, and so take two commits instead of one. That is worth it on
@@ -41,4 +45,48 @@ func (t *tempo) window() int {
 		return gatherAt
 	}
 	return quietGatherAt
+}
+
+// Rounds is a [Log] that has the shards of a busy node propose together, however quiet each of them is.
+type Rounds interface {
+	Gathers() bool
+	AtNextRound(propose func())
+}
+
+var _ Rounds = (*replication.Lead)(nil)
+
+const (
+	// An entry of thickEntry bytes spreads its cost thinly enough, and waits for no round.
+	thickEntry = 32 << 10
+	// roundsUnderWay is how many of a shard's entries may be unsettled before it sits a round out. So slow commits make thicker entries.
+	roundsUnderWay = 3
+)
+
+// gather takes note of turns that have joined the waiting entries, and proposes those that are due. It needs the lock.
+func (s *Session) gather(turns int) {
+	s.tempo.note(turns)
+	if r, ok := s.Log.(Rounds); ok && r.Gathers() && !s.awaitsRound {
+		s.awaitsRound = true
+		r.AtNextRound(s.round)
+	}
+	s.propose()
+}
+
+func (s *Session) mayPropose() bool {
+	thick := len(s.waiting) > 1 || s.waiting[0].bytes >= thickEntry
+	return s.inFlight < s.tempo.window() && (thick || !s.awaitsRound)
+}
+
+func (s *Session) round() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if underWay := len(s.opened) - len(s.waiting); len(s.waiting) == 1 && s.waiting[0].bytes < thickEntry {
+		if underWay >= roundsUnderWay {
+			s.Log.(Rounds).AtNextRound(s.round)
+			return
+		}
+		s.proposeFirst()
+	}
+	s.awaitsRound = false
+	s.propose()
 }

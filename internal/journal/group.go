@@ -122,8 +122,7 @@ func (g *Group) Append(done func(error)) {
 		s.backlog.Add(int64(weight))
 	}
 	all.bytes.Release()
-	s.tempo.note(len(all.turns))
-	s.propose()
+	s.gather(len(all.turns))
 }
 
 // part is those of a group's turns that are in one entry.

@@ -97,6 +97,7 @@ type Session struct {
 	inFlight    int
 	headless    uint64 // that of Meta, after the entries proposed
 	tempo       tempo
+	awaitsRound bool
 }
 
 // batch is an entry and those who wait for it.
@@ -241,8 +242,7 @@ func (s *Session) enqueue(add func(*batch) (size int)) {
 	size := add(b)
 	b.bytes += size
 	s.backlog.Add(int64(size))
-	s.tempo.note(1)
-	s.propose()
+	s.gather(1)
 }
 
 // commit lets change set numbers in the next entry, and returns the shard's Meta after it.
@@ -269,26 +269,30 @@ func (s *Session) await(ctx context.Context, done <-chan *pb.Meta) *pb.Meta {
 
 // propose runs under the lock, which is what keeps entries in order.
 func (s *Session) propose() {
-	for len(s.waiting) > 0 && s.inFlight < s.tempo.window() {
-		b := s.waiting[0]
-		s.waiting[0], s.waiting = nil, s.waiting[1:]
-		s.inFlight += b.weight()
-		age := s.age()
-		s.proposedAge.Store(int64(age))
-		e := &b.entry
-		eras := s.proposedEras().advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
-		s.eras.Store(&eras)
-		s.serial++
-		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
-		e.Serial, e.OldestEra, e.Era = s.serial, eras.oldest, eras.current
-		s.stampWaivers(e)
-		if e.Headless = s.headless; b.headless {
-			s.headless++
-		}
-		b.command.Encode(e)
-		s.Log.Propose(b.command.Bytes(), func(result any, err error) { s.settle(b, result, err) })
-		b.command.DropLarge()
+	for len(s.waiting) > 0 && s.mayPropose() {
+		s.proposeFirst()
 	}
+}
+
+func (s *Session) proposeFirst() {
+	b := s.waiting[0]
+	s.waiting[0], s.waiting = nil, s.waiting[1:]
+	s.inFlight += b.weight()
+	age := s.age()
+	s.proposedAge.Store(int64(age))
+	e := &b.entry
+	eras := s.proposedEras().advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
+	s.eras.Store(&eras)
+	s.serial++
+	e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
+	e.Serial, e.OldestEra, e.Era = s.serial, eras.oldest, eras.current
+	s.stampWaivers(e)
+	if e.Headless = s.headless; b.headless {
+		s.headless++
+	}
+	b.command.Encode(e)
+	s.Log.Propose(b.command.Bytes(), func(result any, err error) { s.settle(b, result, err) })
+	b.command.DropLarge()
 }
 
 // settle answers all who wait for an entry.

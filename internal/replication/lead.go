@@ -141,6 +141,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 			g.endLead()
 			return
 		}
+		g.store.metrics.entries.Inc()
 		g.proposing = true
 		g.advance()
 		g.proposing = false

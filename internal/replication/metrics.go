@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 type metrics struct {
-	leads, snapshots, snapshotBytes, checks, divergences, fetched prometheus.Counter
+	leads, entries, snapshots, snapshotBytes, checks, divergences, fetched prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -25,9 +27,11 @@ func newMetrics(s *Store) metrics {
 		}
 		return 0
 	})
+	gauge("round_seconds", "How long this node lets turns gather for their entries. It is zero unless the node is busy.", func() float64 { return time.Duration(s.rounds.period.Load()).Seconds() })
 	gauge("log_memory_bytes", "Bytes of the logs' last entries that are kept in memory.", func() float64 { return float64(s.memory.tails.Load()) })
 	return metrics{
 		leads:         counter("leads_total", "Times that this node began to lead a shard."),
+		entries:       counter("proposed_entries_total", "Log entries that this node proposed. Under load each holds several turns."),
 		snapshots:     counter("snapshots_installed_total", "Snapshots that this node installed."),
 		snapshotBytes: counter("snapshot_received_bytes_total", "Bytes of snapshots that this node received."),
 		fetched:       counter("fetched_bytes_total", "Bytes of log that this node fetched from leaders, being behind or because they did not fit its window."),

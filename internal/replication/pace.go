@@ -37,6 +37,7 @@ type pacer struct {
 	applied     uint64        // the highest so far
 	pause       time.Duration // from began until the next batch may start
 	timer       *time.Timer
+	holds       int // calls of together that are running
 }
 
 // add notes a proposal that has been queued, and returns its number.
@@ -68,9 +69,29 @@ func (p *pacer) done(serial uint64) {
 	p.review()
 }
 
+// underWay reports whether the latest proposal has yet to be applied.
+func (p *pacer) underWay() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.applied < p.newest
+}
+
+// together makes one batch of all that is proposed while f runs, and starts it at once: a round has done its waiting.
+func (p *pacer) together(f func()) {
+	p.mu.Lock()
+	p.holds++
+	p.mu.Unlock()
+	f()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.holds--
+	p.pause = 0
+	p.review()
+}
+
 // review starts a batch if one is due, and otherwise sets the timer for it. It needs the lock.
 func (p *pacer) review() {
-	if p.last == p.newest {
+	if p.last == p.newest || p.holds > 0 {
 		return
 	}
 	now := time.Now()

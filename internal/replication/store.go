@@ -77,6 +77,7 @@ type Store struct {
 	writer    *writer
 	cork      *transport.Cork // on proposals' appends
 	pacer     pacer
+	rounds    rounds
 	lazy      lazyAppliers
 	handBacks handBacks
 	bars      bars
@@ -152,6 +153,7 @@ func New(c Config) *Store {
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
 	s.writer, s.cork = startWriter(s), c.Transport.NewCork()
+	s.rounds.pacer, s.rounds.now = &s.pacer, c.Env.Now
 	s.pacer.start = func() {
 		s.writer.start()
 		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
@@ -266,6 +268,7 @@ func (s *Store) tickLoop() {
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
+		s.rounds.review()
 		now := tick(s.ticks.Add(1))
 		s.handBacks.noteCatchUp(len(s.catchingUp)+len(s.receiving) > 0, now)
 		logged := 0
