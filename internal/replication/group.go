@@ -58,6 +58,7 @@ type group struct {
 
 	lead      *Lead // while this node may propose
 	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
+	hearing   bool  // or it follows from a post, on the connection's reader
 	gait      gait
 	fetcher
 	election
@@ -341,9 +342,12 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	if !w.mustSync() && len(w.then) == 0 {
 		return // a new commit index only repeats the note, which is not worth waking the writer for
 	}
-	if g.writing++; g.proposing {
+	switch g.writing++; {
+	case g.proposing:
 		g.store.writer.hold(w)
-	} else {
+	case g.hearing:
+		g.store.writer.addHeard(w)
+	default:
 		g.store.writer.add(w)
 	}
 }
@@ -379,17 +383,21 @@ func (g *group) stored(w write) {
 	}
 }
 
-func (g *group) release(messages ...*raftpb.Message) {
+func (g *group) release(messages ...*raftpb.Message) { g.releaseBy(g.store.Transport, messages) }
+
+func (g *group) releaseBy(by poster, messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == g.id {
 			_ = g.raft.Step(m) // fails only if this replica has left the group
 		} else {
-			g.send(m)
+			g.sendBy(by, m)
 		}
 	}
 }
 
-func (g *group) send(m *raftpb.Message) {
+func (g *group) send(m *raftpb.Message) { g.sendBy(g.store.Transport, m) }
+
+func (g *group) sendBy(by poster, m *raftpb.Message) {
 	p := g.peers[m.GetTo()]
 	if p == nil || g.keepsBack(m) || g.lead != nil && g.lead.barriers.spares(m) {
 		return
@@ -418,7 +426,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.Limping = g.limps(g.store.now())
 		g.noteOrder(m.GetTo())
 	}
-	g.store.post(p.node, w)
+	g.store.postBy(by, p.node, w)
 }
 
 func (g *group) receive(from ident.Node, w *pb.Message) {

@@ -160,6 +160,7 @@ func New(c Config) *Store {
 	}
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
+	c.Transport.AfterPosts(s.writer.startHeard)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleBulkCall(transport.KindFetch, streamTimeout, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)

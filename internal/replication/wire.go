@@ -130,7 +130,11 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	g := s.group(ident.Shard(w.Shard))
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
-		g.do(func() { g.receive(from, w) })
+		g.do(func() {
+			g.hearing = true
+			g.receive(from, w)
+			g.hearing = false
+		})
 	case w.Recall != 0 && w.Recollection == nil:
 		s.answerForNobody(from, w)
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // write is one group's change to its log. Any part may be absent.
@@ -33,16 +35,16 @@ type write struct {
 
 func (wr write) mustSync() bool { return wr.hard != nil || len(wr.entries) > 0 }
 
-// maxUnsynced is how many rounds may wait for the disk before the writer does too.
+// maxUnsynced is how many batches may wait for the disk before the writer does too.
 const maxUnsynced = 64
 
-// roundBytes bounds a round's entries, of which there are three more copies on their way into the store.
-const roundBytes = 8 << 20
+// writeBatchBytes bounds a batch's entries, of which there are three more copies on their way into the store.
+const writeBatchBytes = 8 << 20
 
 // writer makes the log writes of all groups durable. Its queue is bounded by what
 // followers let in (see fetch.go), and what leaders' journals propose.
 //
-// It has two stages. The first puts what is queued into the store, a round at a time,
+// It has two stages. The first puts what is queued into the store, a batch at a time,
 // and does not wait for the sync. The second waits, and releases the votes and
 // acknowledgements, this replica's own too. So only synced copies count toward a majority.
 //
@@ -55,14 +57,16 @@ type writer struct {
 	quit chan struct{}
 	done chan struct{}
 
-	rounds chan round // from the first stage to the second
+	unsynced chan writeBatch // from the first stage to the second
+	cork     *transport.Cork // on what one sync releases
 
 	mu    sync.Mutex
 	queue []write
+	heard atomic.Bool // some of them came from a peer
 }
 
-// round is the writes that share a batch.
-type round struct {
+// writeBatch is the writes that go into the store together.
+type writeBatch struct {
 	writes []write
 	sync   *disk.Pending // nil if none of them needs one
 }
@@ -70,7 +74,7 @@ type round struct {
 func startWriter(s *Store) *writer {
 	w := &writer{
 		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
-		rounds: make(chan round, maxUnsynced),
+		unsynced: make(chan writeBatch, maxUnsynced), cork: s.Transport.NewCork(),
 	}
 	go w.writeLoop()
 	go w.acknowledgeLoop()
@@ -87,6 +91,18 @@ func (w *writer) hold(wr write) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.queue = append(w.queue, wr)
+}
+
+// addHeard queues a write for a peer's message. The writer is woken once the rest of that packet is read.
+func (w *writer) addHeard(wr write) {
+	w.hold(wr)
+	w.heard.Store(true)
+}
+
+func (w *writer) startHeard() {
+	if w.heard.Load() && w.heard.Swap(false) {
+		w.start()
+	}
 }
 
 // start has the writes that are held go ahead.
@@ -114,7 +130,7 @@ func (w *writer) close() {
 }
 
 func (w *writer) writeLoop() {
-	defer close(w.rounds)
+	defer close(w.unsynced)
 	for {
 		select {
 		case <-w.wake:
@@ -131,14 +147,14 @@ func (w *writer) writeLoop() {
 				wr.g.stored(wr)
 			}
 		}
-		w.rounds <- r
+		w.unsynced <- r
 	}
 }
 
-// begin puts the next round into the store.
-func (w *writer) begin() (r round, err error) {
+// begin puts the next batch into the store.
+func (w *writer) begin() (r writeBatch, err error) {
 	w.mu.Lock()
-	r.writes, w.queue = cutRound(w.queue)
+	r.writes, w.queue = cutWriteBatch(w.queue)
 	if len(w.queue) > 0 {
 		wake.Up(w.wake)
 	}
@@ -159,12 +175,12 @@ func (w *writer) begin() (r round, err error) {
 	return r, batch.Commit()
 }
 
-// cutRound takes one write, and as many more as keep their entries within [roundBytes].
-func cutRound(queue []write) (first, rest []write) {
+// cutWriteBatch takes one write, and as many more as keep their entries within [writeBatchBytes].
+func cutWriteBatch(queue []write) (first, rest []write) {
 	bytes := 0
 	for i := range queue {
 		for _, e := range queue[i].entries {
-			if bytes += len(e.Data); bytes > roundBytes && i > 0 {
+			if bytes += len(e.Data); bytes > writeBatchBytes && i > 0 {
 				return slices.Clone(queue[:i]), slices.Clone(queue[i:]) // or each would keep the other's entries in memory
 			}
 		}
@@ -175,31 +191,40 @@ func cutRound(queue []write) (first, rest []write) {
 func (w *writer) acknowledgeLoop() {
 	defer close(w.done)
 	var failure error
-	for r := range w.rounds {
-		// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
+	for r := range w.unsynced {
 		if r.sync != nil {
+			if !r.sync.Synced() {
+				w.cork.Flush()
+			}
+			// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
 			failure = cmp.Or(failure, r.sync.Wait())
 		}
-		for _, wr := range r.writes {
-			if wr.flushed != nil {
+		for i := range r.writes {
+			if wr := &r.writes[i]; wr.flushed != nil {
 				close(wr.flushed)
 			} else if failure == nil {
-				wr.g.do(func() {
-					wr.g.writing--
-					wr.g.written++
-					wr.g.syncedTerm = max(wr.g.syncedTerm, wr.hard.GetTerm())
-					wr.g.release(wr.then...)
-					if wr.synced != nil {
-						wr.synced()
-					}
-					wake.Up(wr.g.progressed)
-				})
+				wr.g.do(wr.acknowledge)
 			}
+		}
+		if len(w.unsynced) == 0 {
+			w.cork.Flush()
 		}
 	}
 }
 
-func (r round) unstage(b *disk.Batch) {
+func (wr *write) acknowledge() {
+	g := wr.g
+	g.writing--
+	g.written++
+	g.syncedTerm = max(g.syncedTerm, wr.hard.GetTerm())
+	g.releaseBy(g.store.writer.cork, wr.then)
+	if wr.synced != nil {
+		wr.synced()
+	}
+	wake.Up(g.progressed)
+}
+
+func (r writeBatch) unstage(b *disk.Batch) {
 	b.Close()
 	for _, wr := range r.writes {
 		for i := range wr.encoded {

@@ -91,6 +91,7 @@ var spareBuffers = sync.Pool{New: func() any { return new([borrowedBuffer]byte) 
 type frameReader struct {
 	from     io.Reader
 	memory   *admission.Budget // for large calls and answers, which no stream has
+	drained  func()            // unless nil, runs before each read
 	unread   []byte            // its spare capacity takes the next read
 	busy     bool              // the last read would not have fitted own
 	own      [ownBuffer]byte
@@ -168,6 +169,9 @@ func (r *frameReader) skip(size int, standIn frameType) (frame, error) {
 // fill reads until size bytes are unread.
 func (r *frameReader) fill(size int) error {
 	for len(r.unread) < size {
+		if r.drained != nil {
+			r.drained()
+		}
 		r.makeRoom(size)
 		have := len(r.unread)
 		n, err := r.from.Read(r.unread[have:cap(r.unread)])

@@ -62,7 +62,8 @@ func (in *inbound) run() error {
 }
 
 func (in *inbound) read() error {
-	frames := frameReader{from: observedReader{in.conn, in.progress}, memory: in.t.cfg.Memory}
+	frames := frameReader{from: observedReader{in.conn, in.progress}, memory: in.t.cfg.Memory, drained: in.t.postsHandled}
+	defer in.t.postsHandled()
 	for {
 		f, err := frames.next()
 		if err != nil {

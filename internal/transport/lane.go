@@ -291,7 +291,8 @@ func (l *lane) unused() bool {
 }
 
 func (l *lane) read(c *conn) error {
-	frames := frameReader{from: observedReader{c, func(int) { l.heard() }}, memory: l.t.cfg.Memory}
+	frames := frameReader{from: observedReader{c, func(int) { l.heard() }}, memory: l.t.cfg.Memory, drained: l.t.postsHandled}
+	defer l.t.postsHandled()
 	for {
 		f, err := frames.next()
 		if err != nil {

@@ -138,6 +138,7 @@ type Transport struct {
 	onCall     [256]func(ident.Node, []byte, func([]byte))
 	onStream   [256]func(ident.Node, net.Conn)
 	onPoster   func(ident.Node)
+	afterPosts func()
 	started    chan struct{}
 	places     Places
 
@@ -176,6 +177,15 @@ func New(cfg Config) (*Transport, error) {
 // HandlePost registers the handler for posts of one kind. It runs on the
 // connection's reader, in order, and owns the payload.
 func (t *Transport) HandlePost(k Kind, h func(from ident.Node, payload []byte)) { t.onPost[k] = h }
+
+// AfterPosts registers what a connection's reader runs once it has handled the posts that came together. It must not block.
+func (t *Transport) AfterPosts(h func()) { t.afterPosts = h }
+
+func (t *Transport) postsHandled() {
+	if t.afterPosts != nil {
+		t.afterPosts()
+	}
+}
 
 // HandlePoster registers what runs when a peer opens a connection for posts, before the first of them.
 func (t *Transport) HandlePoster(h func(from ident.Node)) { t.onPoster = h }
