@@ -16,28 +16,29 @@ import (
 // from the next append, just when that append's fsync is what somebody does wait for. So it lets
 // committed turns gather, and applies them together, with one wake-up and warm processor caches.
 
-// maxLazyBytes is how much a node lets gather over all its replicas, for a tick at most. That is
-// under a millisecond's work, which is all that it adds to a failover or to the node's own turns.
-const maxLazyBytes = 16 << 10
+// Each time that lazyBytes have gathered over all of a node's replicas, the one that has waited longest is woken.
+// So an applier finds that much work, however many replicas there are, and they do not all take the processors
+// at once. None waits beyond the next tick. For a failover that is a fraction of a millisecond's work in each shard.
+const lazyBytes = 32 << 10
 
 // lazyAppliers is the appliers that have work and have not been woken for it.
 type lazyAppliers struct {
 	mu     sync.Mutex
-	asleep []chan struct{}
+	asleep []chan struct{} // longest first
 	bytes  int
 }
 
 func (l *lazyAppliers) add(applier chan struct{}, bytes int) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if !slices.Contains(l.asleep, applier) {
 		l.asleep = append(l.asleep, applier)
 	}
-	l.bytes += bytes
-	full := l.bytes >= maxLazyBytes
-	l.mu.Unlock()
-	if full {
-		l.wake()
+	for l.bytes += bytes; l.bytes >= lazyBytes && len(l.asleep) > 0; l.bytes -= lazyBytes {
+		wake.Up(l.asleep[0])
+		l.asleep = slices.Delete(l.asleep, 0, 1)
 	}
+	l.bytes %= lazyBytes
 }
 
 func (l *lazyAppliers) wake() {

@@ -31,12 +31,18 @@ type trail struct {
 
 	recent []footprint // beyond the floor, while there is no head
 	head   *pb.Trail
-	seen   map[uint32]bool // the slices that have a row, as far as this run knows
+	seen   *[everySlice + 1]bool // the slices that have a row, as far as this run knows
 }
 
 type footprint struct {
-	*pb.Footprint
-	at time.Time
+	before *pb.Mark
+	term   uint64
+	slices []uint32
+	at     time.Time
+}
+
+func (f footprint) mark() *pb.Mark {
+	return &pb.Mark{Index: f.before.Index, Term: f.before.Term, Meta: f.before.Meta}
 }
 
 func footprintSpan(shard ident.Shard) Span {
@@ -59,7 +65,7 @@ func (t *trail) note(tx *Tx, before *pb.Mark, term uint64) error {
 	if !t.loaded {
 		head := new(pb.Trail)
 		if err := get(tx.Read, rowKey(shard, rowTrail), head); err == nil {
-			t.head, t.seen = head, map[uint32]bool{}
+			t.head, t.seen = head, new([everySlice + 1]bool)
 		} else if !errors.Is(err, disk.ErrNotFound) {
 			return err
 		}
@@ -73,27 +79,29 @@ func (t *trail) note(tx *Tx, before *pb.Mark, term uint64) error {
 	}
 
 	now := time.Now()
-	t.recent = append(slices.DeleteFunc(t.recent, func(f footprint) bool { return f.Before.Index < floor }), footprint{
-		&pb.Footprint{Before: &pb.Mark{Index: before.Index, Term: before.Term, Meta: before.Meta}, Term: term, Slices: slicesOf(tx.Write)}, now,
-	})
+	if len(t.recent) > 0 && t.recent[0].before.Index < floor {
+		t.recent = slices.DeleteFunc(t.recent, func(f footprint) bool { return f.before.Index < floor })
+	}
+	t.recent = append(t.recent, footprint{before, term, slicesOf(tx.Write), now})
 	if t.head == nil {
 		if len(t.recent) < lagEntries && now.Sub(t.recent[0].at) < lagTime {
 			return nil
 		}
-		t.head, t.seen = &pb.Trail{Epoch: tx.Descriptor.Epoch, Since: t.recent[0].Before, Whole: before.Index + 1}, map[uint32]bool{}
+		t.head, t.seen = &pb.Trail{Epoch: tx.Descriptor.Epoch, Since: t.recent[0].mark(), Whole: before.Index + 1}, new([everySlice + 1]bool)
 	}
 	for _, f := range t.recent {
-		if f.Before.Index >= t.head.Whole {
-			f.Slices = slices.DeleteFunc(f.Slices, func(s uint32) (seen bool) {
+		if f.before.Index >= t.head.Whole {
+			f.slices = slices.DeleteFunc(f.slices, func(s uint32) (seen bool) {
 				seen, t.seen[s] = t.seen[s], true
 				return seen
 			})
 		}
-		if len(f.Slices) > 0 {
-			put(tx.Write, footprintKey(shard, f.Before.Index), f.Footprint)
+		if len(f.slices) > 0 {
+			put(tx.Write, footprintKey(shard, f.before.Index), &pb.Footprint{Before: f.mark(), Term: f.term, Slices: f.slices})
 		}
 	}
-	t.recent, t.head.Through = nil, before.Index+1
+	clear(t.recent)
+	t.recent, t.head.Through = t.recent[:0], before.Index+1
 	put(tx.Write, rowKey(shard, rowTrail), t.head)
 	return nil
 }
@@ -114,7 +122,7 @@ func slicesOf(b *disk.Batch) (written []uint32) {
 		}
 		slice := everySlice
 		if len(key) >= 3 && (end == nil || len(end) >= 3 && [3]byte(end) == [3]byte(key)) {
-			slice = uint32(binary.BigEndian.Uint16(key[1:]))
+			slice = min(uint32(binary.BigEndian.Uint16(key[1:])), everySlice)
 		}
 		if len(written) == 0 || written[len(written)-1] != slice {
 			written = append(written, slice)
