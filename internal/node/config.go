@@ -74,6 +74,8 @@ type Config struct {
 	// compare its replicas: see replication.Config.
 	LogBytes   int
 	CheckEvery time.Duration
+	// And BusyRate, which has a light load proposed in rounds.
+	BusyRate int
 	// And Observer, by which it checks Raft's invariants.
 	Observer replication.Observer
 	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].

@@ -6,7 +6,10 @@ import (
 )
 
 // Receive lets a test play a peer.
-func (s *Store) Receive(from ident.Node, payload []byte) { s.receive(from, payload) }
+func (s *Store) Receive(from ident.Node, payload []byte) {
+	s.receive(from, payload)
+	s.writer.startHeard()
+}
 
 // Fetch lets a test play a peer that asks for entries.
 func (s *Store) Fetch(from ident.Node, payload []byte) []byte {

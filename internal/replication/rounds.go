@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,15 +17,16 @@ import (
 
 const (
 	shortestRound, longestRound = 2 * time.Millisecond, 4 * time.Millisecond
-	// busyRate is how many overlapping writes a second, for each processor, make a node work in the shortest rounds.
+	// busyRatePerCore is how many overlapping writes a second make a node work in the shortest rounds.
 	// Without rounds they would take about a third of its time. The period doubles with the rate.
-	busyRate = 700
+	busyRatePerCore = 700
 )
 
 // rounds decides whether a node is busy, and if so when its proposers are called.
 type rounds struct {
-	pacer *pacer
-	now   func() time.Time
+	pacer    *pacer
+	now      func() time.Time
+	busyRate float64
 
 	// Only writes that find another under way are counted, so a lone caller never waits for a round.
 	overlaps atomic.Int64
@@ -81,21 +80,16 @@ func (r *rounds) run() {
 	})
 }
 
-var forced, _ = time.ParseDuration(os.Getenv("ROUND"))
-
 // review sets the period by the load since it was last called.
 func (r *rounds) review() {
 	now := time.Now()
-	rate := float64(r.overlaps.Swap(0)) / max(now.Sub(r.since), tickEvery).Seconds() / float64(runtime.GOMAXPROCS(0))
+	rate := float64(r.overlaps.Swap(0)) / max(now.Sub(r.since), tickEvery).Seconds()
 	r.since = now
-	r.period.Store(int64(roundFor(rate)))
-	if forced != 0 {
-		r.period.Store(int64(max(forced, 0)))
-	}
+	r.period.Store(int64(roundFor(rate / r.busyRate)))
 }
 
-func roundFor(rate float64) (period time.Duration) {
-	for ; rate >= busyRate && period < longestRound; rate /= 2 {
+func roundFor(timesBusy float64) (period time.Duration) {
+	for ; timesBusy >= 1 && period < longestRound; timesBusy /= 2 {
 		period = max(2*period, shortestRound)
 	}
 	return period

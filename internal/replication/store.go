@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,8 @@ type Config struct {
 	CheckEvery time.Duration
 	// TrialEvery is how often the node tries whether it can call a peer. The default is 2 s, and see reach.go.
 	TrialEvery time.Duration
+	// BusyRate is how many writes a second make the node propose in rounds. The default follows its processors: see rounds.go.
+	BusyRate int
 }
 
 // Store is all of a node's replicas.
@@ -132,6 +135,7 @@ func New(c Config) *Store {
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
+	c.BusyRate = cmp.Or(c.BusyRate, busyRatePerCore*runtime.GOMAXPROCS(0))
 	c.TrialEvery = cmp.Or(c.TrialEvery, 2*time.Second)
 	s := &Store{
 		Config:     c,
@@ -153,7 +157,7 @@ func New(c Config) *Store {
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
 	s.writer, s.cork = startWriter(s), c.Transport.NewCork()
-	s.rounds.pacer, s.rounds.now = &s.pacer, c.Env.Now
+	s.rounds = rounds{pacer: &s.pacer, now: c.Env.Now, busyRate: float64(c.BusyRate)}
 	s.pacer.start = func() {
 		s.writer.start()
 		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go

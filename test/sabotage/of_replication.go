@@ -43,7 +43,7 @@ var _ = guard([]safeguard{
 	{
 		name: "sync before a vote is sent",
 		file: "internal/replication",
-		find: "if g.writing++; g.proposing {", put: "if BROKEN && voted {\ng.release(w.then...)\nw.then = nil\n}\nif g.writing++; g.proposing {",
+		find: "switch g.writing++; {", put: "if BROKEN && voted {\ng.release(w.then...)\nw.then = nil\n}\nswitch g.writing++; {",
 		test: "TestNoMessageOfAnElectionOutrunsItsSync", seed: 4000001,
 	},
 	{

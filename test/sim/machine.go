@@ -109,6 +109,7 @@ func (m *machine) start() {
 		SegmentBytes: int64(min(4*s.LogBytes, 64<<10)), // zero in the runs whose Raft logs are of the usual size
 		NoLease:      s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 		Observer: m.newObserver(p),
+		BusyRate: int(s.Seed%4) / 3, // so one run in four has rounds whenever writes overlap
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")
