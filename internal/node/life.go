@@ -123,7 +123,7 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
-		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer,
+		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
 		Listed:    l.listed,
 		Roster:    l.roster,

@@ -57,6 +57,9 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	return &Pending{d, at, d.numbered}, nil
 }
 
+// Synced reports whether [Pending.Wait] has no fsync to wait for.
+func (p *Pending) Synced() bool { return p.at.Before(p.disk.DB.log.Durable()) }
+
 // Wait returns once the write is on the disk, along with everything before it.
 func (p *Pending) Wait() error {
 	d := p.disk
