@@ -12,6 +12,9 @@ func (g *Gateway) Routes(actorType, message, collection, index string) []string 
 		rs.erase.method + " " + actors + "/{key}",
 		rs.send.method + " " + actors + "/{key}/" + message,
 		rs.items.method + " " + actors + "/{key}/collections/" + collection,
+		rs.states.method + " /v1/states/" + actorType,
+		rs.webhooks.send.method + " /v1/webhooks/" + actorType + "/" + message,
+		rs.webhooks.describe.method + " /v1/webhooks/" + actorType + "/" + message,
 		rs.indexes.list.method + " /v1/indexes/" + actorType,
 		rs.indexes.query.method + " /v1/indexes/" + actorType + "/" + index,
 	}

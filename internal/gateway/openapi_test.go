@@ -20,7 +20,7 @@ func TestOpenAPIHasEveryRouteAndNoOther(t *testing.T) {
 	full := actor.Index("full", 1, func(shelf) (bool, bool) { return false, true })
 	cfg := config(t, new(fake))
 	var err error
-	if cfg.Types, err = actor.Registry(actor.Define("shelf", actor.On[stock]("stock"), actor.Holds(books), full)); err != nil {
+	if cfg.Types, err = actor.Registry(actor.Define("shelf", actor.On[stock]("stock", actor.KeyFrom("/shelf")), actor.Holds(books), full)); err != nil {
 		t.Fatal(err)
 	}
 	g := gateway.New(cfg)

@@ -10,6 +10,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway"
 )
 
+func TestStatesAreForReadersOfTheirType(t *testing.T) {
+	g, _ := guarded(t)
+	for _, token := range []string{"send", "read/account"} {
+		r, w := httptest.NewRequest("GET", "/v1/states/shipment", nil), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+token)
+		if g.ServeHTTP(w, r); w.Code != http.StatusForbidden {
+			t.Errorf("%s got %d: %s", token, w.Code, w.Body)
+		}
+	}
+}
+
 func TestOnlyAWebhooksTokenMayBeItsPassword(t *testing.T) {
 	c := config(t, new(fake))
 	c.Keys, c.Types = grants{}, app.Registry{"order": {Name: "order", Handlers: map[string]*app.Handler{"event": {Open: true, IDFrom: "/id", KeyFrom: "/key"}}}}

@@ -99,7 +99,7 @@ func (f *File) objects(read func(item *Item, line []byte) error) Items {
 			case len(line) == 0:
 				continue
 			case first && (line[0] == '[' || string(line) == "{"): // some of its inner lines might pass for records
-				yield(item, errors.New("the file is a JSON array or is indented, and JSON Lines has one object on each line: convert it with jq -c '.[]', or jq -c ."))
+				yield(item, errors.New("the file is a JSON array or is indented, and JSON Lines has one object on each line: convert it with jq -c '.[]', or jq -c '.'"))
 				return
 			default:
 				if item.Flaw = checkObject(line); item.Flaw == nil {
