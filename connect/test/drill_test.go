@@ -70,8 +70,7 @@ func totals(cents map[string][]int64) (rows [][]any) {
 
 func TestEveryFeeReachesItsRowThroughFaults(t *testing.T) {
 	t.Parallel()
-	kafka := startBroker(t.TempDir())
-	t.Cleanup(func() { kafka.client.Close(); _ = kafka.end(syscall.SIGKILL) })
+	kafka := ownBroker(t)
 	w := worldOf(t, kafka, cluster.Config{Nodes: 3, Shards: 6})
 	w.configure(servers + strings.Replace(paymentsIn, "payment", "customs_fee", 1) + "sinks:\n" + toPostgres + "  parts: 2\n" + toTopic)
 	connectors := []*connector{w.run(), w.run()}

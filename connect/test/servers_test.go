@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -81,6 +82,13 @@ func startBroker(dir string) *broker {
 	b.client = must.Get(kgo.NewClient(kgo.SeedBrokers(b.address), kgo.MetadataMinAge(100*time.Millisecond), kgo.ProducerBatchMaxBytes(4<<20), kgo.UnknownTopicRetries(-1)))
 	b.admin = kadm.NewClient(b.client)
 	b.start()
+	return b
+}
+
+// ownBroker is for a test that kills it.
+func ownBroker(t *testing.T) *broker {
+	b := startBroker(t.TempDir())
+	t.Cleanup(func() { b.client.Close(); _ = b.end(syscall.SIGKILL) })
 	return b
 }
 

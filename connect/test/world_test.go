@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -194,7 +195,9 @@ func (w *world) follow(which string) func() []*kgo.Record {
 		ctx, cancel := context.WithTimeout(w.Context(), 200*time.Millisecond)
 		defer cancel()
 		for ctx.Err() == nil {
-			all = append(all, reader.PollFetches(ctx).Records()...)
+			all = append(all, slices.DeleteFunc(reader.PollFetches(ctx).Records(), func(r *kgo.Record) bool {
+				return string(r.Key) == "/" && r.Value == nil // a tombstone of no actor, which has ended a hanging transaction
+			})...)
 		}
 		return all
 	}

@@ -33,7 +33,7 @@ type writer interface {
 	// prepare fails with an [outOfStep] if what the destination holds does not go with the cursors.
 	prepare(ctx context.Context) error
 	write(ctx context.Context, page client.FeedPage) error
-	// empty takes away all that the sink has written, and then the cursors of all parts.
+	// empty takes away all that the sink has written, and the cursors of all parts.
 	empty(ctx context.Context) error
 	close()
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +39,7 @@ type topic struct {
 	admin    *kadm.Client
 	member   *kgo.Client
 	producer *kgo.Client
+	hanging  []kadm.DescribedProducer
 	cursors  map[string]string
 }
 
@@ -83,10 +86,8 @@ func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
 		return nil, fmt.Errorf("making the topic %s: %w", t.cursorsTopic, err)
 	} else if err := t.awaitTurn(ctx); err != nil {
 		return nil, err
-	} else if t.producer, err = t.client(kgo.TransactionalID(t.owner), kgo.MaxBufferedRecords(4*api.MaxFeedLimit)); err != nil {
+	} else if err := t.succeed(ctx); err != nil {
 		return nil, err
-	} else if _, _, err := t.producer.ProducerID(ctx); err != nil { // which ends the last owner's transaction, one way or the other
-		return nil, fmt.Errorf("taking the transactional id %s: %w", t.owner, err)
 	}
 	t.cursors = map[string]string{}
 	return t.cursors, t.readCursors(ctx)
@@ -178,7 +179,9 @@ func (t *topic) liveKeys(ctx context.Context) (map[string]struct{}, error) {
 }
 
 func (t *topic) prepare(ctx context.Context) error {
-	if len(t.cursors) > 0 {
+	if len(t.hanging) > 0 {
+		return outOfStep{fmt.Errorf("a broker has lost the end of a transaction in %s", t.name)}
+	} else if len(t.cursors) > 0 {
 		return nil
 	}
 	live, err := t.liveKeys(ctx)
@@ -214,6 +217,10 @@ func (t *topic) write(ctx context.Context, page client.FeedPage) (err error) {
 }
 
 func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
+	return t.transact(ctx, records, kgo.TryCommit)
+}
+
+func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.TransactionEndTry) error {
 	// Only the client's end stops the wait for a record that has left.
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(3*time.Second, t.stop) })()
 	if err := t.producer.BeginTransaction(); err != nil {
@@ -236,32 +243,33 @@ func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
 	} else if failure != nil {
 		return failure
 	}
-	return t.producer.EndTransaction(t.ctx, kgo.TryCommit)
+	return t.producer.EndTransaction(t.ctx, end)
 }
 
 // empty writes a tombstone for each actor in the topic, since a new copy says nothing of those that are gone.
 func (t *topic) empty(ctx context.Context) error {
+	// The cursors go first, so that no part goes on after a refill that was cut short.
+	if err := t.tombstones(ctx, t.cursorsTopic, maps.Keys(t.cursors)); err != nil {
+		return err
+	} else if err := t.endHanging(ctx, kgo.TryAbort); err != nil {
+		return err
+	}
 	live, err := t.liveKeys(ctx)
 	if err != nil {
 		return err
 	}
-	var tombstones []*kgo.Record
-	for key := range live {
-		tombstones = append(tombstones, &kgo.Record{Topic: t.name, Key: []byte(key)})
-		if len(tombstones) == api.MaxFeedLimit {
-			if err := t.commit(ctx, t.droppingCursors(tombstones)); err != nil {
-				return err
-			}
-			tombstones = nil
-		}
-	}
-	return t.commit(ctx, t.droppingCursors(tombstones))
+	return t.tombstones(ctx, t.name, maps.Keys(live))
 }
 
-// droppingCursors is for each transaction of a refill, so that no part goes on after one that was cut short.
-func (t *topic) droppingCursors(records []*kgo.Record) []*kgo.Record {
-	for part := range t.cursors {
-		records = append(records, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
+func (t *topic) tombstones(ctx context.Context, name string, keys iter.Seq[string]) error {
+	for some := range slices.Chunk(slices.Collect(keys), api.MaxFeedLimit) {
+		records := make([]*kgo.Record, len(some))
+		for i, key := range some {
+			records[i] = &kgo.Record{Topic: name, Key: []byte(key)}
+		}
+		if err := t.commit(ctx, records); err != nil {
+			return err
+		}
 	}
-	return records
+	return nil
 }
