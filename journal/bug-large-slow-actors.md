@@ -60,3 +60,11 @@ None broke it.
 - A slow handler's run on trial might have been dropped every time, for a forecast above its room. It is not: the encoder compares with the forecast that the run began with.
 - The tests were repeated on a busy machine, with 1 to 8 processors, and none failed. `TestBugLargeSlowActors` ran 55 times; in the 20 that were measured the timer was under 1 ms late, of 15 s allowed.
   `TestSmallActorsPassLargeSlowOnesOfTheSameHandler` ran over 270 times; in the 233 that were measured it was at most 4 ms late, of 2 s. It also passed 22 runs under the race detector, where the other is left out for its bulk.
+
+## A third attempt: a burst is one claimant
+
+The argument above treats the seventeen as alike, but sixteen came due together, and one came 2 s later. Actors of a type that find no room within 250 ms of each other now share their record: after one slow run, the rest wait as plodders do.
+The open test passes unchanged, as `TestLargeActorPassesAnEarlierBurstOfSlowOnes`.
+
+That narrows the bug, and does not end it. A quick actor within the burst, or behind slow ones that came one by one, waits as before, and `TestBugLargeActorWaitsForItsLike` now plays the first of those.
+For enough slow actors no order can help. We do not call it a limit, since in that test a smaller claim for each run could.

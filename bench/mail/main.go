@@ -70,7 +70,7 @@ func main() {
 		return
 	}
 	n := flag.Int("n", 100_000, "a multiple of 10,000")
-	profiles := flag.String("profiles", "", "a folder for the nodes' profiles of each case's first two seconds")
+	profiles := flag.String("profiles", "", "a folder for the nodes' profiles of each case's first four seconds")
 	flag.Parse()
 	names := flag.Args()
 	if len(names) == 0 {
@@ -113,7 +113,7 @@ func (l load) time(turns int, begin func()) {
 	defer profiling.Wait()
 	for i := 0; i < nodes && l.profiles != ""; i++ {
 		profiling.Go(func() {
-			must(0, os.WriteFile(filepath.Join(l.profiles, fmt.Sprint(l.name, i)), []byte(get(7800+i, "/debug/pprof/profile?seconds=2")), 0o644))
+			must(0, os.WriteFile(filepath.Join(l.profiles, fmt.Sprint(l.name, i)), []byte(get(7800+i, "/debug/pprof/profile?seconds=4")), 0o644))
 		})
 	}
 	const taken, used = "keelhaul_host_turns_total", "keelhaul_process_cpu_seconds_total"

@@ -31,7 +31,12 @@ func TestBugLargeSlowActors(t *testing.T) {
 
 // lateBeside returns how late the latest of some actors' timers is, when 16 slow actors, which each need
 // more than half of the workspace, are in line already. All share a handler, which has just written much.
-func lateBeside(w *world, bystanders, state int) (late time.Duration) {
+func lateBeside(w *world, bystanders, state int) time.Duration {
+	return lateAfter(w, 2*time.Second, bystanders, state)
+}
+
+// lateAfter is that for slow actors that are due so much earlier.
+func lateAfter(w *world, lead time.Duration, bystanders, state int) (late time.Duration) {
 	w.workspace = 8 << 20
 	w.moveTo(w.Nodes[1])
 	due := time.Now().Add(time.Minute)
@@ -39,7 +44,7 @@ func lateBeside(w *world, bystanders, state int) (late time.Duration) {
 		w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: state, In: time.Until(due), Then: &note{Line: "fired"}}).err)
 	}
 	for i := range 16 {
-		w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due) - 2*time.Second, Then: &note{Hang: 1500 * time.Millisecond, Refuse: true}}).err)
+		w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due) - lead, Then: &note{Hang: 1500 * time.Millisecond, Refuse: true}}).err)
 	}
 	time.Sleep(time.Until(due) + time.Minute)
 	if left := w.node.Metric("keelhaul_host_working_bytes"); left != 0 {

@@ -79,6 +79,7 @@ type job struct {
 	to    *activation          // once it is admitted
 	work  admission.Claim      // on the workspace
 	wrote int                  // by a run whose output had no room, beyond what it was given
+	burst *burst               // with which it has waited for that
 	run   run                  // of its handler
 	done  func(api.Ack, error) // unless it has a batch
 

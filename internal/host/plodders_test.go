@@ -75,3 +75,12 @@ func TestManyLargeActorsPassAFewThatStaySlow(t *testing.T) {
 		}
 	})
 }
+
+// The workspace has room for one of these 17 actors at a time, and none has been slow before.
+func TestLargeActorPassesAnEarlierBurstOfSlowOnes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		if late := lateBeside(w, 1, 900<<10); late > 15*time.Second {
+			t.Errorf("beside 16 slow actors of its own size, an actor's timer fired %v late", late.Round(time.Second))
+		}
+	})
+}

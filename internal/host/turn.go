@@ -42,7 +42,7 @@ func (w *worker) try(a *activation, j *job, now moment) error {
 			return err
 		}
 		if j.work.Release(); j.kind != sendJob {
-			unscreened.wrote = j.wrote
+			unscreened.wrote, unscreened.burst = j.wrote, j.burst
 			*j = unscreened // and so without the timer or the parked message that was read for it
 		}
 		if err := a.awaitRoom(j, short); err != nil {
@@ -148,7 +148,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		return out, j.shortOf(given, int(forecast.bytes.Load()))
 	}
 	if j.work.Bytes() >= largeWork {
-		sh.plodders.note(a.actor, j.message, time.Since(forecast.born)-j.run.began)
+		sh.plodders.note(j, time.Since(forecast.born)-j.run.began)
 	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
 	size := out.StoredSize()
