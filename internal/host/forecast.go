@@ -115,11 +115,7 @@ func (f *forecast) slow(now time.Duration) bool {
 	return int64(now) < f.slowUntil.Load() || f.costly() && f.bytes.Load() <= covered
 }
 
-// lengthy reports whether a run is expected to keep its lane for too long.
-func (f *forecast) lengthy() bool {
-	return f.costly() || f.slowUntil.Load() != 0 && f.slow(time.Since(f.born))
-}
-
+// costly takes several slow runs in a row, which a shortage of processors seldom causes.
 func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfRun(quickRun) }
 
 // pace has a costly handler's run wait for a round of its own. Jobs that were admitted one by

@@ -2,6 +2,7 @@ package host
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,12 +93,13 @@ type lane struct {
 	alarm    *time.Timer
 
 	// mu orders the lane's worker and its alarm. It is taken before the shard's lock.
-	mu     sync.Mutex
-	shared bool // others wait for the job that is running
-	actors []*activation
-	at     int // those before it are finished, and those after it not begun
-	clock  moment
-	commit *commit // the turns that are not yet appended
+	mu      sync.Mutex
+	shared  bool // others wait for the job that is running
+	adopted bool // its batch is the rest of another, and takes none of the places in [runQueue.free]
+	actors  []*activation
+	at      int // those before it are finished, and those after it not begun
+	clock   moment
+	commit  *commit // the turns that are not yet appended
 }
 
 // moment is one reading of the clocks.
@@ -112,12 +114,31 @@ func (h *Host) now() moment {
 }
 
 func (l *lane) perform(w *worker) bool {
+	l.adoptBatch()
 	for {
 		if j, now := l.next(); j == nil && !l.nextBatch() {
 			return true
 		} else if j != nil && !w.take(j.to, j, now) {
 			return false
 		}
+	}
+}
+
+// adoptBatch is for a lane that has been handed several actors. Their time begins only now that it runs.
+func (l *lane) adoptBatch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.shared && len(l.actors) > 1 {
+		l.adopted = true
+		l.share()
+	}
+}
+
+func (l *lane) share() {
+	if l.shared = true; l.alarm == nil {
+		l.alarm = time.AfterFunc(batchTime, l.handOn)
+	} else {
+		l.alarm.Reset(batchTime)
 	}
 }
 
@@ -156,12 +177,9 @@ func (l *lane) nextBatch() bool {
 
 	var jobs int
 	l.actors, jobs = q.take(l.actors[:0])
-	if l.clock, l.shared = (moment{}), jobs > 1; l.shared {
-		if q.free--; l.alarm == nil {
-			l.alarm = time.AfterFunc(batchTime, l.handOn)
-		} else {
-			l.alarm.Reset(batchTime)
-		}
+	if l.clock = (moment{}); jobs > 1 {
+		q.free--
+		l.share()
 	} else if jobs == 0 {
 		q.retire(l)
 	}
@@ -175,13 +193,16 @@ func (l *lane) giveBack() {
 	}
 	if l.at = 0; l.shared {
 		l.alarm.Stop()
-		l.shared = false
-		l.shard.ready.free++
+		if !l.adopted {
+			l.shard.ready.free++
+		}
 	}
+	l.shared, l.adopted = false, false
 }
 
 // handOn frees all that waits for the job that is running. The turns before it are appended, another lane may
-// take the next batch, and each actor behind it gets a lane of its own, since those may well be slow too.
+// take the next batch, and the actors behind it go to two new lanes. If the first job there is slow too, each of the rest gets its own.
+// To give each one at once would cost most just when the processors are short, since a lane that merely waits for one looks slow too.
 //
 // It is safe at any time, and on any goroutine. A worker that knows that it will wait need not wait for the alarm.
 func (l *lane) handOn() {
@@ -194,11 +215,15 @@ func (l *lane) handOn() {
 	sh.metrics.handedOn.Inc()
 	l.flush()
 	running, behind := l.actors[l.at], l.actors[l.at+1:]
+	each := len(behind)/2 + 1
+	if l.adopted && l.at == 0 {
+		each = 1
+	}
 	sh.mu.Lock()
 	l.giveBack()
 	sh.unlock()
-	for _, a := range behind {
-		sh.workers.start(&lane{shard: sh, actors: []*activation{a}})
+	for part := range slices.Chunk(behind, each) {
+		sh.workers.start(&lane{shard: sh, actors: slices.Clone(part)})
 	}
 	clear(l.actors)
 	l.actors = append(l.actors[:0], running)

@@ -110,7 +110,7 @@ func (t *takenTurn) clear() { *t = takenTurn{} }
 // A [shortage] may come before the run or after it. The output is then dropped, as a crash would drop it.
 func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling int, now time.Time) (app.Output, error) {
 	sh := a.shard
-	if forecast.lengthy() {
+	if forecast.costly() {
 		a.lane.handOn()
 	}
 	sh.pace(forecast)
