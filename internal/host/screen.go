@@ -23,6 +23,7 @@ func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error
 	} else if err := a.reserve(j, len(j.body)); err != nil {
 		return false, err
 	}
+	a.lookAhead()
 	switch j.kind {
 	case sendJob:
 		return a.screenClient(w, j)

@@ -29,6 +29,7 @@ type Actor struct {
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
 	bars       bars
+	ahead      map[rowName]*rowAhead // see [LookAhead]
 
 	unsaved      unsavedRows
 	unsavedItems unsavedItems
@@ -79,7 +80,7 @@ func (a *Actor) Bytes() int {
 
 // lookup reads one of the actor's rows.
 func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err error) {
-	if !a.names.mayHave(k, name) {
+	if !a.mayHave(k, name) {
 		return false, nil
 	}
 	return a.search(k, name, m)

@@ -119,7 +119,12 @@ func (d *Draft) put(k kind, name string, m codec.Sized) *pb.Write {
 }
 
 // show lets later turns see a row before it is saved.
-func (d *Draft) show(w *pb.Write) { d.rows = append(d.rows, w) }
+func (d *Draft) show(w *pb.Write) {
+	d.rows = append(d.rows, w)
+	if ahead := d.actor.ahead; ahead != nil {
+		delete(ahead, rowName{kind(w.Kind), string(w.Name)})
+	}
+}
 
 // finish measures a draft that has all its rows, unless reading for them failed.
 func (d *Draft) finish(readErr error) (*Draft, error) {

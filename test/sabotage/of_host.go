@@ -213,6 +213,20 @@ var _ = guard([]safeguard{
 		unseen: "only its drills take backups",
 	},
 	{
+		name: "a turn strikes its rows off the look ahead",
+		file: "internal/journal",
+		find: "ahead := d.actor.ahead; ahead != nil {", put: "ahead := d.actor.ahead; ahead != nil && !BROKEN {",
+		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat",
+		unseen: "its mailboxes are short",
+	},
+	{
+		name: "the look ahead sees unsaved rows",
+		file: "internal/journal",
+		find: "a.unsaved.find(row.kind, row.name); unsaved {", put: "a.unsaved.find(row.kind, row.name); unsaved && !BROKEN {",
+		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat",
+		unseen: "its mailboxes are short",
+	},
+	{
 		name: "each kind of mail has its own queue",
 		file: "internal/host",
 		find: "c := r.byKind[kind]", put: "if BROKEN { kind = 2 }\nc := r.byKind[kind]",

@@ -1,0 +1,28 @@
+package host
+
+// A mailbox of at least lookAheadFrom jobs has the first lookAheadJobs looked up beforehand, whenever half as many have had their turns.
+const lookAheadFrom, lookAheadJobs = 64, 512
+
+// lookAhead is for the worker: see [journal.LookAhead].
+func (a *activation) lookAhead() {
+	if a.sinceLookAhead++; a.sinceLookAhead < lookAheadJobs/2 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n := min(a.mailbox.length, lookAheadJobs)
+	if n < lookAheadFrom {
+		a.sinceLookAhead -= lookAheadFrom
+		return
+	}
+	ahead := a.journal.LookAhead(n)
+	a.sinceLookAhead = (lookAheadJobs - n) / 2
+	for j := a.mailbox.first; n > 0; j, n = j.next, n-1 {
+		if j.kind == sendJob {
+			ahead.AddID(j.id)
+		} else if j.kind == mailJob && j.number == 1 {
+			ahead.AddSender(j.from)
+		}
+	}
+	a.shard.workers.all.Go(ahead.Run)
+}
