@@ -115,6 +115,8 @@ func (f *forecast) slow(now time.Duration) bool {
 	return int64(now) < f.slowUntil.Load() || f.costly() && f.bytes.Load() <= covered
 }
 
+func (f *forecast) latelySlow() bool { return f.slowUntil.Load() != 0 && f.slow(time.Since(f.born)) }
+
 // costly takes several slow runs in a row, which a shortage of processors seldom causes.
 func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfRun(quickRun) }
 

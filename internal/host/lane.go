@@ -49,9 +49,9 @@ func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int) {
 			q.last = nil
 		}
 		a.mu.Lock()
-		a.quota = max(min(a.mailbox.length, batchJobs-jobs), 1)
+		a.quota = int16(max(min(a.mailbox.length, batchJobs-jobs), 1))
 		a.mu.Unlock()
-		actors, jobs = append(actors, a), jobs+a.quota
+		actors, jobs = append(actors, a), jobs+int(a.quota)
 	}
 	return actors, jobs
 }
@@ -93,13 +93,13 @@ type lane struct {
 	alarm    *time.Timer
 
 	// mu orders the lane's worker and its alarm. It is taken before the shard's lock.
-	mu      sync.Mutex
-	shared  bool // others wait for the job that is running
-	adopted bool // its batch is the rest of another, and takes none of the places in [runQueue.free]
-	actors  []*activation
-	at      int // those before it are finished, and those after it not begun
-	clock   moment
-	commit  *commit // the turns that are not yet appended
+	mu     sync.Mutex
+	shared bool // others wait for the job that is running
+	placed bool // it counts against [runQueue.free]
+	actors []*activation
+	at     int // those before it are finished, and those after it not begun
+	clock  moment
+	commit *commit // the turns that are not yet appended
 }
 
 // moment is one reading of the clocks.
@@ -129,7 +129,6 @@ func (l *lane) adoptBatch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.shared && len(l.actors) > 1 {
-		l.adopted = true
 		l.share()
 	}
 }
@@ -178,7 +177,7 @@ func (l *lane) nextBatch() bool {
 	var jobs int
 	l.actors, jobs = q.take(l.actors[:0])
 	if l.clock = (moment{}); jobs > 1 {
-		q.free--
+		q.free, l.placed = q.free-1, true
 		l.share()
 	} else if jobs == 0 {
 		q.retire(l)
@@ -193,11 +192,26 @@ func (l *lane) giveBack() {
 	}
 	if l.at = 0; l.shared {
 		l.alarm.Stop()
-		if !l.adopted {
-			l.shard.ready.free++
-		}
+		l.shared = false
+		l.freePlace()
 	}
-	l.shared, l.adopted = false, false
+}
+
+func (l *lane) freePlace() {
+	if l.placed {
+		l.shard.ready.free, l.placed = l.shard.ready.free+1, false
+	}
+}
+
+// stepAside is for a job that may be slow. It lets another lane take the next batch, and keeps this one whole.
+func (l *lane) stepAside() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.placed {
+		l.shard.mu.Lock()
+		defer l.shard.unlock()
+		l.freePlace()
+	}
 }
 
 // handOn frees all that waits for the job that is running. The turns before it are appended, another lane may
@@ -216,7 +230,7 @@ func (l *lane) handOn() {
 	l.flush()
 	running, behind := l.actors[l.at], l.actors[l.at+1:]
 	each := len(behind)/2 + 1
-	if l.adopted && l.at == 0 {
+	if !l.placed && l.at == 0 {
 		each = 1
 	}
 	sh.mu.Lock()
@@ -245,7 +259,7 @@ func (l *lane) save(d *journal.Draft, f flight) {
 func (l *lane) jobsLeft() int {
 	jobs := 1
 	for i := l.at; l.shared && i < len(l.actors); i++ {
-		jobs += l.actors[i].quota
+		jobs += int(l.actors[i].quota)
 	}
 	return jobs
 }

@@ -16,7 +16,7 @@ func (a *activation) lookAhead() {
 		return
 	}
 	ahead := a.journal.LookAhead(n)
-	a.sinceLookAhead = (lookAheadJobs - n) / 2
+	a.sinceLookAhead = int16(lookAheadJobs-n) / 2
 	for j := a.mailbox.first; n > 0; j, n = j.next, n-1 {
 		if j.kind == sendJob {
 			ahead.AddID(j.id)

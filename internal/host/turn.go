@@ -112,6 +112,8 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	sh := a.shard
 	if forecast.costly() {
 		a.lane.handOn()
+	} else if forecast.latelySlow() {
+		a.lane.stepAside()
 	}
 	sh.pace(forecast)
 	j.run = forecast.begin(sh.TurnTimeout)
