@@ -31,7 +31,9 @@ type activation struct {
 	// These belong to the worker.
 	journal *journal.Actor // is read by the first turn
 	lane    *lane
-	quota   int // how many more jobs it may run before it leaves that
+	quota   int16 // how many more jobs it may run before it leaves that
+
+	sinceLookAhead int16 // jobs
 
 	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
 	working admission.Holder
@@ -78,6 +80,9 @@ func (a *activation) review() {
 		a.drop()
 	case a.nPostponed == 0:
 		a.phase, a.overdue = idle, nil
+		if a.journal != nil {
+			a.journal.DropLookAhead()
+		}
 		sh.idle.add(a)
 	case a.journal != nil && a.journal.Bytes() > int(a.nPostponed)*jobOverhead:
 		a.journal = nil // it may wait for minutes, and no budget counts it

@@ -220,12 +220,8 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 		return nil // only its own turns were in the way
 	}
 	a.journal = nil
-	line := j.class()
-	if line == admission.Promised && a.shard.plodders.has(a.actor) {
-		line = admission.Background
-	}
 	switch {
-	case a.shard.workspace.wait(ctx, line, &j.work, &a.working, short):
+	case a.waitInLine(ctx, j, short):
 		j.onTrial = short.guessed > 0 && !a.shard.workspace.suits(&j.work, short.size)
 		return nil
 	case session.Err() != nil:

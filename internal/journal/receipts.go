@@ -38,7 +38,7 @@ func (s *Session) inheritedKinds() (found []kind, err error) {
 
 // findReceipt is [Actor.lookup] for a receipt. It returns nil if there is none.
 func (a *Actor) findReceipt(id string) (*pb.Receipt, error) {
-	if !a.names.mayHave(kindReceipt, id) {
+	if !a.mayHave(kindReceipt, id) {
 		return nil, nil
 	}
 	return a.searchReceipt(id)
