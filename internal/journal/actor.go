@@ -25,7 +25,7 @@ type Actor struct {
 	readAt     uint64 // for Turn.read_at, until the first draft is staged
 	state      app.State
 	names      names
-	stranger   string      // a sender that has been found to have no count, since the last draft was staged
+	stranger   *string     // a sender that has been found to have no count, since the last draft was staged
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
 	bars       bars
@@ -50,7 +50,7 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
-	a.stranger = ""
+	a.stranger = nil
 	a.position, a.state, a.readAt = ident.Position(d.turn.Position), d.state, 0
 	if !d.turn.KeepsState {
 		a.parted = len(d.state.Data) <= maxParted
