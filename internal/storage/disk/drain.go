@@ -26,7 +26,7 @@ type drain struct {
 }
 
 // absorb calls logged before the tree may have anything of the window.
-func (d *drain) absorb(w *memtable.Window, logged func() error) error {
+func (d *drain) absorb(w *memtable.Window, pace *flushPace, logged func() error) error {
 	kinds := w.Kinds()
 	tables := make([]*Table, len(kinds))
 	var writing errgroup.Group
@@ -36,9 +36,9 @@ func (d *drain) absorb(w *memtable.Window, logged func() error) error {
 	for i, kind := range kinds {
 		writing.Go(func() (err error) {
 			if tables[i] = d.tree.newTable(flushing); inRuns([]byte{kind}) {
-				return writeRun(tables[i], w, kind)
+				return writeRun(tables[i], w, kind, pace)
 			}
-			tables[i].paths, err = d.writeKind(w, kind)
+			tables[i].paths, err = d.writeKind(w, kind, pace)
 			return err
 		})
 	}
@@ -48,8 +48,8 @@ func (d *drain) absorb(w *memtable.Window, logged func() error) error {
 	return d.tree.ingest(tables, false)
 }
 
-func writeRun(t *Table, w *memtable.Window, kind byte) (err error) {
-	for row := range w.Rows(kind) {
+func writeRun(t *Table, w *memtable.Window, kind byte, pace *flushPace) (err error) {
+	for row := range pace.rows(w.Rows(kind)) {
 		if err = t.add(row.Key, row.Value, row.Deleted); err != nil {
 			break
 		}
@@ -60,10 +60,10 @@ func writeRun(t *Table, w *memtable.Window, kind byte) (err error) {
 	return errors.Join(err, t.Close())
 }
 
-func (d *drain) writeKind(w *memtable.Window, kind byte) (paths []string, err error) {
+func (d *drain) writeKind(w *memtable.Window, kind byte, pace *flushPace) (paths []string, err error) {
 	out := kindWriter{drain: d, window: w, rest: memtable.KindSpan(kind)}
 	older := olderRows{tree: d.tree, span: out.rest}
-	for row := range w.Rows(kind) {
+	for row := range pace.rows(w.Rows(kind)) {
 		// Most mail and timers come and go within a window, and the tree need not hear of them.
 		if row.Deleted && row.WasSet && !older.mayHave(row.Key) {
 			continue

@@ -31,6 +31,8 @@ type flusher struct {
 	freed  atomic.Pointer[chan struct{}] // closed at the end of the next
 	ended  chan<- struct{}               // offered a value after each flush
 
+	awaited atomic.Int32 // by so many callers of flush
+
 	large    chan struct{} // held for a large write
 	hasLarge atomic.Bool   // there was one since the last flush
 	giveWay  func()        // to the compactions that are under way
@@ -112,6 +114,8 @@ func (f *flusher) run() {
 
 // flush returns once the tree has all that was committed before the call.
 func (f *flusher) flush() error {
+	f.awaited.Add(1)
+	defer f.awaited.Add(-1)
 	f.alone(f.flushWindow)
 	return f.failure.Err()
 }
@@ -137,7 +141,7 @@ func (f *flusher) flushWindow() error {
 			b.Add(memtable.Set, reachKey, encodePosition(reach))
 		}
 	})
-	err := f.absorb(w, func() error {
+	err := f.absorb(w, f.pace(), func() error {
 		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
 		if log := f.log.Load(); log != nil {
 			f.failure.Fail(log.SyncAll())
@@ -149,6 +153,22 @@ func (f *flusher) flushWindow() error {
 		wake.Up(f.ended)
 	}
 	return err
+}
+
+// pace hurries a flush that somebody waits for, or that writes would soon have to wait for.
+func (f *flusher) pace() *flushPace {
+	log := f.log.Load()
+	if log == nil {
+		return nil
+	}
+	return newFlushPace(log.Written, func() bool {
+		select {
+		case <-f.stop:
+			return true
+		default:
+			return f.awaited.Load() > 0 || f.pressed() || log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2
+		}
+	})
 }
 
 // A cacheLoan is memory that the cache of blocks does without.

@@ -190,7 +190,7 @@ func (f rowFuzzer) run() {
 					f.checkGets(d.DB, rows)
 					return d.DB.log.SyncAll()
 				}
-				return errors.Join(d.flusher.absorb(window, look), look())
+				return errors.Join(d.flusher.absorb(window, nil, look), look())
 			})
 		}
 		f.checkGets(d.DB, rows)

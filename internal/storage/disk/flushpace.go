@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
+)
+
+// At full speed a flush takes several processors and all of the device, at the same moment on every replica.
+// So it is spread over the writes that follow it, and is done when those have logged a quarter of what it has.
+const (
+	flushedPerLogged = 4
+	// idleFlushRate is how many bytes of rows it earns in a second besides, and flushCredit how many it begins with.
+	idleFlushRate, flushCredit = 16 << 20, 4 << 20
+
+	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
+)
+
+// flushPace is shared by the writers of one flush.
+type flushPace struct {
+	logged  func() uint64
+	hurried func() bool
+
+	from  uint64 // what logged said as the flush began
+	began time.Time
+	spent atomic.Int64
+}
+
+func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
+	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now()}
+}
+
+// rows yields them no faster than they are earned. A nil pace is no limit.
+func (p *flushPace) rows(all iter.Seq[memtable.Row]) iter.Seq[memtable.Row] {
+	if p == nil {
+		return all
+	}
+	return func(yield func(memtable.Row) bool) {
+		owed := 0
+		for row := range all {
+			if owed >= flushStep {
+				p.spend(owed)
+				owed = 0
+			}
+			if owed += len(row.Key) + len(row.Value); !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+func (p *flushPace) spend(bytes int) {
+	for spent := p.spent.Add(int64(bytes)); spent > p.earned() && !p.hurried(); {
+		time.Sleep(flushRest)
+	}
+}
+
+func (p *flushPace) earned() int64 {
+	return flushCredit + flushedPerLogged*int64(p.logged()-p.from) + int64(time.Since(p.began).Seconds()*idleFlushRate)
+}
