@@ -208,6 +208,9 @@ func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
 	}
 	defer done()
 	from := append(slices.Clone(p.After), 0)
+	if len(p.After) > 0 { // most shards that need a second page fill it
+		rows = make(api.Rows, 0, limits.PageFull+limits.PageFull/16)
+	}
 	for _, k := range kinds {
 		if byte(k) < from[0] || len(rows) >= limits.PageFull || err != nil {
 			continue

@@ -60,6 +60,7 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 }
 
 func (b *backups) ReadCut(p api.CutPage) (api.Rows, error) {
+	b.queue.Yield() // a page is a millisecond or two of background work
 	rows, err := b.cuts.Read(p)
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnavailable, "node %s: %v", b.cfg.Name, err)

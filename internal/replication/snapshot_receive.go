@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,8 +161,9 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 // takeChunks stages a snapshot's rows while there is room for them. It also looks at that between chunks: the
 // next may take seconds to come, and meanwhile a compaction could need what the copy has taken.
 func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *ancestry) error {
+	var chunk pb.Chunk
 	for last := false; !last; {
-		var chunk pb.Chunk
+		chunk.Keys, chunk.Values = slices.Delete(chunk.Keys, 0, len(chunk.Keys)), slices.Delete(chunk.Values, 0, len(chunk.Values))
 		s.Queue.Yield()
 		stop := s.watchRoom(st, d, stage.heldBytes)
 		err := st.read(chunkInPlace{&chunk}, func() error { return stage.add(&chunk) })
@@ -180,7 +182,7 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *
 	return nil
 }
 
-// chunkInPlace leaves a chunk's rows in its frame, which a stream reads into memory of its own.
+// chunkInPlace leaves a chunk's rows in its frame.
 type chunkInPlace struct{ *pb.Chunk }
 
 func (c chunkInPlace) UnmarshalVT(frame []byte) error { return c.UnmarshalVTUnsafe(frame) }

@@ -112,11 +112,11 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	var sendErr error
 	slicer := admission.Slicer{Queue: s.Queue}
 	send := func(key, value []byte) bool {
-		slicer.Step()
 		if size += len(key) + len(value); size < chunkBytes {
 			chunk.Keys, chunk.Values = append(chunk.Keys, chunk.keep(key)), append(chunk.Values, chunk.keep(value))
 			return true
 		}
+		slicer.Step()
 		// The last row, which may be large, is sent from where it lies.
 		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
 		var release func()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -31,6 +32,7 @@ type staging struct {
 	tables []*disk.Table // with that one
 }
 
+// add keeps none of the chunk's memory.
 func (st *staging) add(c *pb.Chunk) error {
 	if len(c.Keys) != len(c.Values) {
 		return errors.New("malformed chunk")
@@ -41,10 +43,13 @@ func (st *staging) add(c *pb.Chunk) error {
 		}
 		st.lastKey = key
 	}
-	st.held = append(st.held, c)
+	st.lastKey = bytes.Clone(st.lastKey)
 	if st.heldBytes += c.SizeVT(); st.heldBytes <= smallSnapshot {
-		return nil
+		kept := new(pb.Chunk)
+		st.held = append(st.held, kept)
+		return kept.UnmarshalVTUnsafe(codec.Encode(c))
 	}
+	st.held = append(st.held, c)
 	return st.spill()
 }
 
@@ -70,7 +75,7 @@ func (st *staging) spill() error {
 				if err := st.endTable(Span{Start: st.spans[0].Start, End: key}); err != nil {
 					return err
 				}
-				st.spans[0].Start = key
+				st.spans[0].Start = bytes.Clone(key)
 			}
 			if err := st.set(key, c.Values[i]); err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,27 @@ func (s *Store) newStream(ctx context.Context, peer ident.Node, conn net.Conn) (
 // renewDeadline holds for both directions, so a write that is blocked goes on waiting while messages are read.
 func (st *stream) renewDeadline() error { return st.conn.SetDeadline(time.Now().Add(streamTimeout)) }
 
-func (st *stream) write(m codec.Message) error {
-	data := codec.Encode(m)
+// spareFrames are for the chunks of snapshots, which would otherwise keep the collector busy. They have room for an ordinary one.
+var spareFrames = sync.Pool{New: func() any { return new([2 * chunkBytes]byte) }}
+
+// borrowFrame returns memory of that size, which may hold anything.
+func borrowFrame(size int) (frame []byte, giveBack func()) {
+	if size < chunkBytes || size > 2*chunkBytes {
+		return make([]byte, size), func() {}
+	}
+	spare := spareFrames.Get().(*[2 * chunkBytes]byte)
+	return spare[:size], func() { spareFrames.Put(spare) }
+}
+
+type sizedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (st *stream) write(m sizedMessage) error {
+	data, giveBack := borrowFrame(m.SizeVT())
+	defer giveBack()
+	_, _ = m.MarshalToSizedBufferVT(data) // see [codec.Encode]
 	st.writing <- struct{}{}
 	defer func() { <-st.writing }()
 	head := binary.BigEndian.AppendUint32(nil, uint32(len(data)))
@@ -84,6 +104,7 @@ func (st *stream) fill(b []byte) error {
 }
 
 // read decodes the next message. If use is set it is then called, while the message's memory is set aside.
+// A message that points into its frame is valid only until then.
 func (st *stream) read(m codec.Message, use func() error) error {
 	var head [8]byte
 	if err := st.fill(head[:]); err != nil {
@@ -100,7 +121,8 @@ func (st *stream) read(m codec.Message, use func() error) error {
 		}
 		defer release()
 	}
-	data := make([]byte, size)
+	data, giveBack := borrowFrame(int(size))
+	defer giveBack()
 	if err := st.fill(data); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 // Defaults of [Options].
 const (
 	DefaultParallel = 8
-	DefaultNodeRate = 32 << 20
+	DefaultNodeRate = 128 << 20
 )
 
 // Options says how hard to work, and whom to tell. Zero means the default.

@@ -77,6 +77,8 @@ func (c *checkpointer) clearWay() {
 
 func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= maxSegments }
 
+func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
+
 // pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long, or the memtable nearly full.
 func (c *checkpointer) pace(q *admission.Queue) func() {
 	slicer := admission.Slicer{Queue: q}
@@ -138,8 +140,8 @@ func (c *checkpointer) step() error {
 	}
 	err := c.release()
 	c.clearWay()
-	// It must not wait for the flush: one that is under way may free segments much sooner.
-	if isLong(d.DB.log) && c.hurried != c.start.from {
+	// It must not wait for the flush: one that is under way may free segments much sooner, and mostly enough.
+	if isLong(d.DB.log) && c.hurried != c.start.from && (!d.flusher.draining.Load() || nearBrake(d.DB.log)) {
 		c.hurried = c.start.from
 		d.flusher.begin()
 	}

@@ -31,7 +31,8 @@ type flusher struct {
 	freed  atomic.Pointer[chan struct{}] // closed at the end of the next
 	ended  chan<- struct{}               // offered a value after each flush
 
-	awaited atomic.Int32 // by so many callers of flush
+	draining atomic.Bool  // ended will be offered a value
+	awaited  atomic.Int32 // by so many callers of flush
 
 	large    chan struct{} // held for a large write
 	hasLarge atomic.Bool   // there was one since the last flush
@@ -141,6 +142,7 @@ func (f *flusher) flushWindow() error {
 			b.Add(memtable.Set, reachKey, encodePosition(reach))
 		}
 	})
+	f.draining.Store(true)
 	err := f.absorb(w, f.pace(), func() error {
 		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
 		if log := f.log.Load(); log != nil {
@@ -148,6 +150,7 @@ func (f *flusher) flushWindow() error {
 		}
 		return f.failure.Err()
 	})
+	f.draining.Store(false)
 	if err == nil && f.failure.Err() == nil { // or the guard may have dropped its tables
 		s.recent.Retire()
 		wake.Up(f.ended)
@@ -166,7 +169,7 @@ func (f *flusher) pace() *flushPace {
 		case <-f.stop:
 			return true
 		default:
-			return f.awaited.Load() > 0 || f.pressed() || log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2
+			return f.awaited.Load() > 0 || f.pressed() || nearBrake(log)
 		}
 	})
 }
