@@ -16,7 +16,7 @@ import (
 func TestFlushIsSpreadUntilSomebodyWouldWait(t *testing.T) {
 	fill := func(t *testing.T, d *Disk, megabytes int) {
 		for range 32 * megabytes {
-			commit(t, d, string(append([]byte{KindPartition}, rand.Text()...)), make([]byte, 32<<10))
+			must(t, put(d, string(append([]byte{KindPartition}, rand.Text()...)), make([]byte, 32<<10)))
 		}
 	}
 	for name, press := range map[string]func(*testing.T, *Disk){
