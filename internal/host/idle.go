@@ -15,17 +15,17 @@ type idlers struct {
 }
 
 func (c *idlers) add(a *activation) {
-	a.size = activationOverhead + int64(len(a.actor.Key))
+	a.size = activationOverhead + int32(len(a.actor.Key))
 	if a.journal != nil {
-		a.size += int64(a.journal.Bytes())
+		a.size += int32(a.journal.Bytes())
 	}
-	c.bytes, c.grown = c.bytes+a.size, true
+	c.bytes, c.grown = c.bytes+int64(a.size), true
 	if a.usedAgain = a.listed; !a.listed {
 		c.push(a)
 	}
 }
 
-func (c *idlers) remove(a *activation) { c.bytes -= a.size }
+func (c *idlers) remove(a *activation) { c.bytes -= int64(a.size) }
 
 func (c *idlers) push(a *activation) {
 	if a.listed = true; c.first == nil {

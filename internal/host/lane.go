@@ -40,20 +40,21 @@ func (q *runQueue) push(a *activation) {
 	q.last = a
 }
 
-// take appends the next batch's activations, and gives each its quota. That is
-// never for jobs that come later, so a busy actor goes to the back again and again.
-func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int) {
+// take appends the next batch's activations, and gives each its quota. That counts
+// no jobs that come later, so a busy actor goes to the back again and again.
+// But it counts the postponed, and the batch is then open: later jobs may take their places.
+func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int, open bool) {
 	for q.first != nil && q.free > 0 && jobs < batchJobs {
 		a := q.first
 		if q.first, a.nextReady = a.nextReady, nil; q.first == nil {
 			q.last = nil
 		}
 		a.mu.Lock()
-		a.quota = int16(max(min(a.mailbox.length, batchJobs-jobs), 1))
+		a.quota, open = int16(max(min(a.mailbox.length+len(a.copies), batchJobs-jobs), 1)), open || len(a.copies) > 0
 		a.mu.Unlock()
 		actors, jobs = append(actors, a), jobs+int(a.quota)
 	}
-	return actors, jobs
+	return actors, jobs, open
 }
 
 // laneToStart returns one if the queue needs it.
@@ -95,6 +96,7 @@ type lane struct {
 	// mu orders the lane's worker and its alarm. It is taken before the shard's lock.
 	mu     sync.Mutex
 	shared bool // others wait for the job that is running
+	open   bool // see [runQueue.take]
 	placed bool // it counts against [runQueue.free]
 	actors []*activation
 	at     int // those before it are finished, and those after it not begun
@@ -147,7 +149,7 @@ func (l *lane) next() (*job, moment) {
 	defer l.mu.Unlock()
 	for ; l.at < len(l.actors); l.at++ {
 		if j := l.actors[l.at].next(l); j != nil {
-			if !l.shared || l.clock.local.IsZero() {
+			if !l.shared || l.clock.local.IsZero() || l.open {
 				l.clock = l.shard.now()
 			}
 			now := l.clock
@@ -175,7 +177,7 @@ func (l *lane) nextBatch() bool {
 	clear(l.actors)
 
 	var jobs int
-	l.actors, jobs = q.take(l.actors[:0])
+	l.actors, jobs, l.open = q.take(l.actors[:0])
 	if l.clock = (moment{}); jobs > 1 {
 		q.free, l.placed = q.free-1, true
 		l.share()

@@ -163,3 +163,16 @@ func TestAnActorsTimeNeverStepsBackWithinABatch(t *testing.T) {
 		}
 	})
 }
+
+// The second of a chain has overtaken the first. That must not make all the rest wait for their predecessors too, and so come behind later messages.
+func TestOneOvertakenMessagePostponesNoneOfItsChain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.begin("a", "slow", "", takes(time.Second))
+		for _, link := range [][2]string{{"2", "1"}, {"1", ""}, {"3", "2"}, {"4", "3"}} {
+			w.begin("a", link[0], link[1], note{Line: link[0]})
+		}
+		w.Must(w.send("a", note{Line: "later"}).err)
+		time.Sleep(time.Second)
+		w.wantLines("a", "1", "2", "3", "4", "later")
+	})
+}

@@ -161,9 +161,9 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) e
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.claimFront(jobs.first) {
-		a.mailbox = jobs.before(a.mailbox)
+		a.mailbox.cutIn(jobs)
 	} else {
-		a.mailbox = a.mailbox.before(jobs)
+		a.mailbox.add(jobs)
 	}
 	a.review()
 	return nil
