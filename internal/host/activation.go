@@ -28,31 +28,30 @@ type activation struct {
 	typ   *app.Type
 	actor ident.Actor
 
-	// These belong to the worker.
-	journal *journal.Actor // is read by the first turn
-	lane    *lane
-	quota   int16 // how many more jobs it may run before it leaves that
-
-	sinceLookAhead int16 // jobs
-
 	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
 	working admission.Holder
 	// admitted is the cost of its jobs that have not been answered, but for the postponed.
 	admitted atomic.Int64
 
+	// These belong to the worker.
+	journal        *journal.Actor // is read by the first turn
+	lane           *lane
+	quota          int16 // how many more jobs it may run before it leaves that
+	sinceLookAhead int16 // jobs
+
 	// Guarded by shard.mu.
-	nextReady   *activation
-	nextIdle    *activation
-	size        int64 // while idle
 	phase       phase
 	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
 	listed      bool // among the idlers
 	usedAgain   bool // since it joined them
+	nextReady   *activation
+	nextIdle    *activation
+	size        int32 // while idle
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu         sync.Mutex
 	nPostponed int32 // of waits and links, and one for what is kept
-	mailbox    jobList
+	mailbox    mailbox
 	overdue    []uint64           // hashes of ids; see [activation.noteOverdue]
 	postponed  map[string][]*wait // by the id that they wait for
 	copies     map[string][]*wait // the same, by their jobs' own ids
@@ -137,7 +136,7 @@ func (a *activation) drain() (jobs jobList) {
 		}
 	}
 	a.dropKept(0)
-	jobs, a.mailbox = a.mailbox, jobList{}
+	jobs, a.mailbox = a.mailbox.jobList, mailbox{}
 	return jobs
 }
 

@@ -165,7 +165,7 @@ func (a *activation) recall(id string) {
 	delete(a.postponed, id)
 	for _, w := range waits {
 		a.forget(w)
-		a.mailbox.push(w.job)
+		a.mailbox.recall(w.job)
 	}
 }
 
@@ -177,7 +177,7 @@ func (a *activation) recallCopies(id string) {
 		a.stopWaiting(w)
 		jobs.push(w.job)
 	}
-	a.mailbox = jobs.before(a.mailbox)
+	a.mailbox.recallFirst(jobs)
 }
 
 func (a *activation) forget(w *wait) {
