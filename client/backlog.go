@@ -3,8 +3,6 @@ package client
 import (
 	"hash/maphash"
 	"sync"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // backlog is every unsettled call, each in its line. It has no clock, and is guarded by the Client's lock.
@@ -12,8 +10,9 @@ type backlog struct {
 	room     room
 	lines    []*line // every one that is not empty
 	blocked  int     // of those; see doubt.go
-	ordered  map[ident.Actor]*line
-	calls    map[uint64]int32 // how many each message has, by [messageID.hash]
+	ordered  actorLines
+	count    int              // of calls
+	calls    map[uint64]int32 // how many each message has, by [messageID.hash], but for the calls that have begun an ordered line
 	doubted  doubted
 	cautions idleCautions
 	taken    uint64 // calls so far
@@ -21,7 +20,7 @@ type backlog struct {
 }
 
 func newBacklog(lock *sync.Mutex, limit int) *backlog {
-	return &backlog{room: room{lock: lock, limit: limit}, ordered: map[ident.Actor]*line{}, calls: map[uint64]int32{}, cautions: idleCautions{}}
+	return &backlog{room: room{lock: lock, limit: limit}, ordered: actorLines{}, calls: map[uint64]int32{}, cautions: idleCautions{}}
 }
 
 var messageSeed = maphash.MakeSeed()
@@ -30,28 +29,34 @@ var messageSeed = maphash.MakeSeed()
 func (id messageID) hash() uint64 { return maphash.Comparable(messageSeed, id) }
 
 // repeats reports whether a call that is not yet taken has the message of one that is unsettled.
-func (b *backlog) repeats(k *call) bool { return b.calls[k.hash] > 0 }
+func (b *backlog) repeats(k *call) bool {
+	l := b.ordered.of(&k.founded)
+	return l != nil && l.head.hash == k.hash || b.calls[k.hash] > 0
+}
 
 // moving reports whether any call is still being sent.
 func (b *backlog) moving() bool { return len(b.lines) > b.blocked }
 
 // add puts a call at the end of its line.
-func (b *backlog) add(k *call, to ident.Actor, slice ident.Slice) *line {
+func (b *backlog) add(k *call) *line {
 	var l *line
 	if k.Ordering != AnyOrder {
-		l = b.ordered[to]
+		l = b.ordered.of(&k.founded)
 	}
 	if l == nil {
-		l = &line{actor: to, slice: slice, place: len(b.lines), ordered: k.Ordering != AnyOrder}
+		l = &k.founded
+		l.place, l.ordered = len(b.lines), k.Ordering != AnyOrder
 		if b.lines = append(b.lines, l); l.ordered {
-			b.ordered[to] = l
+			b.ordered.add(l)
 			b.cautions.restore(l)
 		}
 	}
 	b.taken++
 	k.number = b.taken
 	l.push(k)
-	b.calls[k.hash]++
+	if b.count++; !k.founded.ordered {
+		b.calls[k.hash]++
+	}
 	b.setBlocked(l, false)
 	b.room.account(l, k.size())
 	return l
@@ -68,13 +73,20 @@ func (b *backlog) settle(k *call, ack Ack, err error, out *results) {
 		b.setBlocked(l, false)
 	}
 	l.remove(k)
-	if b.calls[k.hash] > 1 {
+	switch b.count--; {
+	case b.closed && k.inDoubt(): // a repeat after Close is still told of the doubt
+		b.calls[k.hash]++
+	case k.founded.ordered:
+	case b.calls[k.hash] > 1:
 		b.calls[k.hash]--
-	} else if !b.closed || !k.inDoubt() { // a repeat after Close is still told of the doubt
+	default:
 		delete(b.calls, k.hash)
 	}
 	if b.room.account(l, -k.size()); l.head == nil {
 		b.drop(l)
+	}
+	if !k.inFlight { // which it may be at Close
+		k.Body, k.unwatch = nil, nil // the line within it may be kept
 	}
 }
 
@@ -85,7 +97,7 @@ func (b *backlog) drop(l *line) {
 	b.lines[l.place] = b.lines[last]
 	b.lines[last], b.lines = nil, b.lines[:last]
 	if l.ordered {
-		delete(b.ordered, l.actor)
+		b.ordered.remove(l)
 		b.cautions.keep(l)
 	}
 }

@@ -14,7 +14,8 @@ func TestBugCallersThatWaitForRoomSlowAGoClient(t *testing.T) {
 		var stuck ident.Actor
 		c := new(Client)
 		c.backlog = newBacklog(&c.mu, room)
-		c.backlog.room.pending, c.backlog.room.stalled, c.backlog.ordered[stuck] = room, room, &line{stalled: true}
+		c.backlog.room.pending, c.backlog.room.stalled = room, room
+		c.backlog.ordered.add(&line{hash: hashOf(stuck), stalled: true})
 		go func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()

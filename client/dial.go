@@ -50,6 +50,7 @@ func (q *requester) newTransports(config Config) (shared, unshared *http.Transpo
 		MaxIdleConnsPerHost: 4 * maxRequests,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
+		WriteBufferSize:     16 << 10, // so that a thin batch leaves in one write
 	}
 	unshared = shared.Clone()
 	unshared.DialTLSContext, unshared.DisableKeepAlives = forTransport(d.secure), true

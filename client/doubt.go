@@ -140,7 +140,8 @@ func (c *Client) Forget(actorType, key, id string) {
 	if message := (messageID{actorType, key, id}); c.backlog.doubted.starts.of(message).expired {
 		c.backlog.doubted.starts.end(message)
 	}
-	l := c.backlog.ordered[ident.Actor{Type: actorType, Key: key}]
+	to := ident.Actor{Type: actorType, Key: key}
+	l := c.backlog.ordered.find(to, hashOf(to))
 	if l == nil {
 		return
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 const (
@@ -38,8 +36,7 @@ type inbox struct {
 // entry is a call that is not yet in its line.
 type entry struct {
 	*call
-	ctx   context.Context
-	slice ident.Slice
+	ctx context.Context
 }
 
 // leave reports whether the inbox has taken the entry.
@@ -113,7 +110,7 @@ func (c *Client) noteTaken(now time.Time) {
 // The room allows for the entries that are being taken, the next ones, and a call that goes past those.
 func (c *Client) wantsInbox() bool {
 	room := &c.backlog.room
-	return !c.closed && len(c.backlog.calls) >= 2*inboxCalls && room.pending+4*inboxBytes < room.limit
+	return !c.closed && c.backlog.count >= 2*inboxCalls && room.pending+4*inboxBytes < room.limit
 }
 
 // busy judges the calls that have been counted, and begins a new count if they are enough to tell.

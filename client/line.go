@@ -51,6 +51,9 @@ type call struct {
 	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
 	lastErr         error
 	own             ownAttempts
+
+	// founded is the line that it begins, if it finds none. That is then made outside the lock, and read with the call.
+	founded line
 }
 
 // messageID is what makes two calls one message.
@@ -123,6 +126,8 @@ func (k *call) release() {
 type line struct {
 	actor      ident.Actor
 	slice      ident.Slice
+	hash       uint64 // and namesake: see [actorLines]
+	namesake   *line
 	place      int  // in backlog.lines
 	ordered    bool // it is its actor's, and not one message's
 	head, tail *call

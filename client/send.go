@@ -98,7 +98,8 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	}
 	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubted: doubted}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
-	e := entry{k, ctx, to.Slice()}
+	k.founded.actor, k.founded.slice, k.founded.hash = to, to.Slice(), hashOf(to)
+	e := entry{k, ctx}
 	if ctx.Err() == nil && c.leave(e) {
 		return nil
 	}
@@ -108,7 +109,7 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	defer c.mu.Unlock()
 	k.repeat = c.backlog.repeats(k)
 	k.shareDoubt()
-	err := c.admit(ctx, to, e.slice, patient)
+	err := c.admit(ctx, to, k.founded.slice, patient)
 	if k.noteRepeat(c.backlog, began); err != nil { // another may have been taken while this waited
 		return k.failure(err)
 	}
@@ -137,7 +138,7 @@ func (c *Client) take(e entry) *line {
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
 	}
-	return c.backlog.add(k, ident.Actor{Type: k.Type, Key: k.Key}, e.slice)
+	return c.backlog.add(k)
 }
 
 // admit waits until there is room for one more message to an actor.
@@ -149,7 +150,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		if c.backlog.room.plenty() {
 			return nil
 		}
-		l := c.backlog.ordered[to]
+		l := c.backlog.ordered.find(to, hashOf(to))
 		if l != nil && l.blocked {
 			return nil // nothing but a new message can free the room that it holds
 		}
