@@ -71,6 +71,7 @@ func New(inner net.Listener, server *http.Server, takes func(*http.Request) bool
 		yielded: make(chan accepted), closed: make(chan struct{}), emptied: make(chan struct{}),
 		conns: map[net.Conn]context.CancelFunc{},
 	}
+	l.recallStrays(server)
 	limitHeads(server)
 	l.accepting.Go(l.accept)
 	return l
@@ -251,6 +252,7 @@ type rewound struct {
 
 	pastHead atomic.Bool // of the current request
 	lines    int         // read for that head
+	small    int         // requests in a row that would have suited the lane
 }
 
 func (c *rewound) Read(p []byte) (int, error) {

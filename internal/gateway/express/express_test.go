@@ -203,3 +203,18 @@ func TestHeadsAreLimitedInLinesAndBodiesAreNot(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOurClientsAreSentBackToTheLane(t *testing.T) {
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		for field, want := range map[string]bool{"Keelhaul-Echo": true, "Other": false} {
+			c, closed := dial(), false
+			c.send(post("/other", "")).expect(200, "standard ")
+			for i := 0; i < 1000 && !closed; i++ {
+				closed = c.send("GET / HTTP/1.1\r\nHost: h\r\n"+field+": 1\r\n\r\n").expect(200, "standard ").Close
+			}
+			if closed != want {
+				t.Errorf("with the field %s, closed is %v", field, closed)
+			}
+		}
+	})
+}
