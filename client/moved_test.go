@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/standin"
 )
 
@@ -62,6 +65,47 @@ func TestSilentNodeCostsAllItsRequestsOneTimeout(t *testing.T) {
 		}
 		if took := time.Since(frozen); took > 1600*time.Millisecond {
 			w.Errorf("the last was answered %v after the node fell silent", took)
+		}
+	})
+}
+
+func TestBusyNodeIsLeftSoonAfterItsDeadline(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Net.Freeze(standin.IP(1))
+		defer w.Net.Thaw(standin.IP(1))
+		var all []*sent
+		for i := range 20 {
+			all = append(all, w.send(w.Context(), keyOn(1, i), "a", client.InOrder))
+			time.Sleep(5 * time.Millisecond)
+		}
+		for _, s := range all {
+			s.want(nil).within(1300 * time.Millisecond)
+		}
+	})
+}
+
+func TestOldestMessagesGoFirstAfterAFailover(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Net.SetConditions(memnet.Conditions{Delay: 20 * time.Millisecond})
+		w.Net.Freeze(standin.IP(1))
+		defer w.Net.Thaw(standin.IP(1))
+		var order []string
+		w.Play(standin.Script{After: func(s *api.Send, _ *api.Result) { order = append(order, strings.Clone(s.ID)) }})
+		var all []*sent
+		for i := range 2800 {
+			all = append(all, w.send(w.Context(), keyOn(1, i), strconv.Itoa(i), client.InOrder))
+			time.Sleep(time.Millisecond / 2)
+		}
+		for _, s := range all {
+			s.want(nil)
+		}
+		w.Play(standin.Script{})
+		for _, s := range all[:20] {
+			if place := slices.Index(order, s.id); place > len(all)/10 {
+				w.Fatalf("message %s came after %d others", s.id, place)
+			}
 		}
 	})
 }

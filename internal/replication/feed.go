@@ -208,8 +208,12 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	)
 	gone := func() {}
 	defer func() { answer(reply, gone) }()
+	// It waits before it chooses the piece, or that might no longer reach the entries in memory.
+	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed {
+		s.throttle.wait(s.ctx, pieceBytes)
+		defer func() { s.throttle.charge(len(reply) - pieceBytes) }()
+	}
 	if !ifValid(func() {
-		needed = g.needs(ask.From, first)
 		hi, bytes = g.entries.piece(first)
 		hi = min(hi, g.entries.tailStart())
 		if bytes > int(ask.Bytes) {

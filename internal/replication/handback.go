@@ -25,7 +25,7 @@ type handBacks struct {
 	given int
 }
 
-// noteCatchUp runs at each tick.
+// noteCatchUp runs at each tick. A catch-up does not count while the node has time to spare.
 func (h *handBacks) noteCatchUp(underWay bool, now tick) {
 	if underWay {
 		h.behindUntil.Store(int64(now + catchUpPause))

@@ -57,7 +57,7 @@ func operate(operation func(context.Context, *cluster.Cluster) error) func(conte
 	}
 }
 
-// deploy restarts each node as soon as the last has caught up, as deploy/kubernetes.yaml does.
+// deploy restarts each node as soon as the last has caught up, as the runbook allows.
 func deploy(ctx context.Context, c *cluster.Cluster) error {
 	for _, n := range c.Nodes {
 		if err := errors.Join(n.Terminate(ctx), n.Start(), eventually(ctx, func() bool { return n.Get(ctx, "/readyz?caught_up=true", nil) == nil })); err != nil {

@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+)
+
+// The admission queue gives background work every moment that is idle. But a node whose processors are never idle
+// keeps each step of a commit waiting, and collects more garbage. So a busy host also limits the bytes that it copies
+// in the background: pieces of its logs that no commit waits for, and snapshots either way.
+
+const (
+	// busyShare of its processors in use is where a node's waits begin to grow.
+	busyShare = 0.6
+	// leastCopyRate, in bytes a second for each processor, takes about a thirtieth of that one's time.
+	leastCopyRate = 3 << 20
+	// copyLead is how many times as fast as a node writes it may copy, so that every catch-up ends. Two of five replicas may be behind.
+	copyLead = 2.5
+	// maxCopyPause keeps one large entry from making the copies behind it time out.
+	maxCopyPause = 250 * time.Millisecond
+)
+
+// throttle is that limit.
+type throttle struct {
+	proposed atomic.Int64 // bytes, since the last review
+
+	// These three are the ticker's own.
+	reviewed time.Time
+	worked   time.Duration // by [env.Env.Busy], then
+	spare    bool          // under busyShare of the processors are known to be in use
+
+	mu   sync.Mutex
+	rate float64   // bytes a second, or zero for no limit
+	free time.Time // when all that was copied is paid for
+}
+
+// review runs at each beat. A node that is busy with nothing but copies hosts no load, and has no limit.
+func (t *throttle) review(busy func() time.Duration, hostsLoad bool) {
+	if busy == nil {
+		return
+	}
+	now, worked := time.Now(), busy()
+	elapsed := now.Sub(t.reviewed).Seconds()
+	t.spare = (worked - t.worked).Seconds() < busyShare*elapsed
+	t.reviewed, t.worked = now, worked
+	written := float64(t.proposed.Swap(0)) / elapsed
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rate = 0; hostsLoad && !t.spare {
+		t.rate = max(copyLead*written, float64(leastCopyRate*runtime.GOMAXPROCS(0)))
+	}
+}
+
+// wait returns when so many bytes may be copied, or ctx has ended.
+func (t *throttle) wait(ctx context.Context, bytes int) {
+	if pause := t.charge(bytes); pause > 0 {
+		wake.After(ctx, pause)
+	}
+}
+
+// charge returns how long it is until all earlier bytes are paid for. A negative one corrects an estimate.
+func (t *throttle) charge(bytes int) (pause time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rate == 0 {
+		return 0
+	}
+	now := time.Now()
+	pause = max(t.free.Sub(now), 0)
+	t.free = now.Add(pause + min(time.Duration(float64(bytes)/t.rate*float64(time.Second)), maxCopyPause))
+	return pause
+}
