@@ -53,6 +53,7 @@ type Config struct {
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
 	// that has been slow to answer, by distance or by its disk, gets up to three
 	// times as long. So does any while nodes report waits of over a quarter of it.
+	// A near one that falls silent under many requests gets four fifths of it.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.

@@ -97,7 +97,7 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
 		req.GetBody = nil
 	}
-	leave := n.silence.join(cancel, upload)
+	leave := n.silence.join(cancel, upload, q.answerDue(n))
 	resp, err := q.roundTrip(n, req, connected)
 	leave(err == nil)
 	if errors.Is(err, errCrossed) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -67,8 +68,16 @@ func (c *Client) failed(sh *shard, left time.Time) {
 	c.pollLater(sh)
 }
 
-// resume lets go of all that waited for a breaker, in a slow start.
+// resume lets go of all that waited for a breaker, in a slow start. The oldest go first:
+// they were in flight when the shard failed, and so have come back last.
 func (c *Client) resume(sh *shard) {
+	oldest := func(l *line) uint64 {
+		if l.head == nil {
+			return 0
+		}
+		return l.head.number
+	}
+	slices.SortFunc(sh.lines, func(a, b *line) int { return cmp.Compare(oldest(a), oldest(b)) })
 	for _, l := range sh.lines {
 		l.failures = 0 // they were the shard's
 	}

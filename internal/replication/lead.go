@@ -146,6 +146,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 		g.advance()
 		g.proposing = false
 		l.proposals[len(l.proposals)-1].serial = g.store.pacer.add(len(data))
+		g.store.throttle.proposed.Add(int64(len(data)))
 	})
 	if !ran {
 		go done(nil, ErrLeadOver)

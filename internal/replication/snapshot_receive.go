@@ -164,6 +164,7 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *
 	var chunk pb.Chunk
 	for last := false; !last; {
 		chunk.Keys, chunk.Values = slices.Delete(chunk.Keys, 0, len(chunk.Keys)), slices.Delete(chunk.Values, 0, len(chunk.Values))
+		s.throttle.wait(st.ctx, chunkBytes)
 		s.Queue.Yield()
 		stop := s.watchRoom(st, d, stage.heldBytes)
 		err := st.read(chunkInPlace{&chunk}, func() error { return stage.add(&chunk) })

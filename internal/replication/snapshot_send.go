@@ -119,6 +119,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		slicer.Step()
 		// The last row, which may be large, is sent from where it lies.
 		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
+		s.throttle.wait(ctx, size)
 		var release func()
 		if release, sendErr = s.memory.out.reserve(ctx, to, size); sendErr == nil {
 			sendErr = st.write(chunk)

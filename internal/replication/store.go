@@ -83,6 +83,7 @@ type Store struct {
 	rounds    rounds
 	lazy      lazyAppliers
 	handBacks handBacks
+	throttle  throttle
 	bars      bars
 	moments   *moments
 	dispute   dispute
@@ -275,7 +276,10 @@ func (s *Store) tickLoop() {
 		s.lazy.wake()
 		s.rounds.review()
 		now := tick(s.ticks.Add(1))
-		s.handBacks.noteCatchUp(len(s.catchingUp)+len(s.receiving) > 0, now)
+		if now%beat == 0 {
+			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
+		}
+		s.handBacks.noteCatchUp(len(s.catchingUp)+len(s.receiving) > 0 && !s.throttle.spare, now)
 		logged := 0
 		for _, g := range s.all() {
 			g.do(func() {
