@@ -9,6 +9,7 @@
 #   backlog  after "unread", how fast each client catches up; this needs Python, and the TypeScript client built
 #
 # NODE_CORES has three lists for taskset, one a node, and LOAD_CORES one, which readers share. LOAD has more flags for "keelhaul bench".
+# PARTS is how many parts the reader that follows has.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 all=0-$(($(nproc) - 1))
@@ -53,7 +54,7 @@ for step; do
 	bin/keelhaul init --url $urls --nodes 3 >/dev/null 2>&1
 	until bin/keelhaul status --url $urls >/dev/null 2>&1; do sleep 0.3; done
 	if [ "$step" = read ] || [ "$step" = states ]; then
-		taskset -c "$load_cores" "$work/read" -url $urls -follow -states="$([ "$step" = states ] && echo 1 || echo 0)" >"$work/reader" &
+		taskset -c "$load_cores" "$work/read" -url $urls -follow -parts "${PARTS:-1}" -states="$([ "$step" = states ] && echo 1 || echo 0)" >"$work/reader" &
 		reader=$!
 	fi
 	for i in $([ "$step" != greedy ] || seq 16); do
