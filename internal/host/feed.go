@@ -3,7 +3,6 @@ package host
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"runtime"
 	"slices"
@@ -87,7 +86,7 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 		if page.Next = next; err != nil {
 			return feedError(err)
 		}
-		p.text.Grow(min(len(turns)*usualFeedRecord, q.Bytes))
+		p.text = make([]byte, 0, min(len(turns)*usualFeedRecord, q.Bytes+2*usualFeedRecord))
 		states := map[ident.Actor]api.FeedActor{}
 		for _, turn := range turns {
 			if p.full(q.Bytes) {
@@ -103,7 +102,8 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 				}
 				states[turn.Actor] = actor
 			}
-			if err := p.add(&api.FeedTurn{FeedActor: actor, Turn: showTurn(turn.Position, turn.Record)}); err != nil {
+			record := api.FeedTurn{FeedActor: actor, Turn: showTurn(turn.Position, turn.Record)}
+			if err := p.add(record.AppendJSON(p.text)); err != nil {
 				return err
 			}
 		}
@@ -127,7 +127,7 @@ func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedAc
 			}
 			actor, err := p.withState(a)
 			if err == nil && !actor.Ended { // since it was listed
-				err = p.add(&actor)
+				err = p.add(actor.AppendJSON(p.text))
 			}
 			if err != nil {
 				return err
@@ -160,8 +160,6 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 		return api.FeedRecords{}, bounds, admission.ErrProcessors
 	}
 	p.pace = feedPace{shard: p.shard, slice: feedSlice, rests: behind, turns: p.turns.Load(), began: time.Now()}
-	p.encoder = json.NewEncoder(&p.text)
-	p.encoder.SetEscapeHTML(false) // as in [api.Encode]
 	if deadline, ok := ctx.Deadline(); ok {
 		p.due = time.Now().Add(time.Until(deadline) / 2)
 	}
@@ -169,34 +167,34 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 		return api.FeedRecords{}, bounds, err
 	}
 	var work admission.Claim
-	if !h.workspace.wait(ctx, admission.Client, &work, nil, shortage{size: p.text.Len() / 2}) { // it is only here and in the answer
+	if !h.workspace.wait(ctx, admission.Client, &work, nil, shortage{size: len(p.text) / 2}) { // it is only here and in the answer
 		return api.FeedRecords{}, bounds, h.shed()
 	}
 	keep(ctx, work)
-	return api.FeedRecords{JSON: bytes.TrimSuffix(p.text.Bytes(), []byte(",")), Count: p.count}, bounds, nil
+	return api.FeedRecords{JSON: bytes.TrimSuffix(p.text, []byte(",")), Count: p.count}, bounds, nil
 }
 
 // feedPage is records on their way to a reader.
 type feedPage struct {
 	*shard
-	text    bytes.Buffer
-	encoder *json.Encoder
-	count   int
-	pace    feedPace
-	due     time.Time // when it is cut short, if its states are slow to show
+	text  []byte
+	count int
+	pace  feedPace
+	due   time.Time // when it is cut short, if its states are slow to show
 }
 
 // full is false for an empty page, so a reader always gets on.
 func (p *feedPage) full(bytes int) bool {
-	return p.count > 0 && (p.text.Len() >= bytes || !p.due.IsZero() && time.Now().After(p.due))
+	return p.count > 0 && (len(p.text) >= bytes || !p.due.IsZero() && time.Now().After(p.due))
 }
 
-func (p *feedPage) add(record any) error {
+// add takes the page's text with one more record.
+func (p *feedPage) add(text []byte, err error) error {
 	p.pace.step()
-	if err := p.encoder.Encode(record); err != nil {
+	if err != nil {
 		return api.Errorf(api.CodeHandlerFailed, "a record of the feed cannot be shown as JSON: %v", err)
 	}
-	p.text.Bytes()[p.text.Len()-1] = ',' // in place of the line's end
+	p.text = append(text, ',')
 	p.count++
 	return nil
 }

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A host encodes every turn for each reader of the feed. By reflection, that was most of what a reader cost it.
+
+// AppendJSON appends JSON that means the same as [Encode] would give.
+func (a *FeedActor) AppendJSON(to []byte) ([]byte, error) {
+	w := recordWriter{out: to}
+	w.actor(a)
+	return append(w.out, '}'), w.err
+}
+
+// AppendJSON appends JSON that means the same as [Encode] would give.
+func (t *FeedTurn) AppendJSON(to []byte) ([]byte, error) {
+	w := recordWriter{out: to}
+	w.actor(&t.FeedActor)
+	w.number(`,"position":`, uint64(t.Position))
+	w.number(`,"token":`, uint64(t.Token))
+	w.text(`,"node":`, t.Node)
+	w.out = strconv.AppendInt(append(w.out, `,"time_ms":`...), t.TimeMs, 10)
+	w.text(`,"message":`, t.Message)
+	w.value(`,"body":`, t.Body)
+	w.text(`,"outcome":`, string(t.Outcome))
+	w.optional(`,"reason":`, t.Reason)
+	w.optional(`,"id":`, t.ID)
+	w.optional(`,"from":`, t.From)
+	w.optional(`,"timer":`, t.Timer)
+	w.optional(`,"exchange":`, t.Exchange)
+	if t.Result != nil {
+		result, err := Encode(t.Result)
+		w.err = cmp.Or(w.err, err)
+		w.value(`,"result":`, result)
+	}
+	w.flag(`,"erased":true`, t.Erased)
+	w.flag(`,"erases":true`, t.Erases)
+	return append(w.out, '}'), w.err
+}
+
+// recordWriter keeps its first error.
+type recordWriter struct {
+	out []byte
+	err error
+}
+
+func (w *recordWriter) actor(a *FeedActor) {
+	w.text(`{"type":`, a.Type)
+	w.text(`,"key":`, a.Key)
+	if len(a.State) > 0 {
+		w.value(`,"state":`, a.State)
+	}
+	if a.StatePosition != 0 {
+		w.number(`,"state_position":`, uint64(a.StatePosition))
+	}
+	w.flag(`,"ended":true`, a.Ended)
+}
+
+func (w *recordWriter) number(name string, n uint64) {
+	w.out = strconv.AppendUint(append(w.out, name...), n, 10)
+}
+
+func (w *recordWriter) text(name, text string) {
+	w.out, _ = jsontext.AppendQuote(append(w.out, name...), text) // which replaces what is not UTF-8
+}
+
+func (w *recordWriter) optional(name, text string) {
+	if text != "" {
+		w.text(name, text)
+	}
+}
+
+func (w *recordWriter) flag(member string, set bool) {
+	if set {
+		w.out = append(w.out, member...)
+	}
+}
+
+var asStored = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true)}
+
+func (w *recordWriter) value(name string, value []byte) {
+	if value == nil {
+		value = []byte("null")
+	}
+	var err error
+	w.out, err = jsontext.AppendFormat(append(w.out, name...), value, asStored...)
+	w.err = cmp.Or(w.err, err)
+}
