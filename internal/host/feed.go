@@ -24,8 +24,6 @@ const (
 	coresPerFeedPage = 4
 	// feedBehind is the age of its next turn from which a reader counts as behind.
 	feedBehind = time.Second
-	// feedLost is the age from which it gets no more time than any other background work.
-	feedLost = 10 * time.Second
 	// usualFeedRecord is a guess at the bytes of a turn as JSON, which saves most of a page's growing.
 	usualFeedRecord = 400
 )
@@ -161,7 +159,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 	case <-ctx.Done():
 		return api.FeedRecords{}, bounds, admission.ErrProcessors
 	}
-	p.pace = feedPace{shard: p.shard, slice: feedSlice, rests: behind, follows: p.session.KeepsUp(from, feedLost), turns: p.turns.Load(), began: time.Now()}
+	p.pace = feedPace{shard: p.shard, slice: feedSlice, rests: behind, turns: p.turns.Load(), began: time.Now()}
 	if deadline, ok := ctx.Deadline(); ok {
 		p.due = time.Now().Add(time.Until(deadline) / 2)
 	}
@@ -222,34 +220,26 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 // lets one slice out in each round, and a reader of states needs an eighth of its time to keep up.
 const feedSlice, statesSlice = time.Millisecond, 2 * time.Millisecond
 
-// A follower's work grows with the turns, and so with the length of a round. With slices of one size it would fall
-// behind for good. So after a long wait its slice is longer: a quarter of that wait, and so a fifth of a processor.
-const followerPart, longestFeedSlice = 4, 10 * time.Millisecond
-
 // feedPace is an [admission.Slicer] that may also rest. Readers that are behind would take all the spare time, and a turn would
 // then wait for a slice at each of its steps. So they rest for two thirds of the time once the shard has committed a turn.
 // An idle one serves at full speed.
 type feedPace struct {
-	shard   *shard
-	slice   time.Duration
-	rests   bool
-	follows bool
-	earned  time.Duration // by the wait for this slice
-	turns   uint64        // the shard's, as the page began
-	began   time.Time
+	shard *shard
+	slice time.Duration
+	rests bool
+	turns uint64 // the shard's, as the page began
+	began time.Time
 }
 
 func (p *feedPace) step() {
-	if time.Since(p.began) < max(p.slice, p.earned) {
+	if time.Since(p.began) < p.slice {
 		return
 	}
 	ended := time.Now()
 	if p.shard.Queue.Yield(); p.rests && p.shard.turns.Load() != p.turns {
 		time.Sleep(2*p.slice - time.Since(ended))
 	}
-	if p.began = time.Now(); p.follows {
-		p.earned = min(p.began.Sub(ended)/followerPart, longestFeedSlice)
-	}
+	p.began = time.Now()
 }
 
 func feedError(err error) error {

@@ -21,7 +21,7 @@ const (
 	// placesPerShard bounds what a forged cursor can have a page ask. A true one has one, but this node may not have heard of some splits.
 	placesPerShard = 8
 	// fullShare is enough turns to be worth the seeks of a read from the disk. A larger page has several hosts work at once.
-	fullShare = 600
+	fullShare = 2500
 	// gatherTime lets more turns come after the one that has ended a wait. A page has a cost for each
 	// shard, which a reader that keeps up would otherwise pay for every turn or two.
 	gatherTime = 50 * time.Millisecond
