@@ -268,6 +268,11 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [247](247-the-new-engine-measured.md) The new engine, measured against its goals.
 - [248](248-indexes-and-erasure-from-outside.md) Indexes, erasure and retention, tried from outside.
 - [249](249-fewer-copies-of-the-largest-turns.md) Fewer copies of the largest turns.
+- [260](260-a-courier-for-each-kind-of-mail.md) A courier for each kind of mail.
+- [265](265-heads-in-the-sorted-runs.md) Heads in the sorted runs.
+- [266](266-finding-a-place-in-the-memtable.md) Finding a row's place in the memtable.
+- [281](281-other-peoples-json.md) Other people's JSON.
+- [283](283-rehearsal-on-nine-machines.md) A rehearsal on nine machines.
 
 ## Bugs
 
@@ -367,6 +372,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`command_watch_skips_behind_its_health_check`](bug-command-watch-skips-behind-its-health-check.md) The command's watch began late, behind its health check.
 - [`compaction_beside_a_stalled_copy_fills_a_disk`](bug-compaction-beside-a-stalled-copy-fills-a-disk.md) A compaction filled a disk while a copy waited for its next chunk.
 - [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
+- [`compaction_fills_a_disk`](bug-compaction-fills-a-disk.md) A compaction under a backup's snapshot filled the disk.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
@@ -615,6 +621,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`parked_time_out_beats_its_answer`](bug-parked-time-out-beats-its-answer.md) In actortest a parked time-out took the place of its answer.
 - [`parts_start_apart`](bug-parts-start-apart.md) On a busy machine the parts of a benchmark started apart.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
+- [`plan_counts_on_unread_damage`](bug-plan-counts-on-unread-damage.md) A recovery counted on a survivor whose damage nothing had read.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
 - [`plan_hides_an_unreadable_disk`](bug-plan-hides-an-unreadable-disk.md) A recovery's plan went without a disk that could not be read, and did not say so.
 - [`plan_hides_replicas_behind_a_cut_log`](bug-plan-hides-replicas-behind-a-cut-log.md) A plan did not warn of replicas that lay beyond the damage in a log.
@@ -747,6 +754,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`slow_backup_overwrites_a_newer_one`](bug-slow-backup-overwrites-a-newer-one.md) A slow backup replaced a newer one in the same place.
 - [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
 - [`slow_catch_up_outlasts_a_failover`](bug-slow-catch-up-outlasts-a-failover.md) A node that fails while a very slow one catches up stops shards for over 15 s.
+- [`slow_commits_outlast_a_go_clients_attempts`](bug-slow-commits-outlast-a-go-clients-attempts.md) Slow commits outlast a Go client's attempts.
 - [`slow_deaths_warn_nobody`](bug-slow-deaths-warn-nobody.md) A message that killed slowly took node after node.
 - [`slow_disk_gets_its_snapshot_again`](bug-slow-disk-gets-its-snapshot-again.md) A very slow disk got its snapshot again and again.
 - [`slow_disk_outlasts_a_failover`](bug-slow-disk-outlasts-a-failover.md) One slow disk made a failover take half a minute.
