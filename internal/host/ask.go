@@ -41,8 +41,7 @@ func (a *activation) callOffTimeout(j *job, why error) bool {
 // resume completes the job of a timer that holds a sequel: with the call's result or,
 // if there is none, with a time-out. Any other timer it only notes.
 func (j *job) resume(timer *pb.Timer) {
-	if j.exchange = app.ExchangeOf(j.timer); j.exchange == "" {
-		j.fired = timer
+	if j.fired, j.exchange = timer, app.ExchangeOf(j.timer); j.exchange == "" {
 		return
 	}
 	j.service, j.result = timer.Service, timer.Result

@@ -31,6 +31,8 @@ const (
 // job is a message on its way to a turn, or other work that must come between an actor's turns.
 type job struct {
 	kind    jobKind
+	slow    bool // its handler overran, now or on an earlier try, or is held by the quarantine
+	onTrial bool // work has less room than its handler's forecast asks for
 	next    *job // in its [jobList]
 	message string
 	body    []byte
@@ -74,7 +76,6 @@ type job struct {
 	errand func(*activation, *job) error
 
 	crash string               // how its handler crashed a sandbox, if it did
-	slow  bool                 // its handler overran, now or on an earlier try, or is held by the quarantine
 	held  admission.Claim      // what it was admitted at
 	to    *activation          // once it is admitted
 	work  admission.Claim      // on the workspace
@@ -82,8 +83,6 @@ type job struct {
 	burst *burst               // with which it has waited for that
 	run   run                  // of its handler
 	done  func(api.Ack, error) // unless it has a batch
-
-	onTrial bool // work has less room than its handler's forecast asks for
 }
 
 // jobList is a queue of jobs. The zero value is empty.

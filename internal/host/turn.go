@@ -77,7 +77,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	*t = journal.Turn{
 		Record: j.recordIn(&w.taken.record, now), Cause: a.causeOf(j, handler, &out),
 		Output: out, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
-		News: j.parked.GetDoubtful(), Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
+		News: j.parked.GetDoubtful(), Fired: j.fired, Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
 	if j.kind == sendJob {
 		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
@@ -132,7 +132,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
-	if j.fired != nil {
+	if j.fired != nil && j.exchange == "" {
 		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())
 	}
 	var last *encoder

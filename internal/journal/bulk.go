@@ -17,12 +17,13 @@ const (
 // readTimer returns nil if there is none. So it does if the bulk has gone between
 // its two reads, which only a reader of the disk can see: the call has then had its result.
 func readTimer(name string, readRow, readBulk func(kind, string, codec.Message) (bool, error)) (*pb.Timer, error) {
-	t, bulk := new(pb.Timer), new(pb.Timer)
+	t := new(pb.Timer)
 	if found, err := readRow(kindTimer, name, t); !found || err != nil {
 		return nil, err
 	} else if !t.BulkApart {
 		return t, nil
 	}
+	bulk := new(pb.Timer)
 	if found, err := readBulk(kindSent, bulkMark+name, bulk); !found || err != nil {
 		return nil, err
 	}

@@ -121,21 +121,16 @@ type namedCall struct {
 }
 
 // noteEnding records what has become of a name, if the turn is the sequel of its call.
-func (c *turnCalls) noteEnding() error {
+func (c *turnCalls) noteEnding() {
 	r := c.t.Record
-	if r.Service == "" {
-		return nil
-	}
-	call, err := c.d.actor.Timer(app.SequelTimer(r.Exchange))
-	if call.GetCall().GetName() == "" {
-		return err
+	if r.Service == "" || c.t.Fired.GetCall().GetName() == "" {
+		return
 	}
 	use := app.NameUseAfter(app.Result{Ending: app.Ending(r.Result.GetEnding()), Data: r.Result.GetData()})
 	c.named = map[string]*namedCall{r.Exchange: {use: use}}
 	if use != app.NameFree { // which it was, or the call would have been in doubt
 		c.d.show(c.d.write(kindSent, nil, []byte(nameMark+r.Exchange), codec.Encode(&pb.Count{Last: uint64(use)}), false))
 	}
-	return nil
 }
 
 func (c *turnCalls) lookUp(key string) (*namedCall, error) {

@@ -139,8 +139,7 @@ func (d *Draft) dropTimer(name string) (wrote int, err error) {
 	if old == nil || old.Message == api.EraseMessage {
 		return 0, err
 	} else if old.Service == "" {
-		_, err = d.cancelTimer(name)
-		return len(name), err
+		return len(name), d.deleteTimer(name, old)
 	}
 	call := proto.CloneOf(old)
 	if dropSequel(call); call.BulkApart {

@@ -46,15 +46,20 @@ func (a *Actor) TimerNames() (names []string, err error) {
 	return slices.Compact(names), a.s.checked(err)
 }
 
-// cancelTimer deletes all of a timer's rows, and returns it if it was set.
-func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
+// cancelTimer deletes all of a timer's rows, if it is set.
+func (d *Draft) cancelTimer(name string) error {
 	old, err := d.actor.Timer(name)
 	if old == nil {
-		return nil, err
-	} else if old.BulkApart {
+		return err
+	}
+	return d.deleteTimer(name, old)
+}
+
+func (d *Draft) deleteTimer(name string, old *pb.Timer) error {
+	if old.BulkApart {
 		d.deleteBulk(name)
 	}
-	return old, d.replaceTimer(name, old, nil)
+	return d.replaceTimer(name, old, nil)
 }
 
 // replaceTimer writes a timer's row and keeps the agendas in step, but leaves the row of its bulk. Either timer may be nil.
@@ -112,8 +117,8 @@ func (d *Draft) parkTimer(p *pb.Stuck) error {
 
 func (d *Draft) setTimers(t *Turn) error {
 	calls := turnCalls{d: d, t: t}
-	if err := calls.noteEnding(); err != nil || len(t.Output.Timers) == 0 {
-		return err
+	if calls.noteEnding(); len(t.Output.Timers) == 0 {
+		return nil
 	}
 	scope := d.outgoingOf(t).stays()
 	for i, cause := range timerCauses(t) {
@@ -126,7 +131,7 @@ func (d *Draft) setTimers(t *Turn) error {
 		var err error
 		if timer.Call != nil {
 			err = calls.add(timer, row)
-		} else if _, err = d.cancelTimer(timer.Name); err == nil && timer.Message != "" {
+		} else if err = d.cancelTimer(timer.Name); err == nil && timer.Message != "" {
 			err = d.replaceTimer(timer.Name, nil, row)
 		}
 		if err != nil {

@@ -25,6 +25,9 @@ type Turn struct {
 	// Summed says that the turn stands for several beats.
 	Summed bool
 
+	// Fired, unless nil, is the row of the turn's timer or sequel as [Actor.Timer] has just given it. Otherwise Prepare reads that.
+	Fired *pb.Timer
+
 	// For a client's message.
 	Fingerprint Digest
 	Identity    Identity
@@ -105,9 +108,13 @@ func (d *Draft) consumeUnheard(t *Turn) error {
 	} else if name == "" {
 		return nil
 	}
-	fired, err := d.cancelTimer(name)
-	if fired != nil {
-		t.Output.Repeat(timerOf(name, fired), r.TimeMs)
+	var err error
+	if t.Fired == nil {
+		t.Fired, err = d.actor.Timer(name)
 	}
-	return err
+	if t.Fired == nil {
+		return err
+	}
+	t.Output.Repeat(timerOf(name, t.Fired), r.TimeMs)
+	return d.deleteTimer(name, t.Fired)
 }
