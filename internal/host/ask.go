@@ -38,9 +38,9 @@ func (a *activation) callOffTimeout(j *job, why error) bool {
 	return a.aside(j, journal.Reschedule(name, sequel), func() { a.shard.answer(j, api.Ack{}, why) }) == nil
 }
 
-// resume completes the job of a timer that holds a sequel: with the call's result or,
-// if there is none, with a time-out. Any other timer it only notes.
+// resume gives a job its timer's message. A sequel also gets the call's result or, if there is none, a time-out.
 func (j *job) resume(timer *pb.Timer) {
+	j.message, j.body, j.trace, j.cause, j.scope = timer.Message, timer.Body, timer.Trace, timer.Cause, timer.Scope
 	if j.fired, j.exchange = timer, app.ExchangeOf(j.timer); j.exchange == "" {
 		return
 	}

@@ -253,22 +253,36 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 
 var endings = map[app.Ending]string{0: "failed", app.Replied: "replied", app.Refused: "refused"}
 
-// noteAttempt journals what an attempt found.
-func (a *activation) noteAttempt(j *job) error {
+// screenAttempt journals what an attempt found. But an answer goes straight to its sequel, whose turn
+// ends the call. Only if that fails is the answer saved by itself: see [activation.keepAnswer].
+func (a *activation) screenAttempt(j *job) (owed bool, err error) {
 	call, err := a.journal.Timer(j.timer)
-	switch {
+	switch found := j.attempt; {
 	case err != nil:
-		return err
-	case !awaits(call, j.attempt.dueMs):
+		return false, err
+	case !awaits(call, found.dueMs):
 		a.answerWhenSaved(j, api.Ack{}, nil)
-		return nil
-	case sandbox.Is(j.attempt.err, sandbox.Crashed), j.attempt.err == errDoubtful:
+		return false, nil
+	case found.err == nil:
+		j.resume(call)
+		j.setAt, j.result = ident.Position(call.SetAt), &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}
+		return true, nil
+	case sandbox.Is(found.err, sandbox.Crashed), found.err == errDoubtful:
 		j.message, j.body, j.setAt = call.Message, call.Request, ident.Position(call.SetAt)
 		j.exchange, j.service = app.ExchangeOf(j.timer), call.Service
-		if j.attempt.err == errDoubtful {
-			return a.parkDoubtful(j, pb.Doubt_ERASED_ANSWER)
+		if found.err == errDoubtful {
+			return false, a.parkDoubtful(j, pb.Doubt_ERASED_ANSWER)
 		}
-		return j.providerFailed(j.attempt.err)
+		return false, j.providerFailed(found.err)
+	}
+	return false, a.reschedule(j, call, j.attempt)
+}
+
+// keepAnswer saves an answer whose sequel has had no turn. That then fires as a timer, and is retried or parked as one.
+func (a *activation) keepAnswer(j *job) error {
+	call, err := a.journal.Timer(j.timer)
+	if err != nil {
+		return err
 	}
 	return a.reschedule(j, call, j.attempt)
 }

@@ -112,7 +112,16 @@ func (p *parking) forgive() (left bool) {
 func (a *activation) turnAway(j *job, why error) {
 	sh := a.shard
 	failure, ok := errors.AsType[*api.Error](why)
-	if a.callOffTimeout(j, why) {
+	if j.kind == attemptJob && j.result != nil {
+		if j.span != nil {
+			j.span.End(failureOf(why))
+			j.span = nil
+		}
+		if err := a.keepAnswer(j); err != nil {
+			sh.answer(j, api.Ack{}, err)
+		}
+		return
+	} else if a.callOffTimeout(j, why) {
 		return
 	} else if ok && failure.Code == api.CodeInvalid && j.kind == sendJob {
 		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id

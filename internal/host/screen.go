@@ -36,7 +36,7 @@ func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error
 	case errandJob:
 		return false, j.errand(a, j)
 	case attemptJob:
-		return false, a.noteAttempt(j)
+		owed, err = a.screenAttempt(j)
 	case timerJob:
 		owed, err = a.screenTimer(j, now.wall)
 	}
@@ -106,7 +106,6 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
-	j.message, j.body, j.trace, j.cause, j.scope = timer.Message, timer.Body, timer.Trace, timer.Cause, timer.Scope
 	j.resume(timer)
 	if j.exchange == "" {
 		a.shard.metrics.timerDelay.Observe(float64(now.UnixMilli()-timer.DueMs) / 1000)
