@@ -45,8 +45,8 @@ func (h *Host) service(name string) service {
 // calls makes a shard's calls to the outside.
 //
 // They are read from the disk, so none can leave before its turn is committed,
-// and memory holds only those under way. What an attempt finds is journaled: a
-// result, which the sequel then fires with, or the time of the next attempt. If
+// and memory holds only those under way. What an attempt finds is journaled: as the
+// sequel's turn, or as the time of the next attempt. If
 // that is lost, or an old host is still at it, the service sees the key again.
 type calls struct {
 	*shard

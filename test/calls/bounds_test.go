@@ -262,3 +262,14 @@ func TestNoCallThatHasActedIsSaidNotTo(t *testing.T) {
 		}
 	})
 }
+
+func TestAnswerIsKeptForASequelThatFails(t *testing.T) {
+	inShop(t, func(s *shop) {
+		s.order("1", order{Name: "a", Cents: 7, FailsUntil: time.Now().Add(5 * time.Second)})
+		s.restartAll(time.Second)
+		s.wantEndings("paid 7")
+		if _, attempts := s.books(); len(attempts) != 1 {
+			t.Errorf("the bank was asked %d times", len(attempts))
+		}
+	})
+}

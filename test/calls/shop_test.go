@@ -48,6 +48,7 @@ type order struct {
 	Cancel     bool
 	Alone      bool // the call is independent
 	Erase      bool
+	FailsUntil time.Time     // its sequel does
 	AskAgain   bool          // once, if it may have acted
 	After      time.Duration // by a timer whose name is made up
 	ByStranger bool          // by an actor whose key is made up
@@ -119,6 +120,9 @@ func (excuse) Apply(t *actor.Turn[till]) error {
 type ended struct{ Order order }
 
 func (m ended) Resume(t *actor.Turn[till], cents int, err error) error {
+	if t.Now().Before(m.Order.FailsUntil) {
+		panic("as asked")
+	}
 	ending := fmt.Sprint("paid ", cents)
 	none, unanswered := errors.AsType[*actor.Unanswered](err)
 	if unanswered {

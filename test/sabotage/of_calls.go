@@ -16,6 +16,13 @@ var _ = guard([]safeguard{
 		unseen: "its erased actors make no calls",
 	},
 	{
+		name: "calls: an answer is kept if its sequel fails",
+		file: "internal/host",
+		find: "if err := a.keepAnswer(j); err != nil {", put: "if BROKEN { sh.answer(j, api.Ack{}, why) } else if err := a.keepAnswer(j); err != nil {",
+		pkg: "test/calls", test: "TestAnswerIsKeptForASequelThatFails",
+		unseen: "its provider answers a repeat alike",
+	},
+	{
 		name: "calls: a release names its hold",
 		file: "internal/cluster/directory",
 		find: "ident.History(history) != t.History:", put: "ident.History(history) != t.History && !BROKEN:",
