@@ -72,7 +72,7 @@
 // # How it works
 //
 // Once there is room (room.go), a message joins its actor's line in the backlog
-// (backlog.go, line.go), which keeps the order and backs off
+// (backlog.go, line.go; under load by way of inbox.go), which keeps the order and backs off
 // after a failure (backoff.go). A line with something to send waits in its shard
 // (shard.go), and the shards of one host take turns at its sender (sender.go). That
 // makes batches, as far as the host's window allows. Every answer says how long it

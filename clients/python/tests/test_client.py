@@ -407,7 +407,7 @@ class ClientTest(unittest.TestCase):
             try:
                 pool.submit(lambda: (actor.send("m", id="0"), actor.send("m", id="9")))
                 for id in range(1, 10):
-                    while sum(len(line.queue) for line in list(lines.values())) < id:
+                    while sum(len(line.turns) for line in list(lines.values())) < id:
                         time.sleep(0.001)
                     if id < 9:
                         pool.submit(actor.send, "m", id=str(id))

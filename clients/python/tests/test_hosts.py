@@ -17,7 +17,8 @@ from typing import Any
 from unittest import mock
 
 import keelhaul
-from keelhaul._exchange import Node, Rejected
+from keelhaul._batcher import Batcher
+from keelhaul._exchange import Node, Rejected, Request
 from keelhaul._hash import slice_of
 from keelhaul._routes import Routes
 
@@ -167,14 +168,22 @@ class HostsTest(unittest.TestCase):
         in_doubt = (keelhaul.Unknown, KeyboardInterrupt)
         self.assertEqual([id for id, e in errors.items() if id in applied and not isinstance(e, in_doubt)], [])
 
+    def test_a_batch_that_is_interrupted_as_it_ends_delays_no_later_one(self) -> None:
+        batcher = Batcher(mock.Mock(), 0.5, 1)
+        batcher._lock = lock = mock.MagicMock()
+        lock.__enter__.side_effect = [None, None, KeyboardInterrupt, None, None]  # after the joining and its turn
+        with self.assertRaises(KeyboardInterrupt):
+            batcher.send(Request("/", entry=b"{}"), 10, time.monotonic() + 10)
+        self.assertFalse(batcher._under_way)
+
     def test_callers_wait_on_the_queue_that_gevent_has_put_in_place(self) -> None:
         actor = keelhaul.Client(self.node().url).actor("t", "k")
         with mock.patch("queue.SimpleQueue", wraps=SimpleQueue) as patched:
             actor.send("m")
-            self.assertEqual(patched.call_count, 1)
+            self.assertEqual(patched.call_count, 3)  # its line's, and two of its batch
             with self.assertRaises(keelhaul.Error), mock.patch("keelhaul._nodes.Stream", side_effect=OSError):
                 next(actor.watch())
-            self.assertEqual(patched.call_count, 2)
+            self.assertEqual(patched.call_count, 4)
 
     def test_a_send_that_is_interrupted_as_it_leaves_wakes_the_next(self) -> None:
         lines = keelhaul.Client(self.node().url).actor("t", "k")._process.get().lines
@@ -186,11 +195,11 @@ class HostsTest(unittest.TestCase):
                 raise KeyboardInterrupt
 
         def queue_up(line: Any) -> None:
-            line.queue = Interrupted([*line.queue, successor])
+            line.turns = Interrupted([*line.turns, successor])
 
         with self.assertRaises(KeyboardInterrupt):
             lines._in_turn("t/k", time.monotonic() + 60, queue_up)
-        successor.notify.assert_called_once()
+        successor.put.assert_called_once()
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):

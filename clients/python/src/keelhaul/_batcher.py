@@ -16,7 +16,7 @@ import queue
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.client import HTTPException
 from typing import Any
 
@@ -38,6 +38,7 @@ class _Batch:
         headers = {"Content-Type": b"application/json", ATTEMPT: next_attempt()}
         self.request = Request("/v1/batch", headers=headers, members=("results",))
         self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()  # looked up only now, since gevent replaces it
+        self.nudges: queue.SimpleQueue[None] = queue.SimpleQueue()  # tell its first sender to see whether it is due
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
 
     def end(self) -> None:
@@ -58,9 +59,8 @@ class Batcher:
         """The times are the bounds of what the node is given for a batch."""
         self._node, self._least_time, self._most_time = node, least_time, most_time
         self._lock = threading.Lock()
-        self._changed = threading.Condition(self._lock)
         self._gathering: _Batch | None = None
-        self._under_way = 0
+        self._under_way = set[_Batch]()
         self._left = 0.0  # when the latest request did
         self._took = 0.0  # the latest batch, so that a far or busy node is given longer
 
@@ -110,27 +110,34 @@ class Batcher:
             batch.size, batch.patience = batch.size + len(request.entry), min(batch.patience, patience)
             if len(batch.entries) == MAX_SENDS or batch.size >= FULL_BYTES:
                 self._gathering = None
-                self._changed.notify_all()
+                batch.nudges.put(None)
             return batch, len(batch.entries) - 1
 
     @contextmanager
     def _turn(self, batch: _Batch) -> Iterator[None]:
         """Wait until a batch is full or due, and count it as under way. However that ends, its senders wake."""
         try:
+            while self._gathering is batch and (wait := self._due() - time.monotonic()) > 0:
+                with suppress(queue.Empty):
+                    batch.nudges.get(timeout=wait)
             with self._lock:
-                try:
-                    while self._gathering is batch and (wait := self._due() - time.monotonic()) > 0:
-                        self._changed.wait(wait)
-                finally:
-                    if self._gathering is batch:
-                        self._gathering = None
-                    self._under_way, self._left = self._under_way + 1, time.monotonic()
+                if self._gathering is batch:
+                    self._gathering = None
+                self._under_way.add(batch)
+                self._left = time.monotonic()
             yield
         finally:
-            with self._lock:
-                self._under_way -= 1
-                self._changed.notify_all()
-            batch.end()
+            self._end(batch)
+
+    def _end(self, batch: _Batch) -> None:
+        """It may be called again, if it was interrupted."""
+        with self._lock:
+            self._under_way.discard(batch)
+            if self._gathering is batch:
+                self._gathering = None
+            elif self._gathering:
+                self._gathering.nudges.put(None)
+        batch.end()
 
     def _disband(self, request: Request, led: _Batch | None) -> None:
         """Wake the others, if this send was to post them and has been interrupted. It may not know that yet."""
@@ -138,10 +145,10 @@ class Batcher:
             if self._gathering and self._gathering.first is request:
                 led, self._gathering = self._gathering, None
         if led:
-            led.end()
+            self._end(led)
 
     def _due(self) -> float:
-        return self._left + GAP * self._under_way
+        return self._left + GAP * len(self._under_way)
 
     def _post(self, batch: _Batch, answer_within: float) -> Answer | Exception | None:
         batch.request.body, began = b'{"sends":[%b]}' % b",".join(batch.entries), time.monotonic()

@@ -11,10 +11,12 @@ its doubt is. The cluster answers "expired" if that is too old, and the message 
 to the id: a call that repeats it takes the age over, even once the first call is settled or given up.
 """
 
+import queue
 import threading
 import time
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -66,7 +68,7 @@ class _DoubtStarts:
 @dataclass
 class _Line:
     # The callers, in the order in which they came; the first has the line. A lock would let a late one barge in.
-    queue: deque[threading.Condition] = field(default_factory=deque)
+    turns: "deque[queue.SimpleQueue[None]]" = field(default_factory=deque)
     ids: Counter[str] = field(default_factory=Counter)  # of their messages
     doubt: Request | None = None
 
@@ -140,21 +142,23 @@ class Lines:
     def _in_turn(self, actor: str, deadline: float, use: Callable[[_Line], Any], request: Request | None = None) -> Any:
         """Run `use` with the line to itself. A context manager could be interrupted before its exit had begun."""
         lock = self._locks[hash(actor) % len(self._locks)]
-        turn, id = threading.Condition(lock), request.id if request else ""
+        turn: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
+        id = request.id if request else ""
         try:
             with lock:
                 line = self._lines.setdefault(actor, _Line())
-                line.queue.append(turn)
+                line.turns.append(turn)
                 line.ids[id] += 1
                 if request:
                     doubt = line.doubt
                     request.undeniable = line.ids[id] > 1 or doubt is not None and doubt.id == id
                     request.repeats = moment() if request.undeniable else None
                     self._starts.share(actor, request)
-                while line.queue[0] is not turn:
-                    if (left := deadline - time.monotonic()) <= 0:
-                        raise Unavailable("the time ran out behind earlier messages to this actor")
-                    turn.wait(min(left, threading.TIMEOUT_MAX))
+            while line.turns[0] is not turn:
+                if (left := deadline - time.monotonic()) <= 0:
+                    raise Unavailable("the time ran out behind earlier messages to this actor")
+                with suppress(queue.Empty):
+                    turn.get(timeout=min(left, threading.TIMEOUT_MAX))
             return use(line)
         finally:
             try:
@@ -165,16 +169,16 @@ class Lines:
                     self._leave(actor, turn, id)
                 raise
 
-    def _leave(self, actor: str, turn: threading.Condition, id: str) -> None:
+    def _leave(self, actor: str, turn: "queue.SimpleQueue[None]", id: str) -> None:
         line = self._lines.get(actor)
         if line is None:
             return
-        if turn in line.queue:  # unless it was interrupted on its way in, or on its first way out
-            line.queue.remove(turn)
+        if turn in line.turns:  # unless it was interrupted on its way in, or on its first way out
+            line.turns.remove(turn)
             line.ids[id] -= 1
             if line.ids[id] <= 0:
                 del line.ids[id]
-        if line.queue:
-            line.queue[0].notify()
+        if line.turns:
+            line.turns[0].put(None)
         elif line.doubt is None:
             del self._lines[actor]

@@ -8,9 +8,11 @@ window halves, and for a while grows by one in a round trip, where it would doub
 """
 
 import math
+import queue
 import threading
 import time
 from collections import deque
+from contextlib import suppress
 
 TARGET = 0.1  # seconds in a node's queue: it is then never idle, and far from refusing
 FIRST, LEAST = 32, 4  # requests
@@ -31,9 +33,9 @@ class Window:
         self._lock = threading.Lock()
         self._size: float = FIRST
         self._under_way, self._careful_until, self._answered = 0, 0.0, -math.inf
-        self._waiting: deque[threading.Condition] = deque()
+        self._waiting: deque[queue.SimpleQueue[None]] = deque()
         self._moved = 0.0  # when a request last got through or was refused, or one more went
-        self._newest: threading.Condition | None = None  # the latest first attempt, while it waits
+        self._newest: queue.SimpleQueue[None] | None = None  # the latest first attempt, while it waits
         self._newest_is_next = False
 
     def enter(self, deadline: float, failures: int) -> int | None:
@@ -45,17 +47,19 @@ class Window:
         with self._lock:
             if not self._waiting and self._under_way + 1 <= self._size:
                 return self._admit()
-            turn = threading.Condition(self._lock)
-            if not self._waiting:
-                self._moved = time.monotonic()
-            if failures == 0:
-                self._newest = turn
-            if 0 < failures <= EARLY_RETRIES:
-                self._waiting.appendleft(turn)
-            else:
-                self._waiting.append(turn)
-            try:
-                while True:
+        turn: queue.SimpleQueue[None] = queue.SimpleQueue()
+        try:
+            with self._lock:
+                if not self._waiting:
+                    self._moved = time.monotonic()
+                if failures == 0:
+                    self._newest = turn
+                if 0 < failures <= EARLY_RETRIES:
+                    self._waiting.appendleft(turn)
+                else:
+                    self._waiting.append(turn)
+            while True:
+                with self._lock:
                     now, wake = time.monotonic(), deadline
                     stuck = now >= self._moved + STUCK_AFTER
                     if stuck and self._newest_is_next:
@@ -64,16 +68,25 @@ class Window:
                         if stuck:
                             self._moved, self._newest_is_next = now, not self._newest_is_next
                         if stuck or self._under_way + 1 <= self._size:
+                            self._stop_waiting(turn)
                             return self._admit()
                         wake = min(wake, self._moved + STUCK_AFTER)
                     if now >= deadline:
+                        self._stop_waiting(turn)
                         return None
-                    turn.wait(min(wake - now, threading.TIMEOUT_MAX))
-            finally:
-                self._waiting.remove(turn)
-                if self._newest is turn:
-                    self._newest = None
-                self._wake()
+                with suppress(queue.Empty):
+                    turn.get(timeout=min(wake - now, threading.TIMEOUT_MAX))
+        except BaseException:
+            with self._lock:
+                self._stop_waiting(turn)
+            raise
+
+    def _stop_waiting(self, turn: "queue.SimpleQueue[None]") -> None:
+        with suppress(ValueError):
+            self._waiting.remove(turn)
+        if self._newest is turn:
+            self._newest = None
+        self._wake()
 
     def leave(self, under_way: int, waited: float | None) -> None:
         """End a request, given what `enter` returned and its wait in the queues, if it has told of that.
@@ -114,4 +127,4 @@ class Window:
 
     def _wake(self) -> None:
         if self._waiting:
-            self._waiting[0].notify()
+            self._waiting[0].put(None)
