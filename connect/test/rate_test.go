@@ -30,11 +30,12 @@ func fees() []*kgo.Record {
 	return records
 }
 
+// sendDirectly has a source's room, and ids in sequence as it has. With the defaults it would be easier to keep up with.
 func (w *world) sendDirectly(records []*kgo.Record) {
-	c := w.client()
+	c := must.Get(client.New(client.Config{URLs: w.urls(), MaxPendingBytes: 16 << 20}))
 	defer c.Close()
-	for _, r := range records {
-		m := client.Message{Type: "shipment", Key: string(r.Key), Name: "customs_fee", Body: r.Value}
+	for i, r := range records {
+		m := client.Message{Type: "shipment", Key: string(r.Key), Name: "customs_fee", Body: r.Value, ID: strconv.Itoa(i), Ordering: client.InOrderNew}
 		must.Do(w, c.Go(context.Background(), m, func(_ client.Ack, err error) { fatalOn(err) }))
 	}
 	must.Do(w, c.Flush(w.Context()))
