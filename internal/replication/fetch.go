@@ -30,6 +30,9 @@ const (
 	// maxCatchingUp is how many pieces a node fetches at once in the background. They pass
 	// through its one writer, ahead of entries that clients are waiting for.
 	maxCatchingUp = 4
+	// If a piece's sync takes over slowSync, more are fetched meanwhile and share the next. With one piece for each sync, a slow
+	// disk would fall ever further behind, though it has the bandwidth. Nobody would notice until another replica failed.
+	slowSync, maxPiecesPerSync = 100 * time.Millisecond, 8
 )
 
 // window is how many bytes this replica's leader may send beyond those that are synced.
@@ -91,18 +94,26 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		return ran
 	}
 	// settle waits until what the replica has now is synced, and applied as far as it is committed, but for a backlog.
-	settle := func() {
+	// It reports false if the sync has not ended when overdue fires.
+	settle := func(overdue <-chan time.Time) bool {
 		var writes, commit uint64
 		locked(func() { writes, commit = g.written+uint64(g.writing), g.hard.commit })
-		for done := false; locked(func() { done = g.written >= writes && g.applied.Index+g.allowedBacklog() >= commit }) && !done; {
+		for synced, applied := false, false; locked(func() {
+			synced, applied = g.written >= writes, g.applied.Index+g.allowedBacklog() >= commit
+		}) && !(synced && applied); {
 			select {
 			case <-g.progressed:
 			case <-ctx.Done():
+			case <-overdue:
+				if !synced {
+					return false
+				}
 			}
 		}
+		return true
 	}
 
-	settle()
+	settle(nil)
 	defer g.awaitTurn(ctx)()
 	var ask pb.Fetch
 	if !locked(func() {
@@ -117,20 +128,26 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}) {
 		return false
 	}
+	// take appends a piece, and reports whether that has brought the log on.
+	take := func() (advanced bool) {
+		if w := s.call(ctx, leader, &ask); w != nil {
+			locked(func() { advanced = g.takePiece(leader, w) })
+		}
+		return advanced
+	}
 	if release, err := s.memory.in.reserve(ctx, leader, int(ask.Bytes)); err == nil {
 		defer release()
-		if w := s.call(ctx, leader, &ask); w != nil && locked(func() {
-			committed := g.hard.commit
-			g.receive(leader, w)
-			g.noteBacklog(committed, w)
-			if n := len(w.Entries); n > 0 {
-				if term, _ := g.entries.Term(w.Entries[n-1].Index); term == w.Entries[n-1].Term {
-					g.fetched.index = w.Entries[n-1].Index // an offer may be repeated before the leader knows
-				}
+		more := take() && !settle(time.After(slowSync))
+		for pieces := 1; more && pieces < maxPiecesPerSync; pieces++ {
+			brief, cancel := context.WithTimeout(ctx, time.Millisecond) // it holds memory, and so must not wait for more
+			release, err := s.memory.in.reserve(brief, leader, pieceBytes)
+			if cancel(); err != nil {
+				break
 			}
-		}) {
-			settle()
+			defer release()
+			more = locked(func() { ask.After, ask.Bytes = g.fetched.index, pieceBytes }) && take()
 		}
+		settle(nil)
 	}
 	locked(func() {
 		if again = g.offer != nil; !again {
@@ -138,6 +155,22 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		}
 	})
 	return again
+}
+
+// takePiece reports whether the log now has the piece, and that was not empty.
+func (g *group) takePiece(leader ident.Node, w *pb.Message) bool {
+	committed := g.hard.commit
+	g.receive(leader, w)
+	g.noteBacklog(committed, w)
+	if len(w.Entries) == 0 {
+		return false
+	}
+	last := w.Entries[len(w.Entries)-1]
+	if term, _ := g.entries.Term(last.Index); term != last.Term {
+		return false
+	}
+	g.fetched.index = last.Index // an offer may be repeated before the leader knows
+	return true
 }
 
 // noteBacklog runs once a fetched piece is appended. The replica knew the log to be committed up to an index before that.

@@ -33,3 +33,21 @@ func TestBugSlowFollowerFetchesForEver(t *testing.T) {
 		}
 	})
 }
+
+// Nobody waits for it, so to fall behind would do no harm until another replica failed.
+func TestFollowerWithSlowSyncsKeepsUpWithMoreThanAPieceForEach(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, StoreMemory: 256 << 20}, func(t *testing.T, w *world) {
+		const perSecond = 50
+		l, slow := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+		slow.DelaySyncs(700 * time.Millisecond)
+		defer slow.DelaySyncs(0)
+		for range 20 * perSecond {
+			l.Propose(append(cellKey(1), make([]byte, 30<<10)...), func(any, error) {})
+			time.Sleep(time.Second / perSecond)
+		}
+		lacks := statusOf(w.Nodes[0], rig.Shard).LastIndex - statusOf(slow, rig.Shard).LastIndex
+		if t.Log("it lacks", lacks); lacks > 5*perSecond {
+			t.Error("it is over 5 s behind")
+		}
+	})
+}
