@@ -162,6 +162,23 @@ func (q *Queue) Pay(ctx context.Context, class Class, cost int) (left int) {
 	return cost
 }
 
+// Repay has a flow wait for the cost of work that it has done beyond what its task said. Unlike [Queue.Charge], that also holds
+// back work of that flow which is past the queue already. The work is done, so a refusal lets nobody off.
+func (q *Queue) Repay(ctx context.Context, f Flow, cost int) {
+	for q != nil && cost > 0 && ctx.Err() == nil {
+		instalment := cost
+		if q.debt() > 0 { // see [Queue.Pay]
+			instalment = min(cost, minQuantum)
+		}
+		switch _, refusal := q.Wait(ctx, Task{Flow: f, Cost: instalment}); refusal {
+		case nil:
+			cost -= instalment
+		case ErrStopping:
+			return
+		}
+	}
+}
+
 // Delay is for how long the processors have now been busy with one round. If that is far
 // over a round's target, control traffic is being kept waiting too.
 func (q *Queue) Delay() time.Duration {

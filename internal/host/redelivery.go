@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -62,7 +63,7 @@ func (r redelivery) answer() error {
 		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused, "id %q has had its turn, with another message or body; give each event an id of its own", j.id))
 		return nil
 	}
-	a.shard.charge(a.shard.session.Context(), j.class(), len(r.receipt.Reply))
+	r.repay(len(r.receipt.Reply))
 	if like == undecided {
 		a.answerWhenSaved(j, api.Ack{}, errUnverified(j.id, r.receipt))
 		return nil
@@ -118,7 +119,7 @@ func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
 	} else if turn, err = a.journal.TurnOf(r.receipt); turn == nil {
 		return undecided, err
 	}
-	a.shard.charge(a.shard.session.Context(), j.class(), len(turn.Body))
+	defer r.repay(len(turn.Body)) // by when it has let go of the body
 	if turn.Message != j.message {
 		return otherMessage, nil
 	} else if !again.Known() || len(turn.Body) > 4*len(j.body)+4<<10 { // the request was admitted by its own size, which must bound the work
@@ -129,6 +130,14 @@ func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
 		return undecided, err
 	}
 	return sameIf(first.Digest == again.Digest, again), nil
+}
+
+// repay has the caller wait for work on stored data of that size. Thousands of tiny
+// repeats may have been admitted long ago, and be let loose at once by their predecessor.
+func (r redelivery) repay(size int) {
+	if sh := r.a.shard; size > covered {
+		sh.Queue.Repay(sh.session.Context(), admission.Flow{Class: admission.Client, Caller: r.j.send.Caller}, admission.CostOf(size))
+	}
 }
 
 // identify decodes a body, under the schema with that id if the program still has it and the body fits.

@@ -25,5 +25,6 @@ grep -E "^-seed ($seeds) " test/record/runs.txt | xargs -r -L1 -P"${JOBS:-3}" "$
 if [ "$edges" ]; then
 	test/record/edges.py >$out/edges.txt 2>&1 || failed=1
 	cat $out/edges.txt
+	test/record/waiting_repeats/run.py || failed=1
 fi
 exit $failed

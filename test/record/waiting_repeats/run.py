@@ -80,7 +80,7 @@ def waiting_copies(bin):
             print(*c.log(n)[logs[n]:].splitlines()[:5], sep="\n")
         waits, statuses = sorted(w for _, w in answers), collections.Counter(s for s, _ in answers)
         return statuses[200] < len(answers) * 0.9 or waits[len(waits) // 2] > 0.1, (
-            f"in 25 s the quiet token got {dict(statuses)}, with a median wait of {waits[len(waits) // 2]:.3f} s and {waits[-1]:.1f} at most; the manifests got {dict(collections.Counter(firsts))}, and the copies so far {dict(got)}")
+            f"in 25 s the quiet token got {dict(statuses)}, with a median wait of {waits[len(waits) // 2]:.3f} s, a 99th percentile of {waits[len(waits) * 99 // 100]:.3f} and {waits[-1]:.1f} at most; the manifests got {dict(collections.Counter(firsts))}, and the copies so far {dict(got)}")
 
 
 main(__file__, {"program": ["main.go"]}, waiting_copies)
