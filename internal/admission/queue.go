@@ -165,7 +165,7 @@ func (q *Queue) Pay(ctx context.Context, class Class, cost int) (left int) {
 // Repay has a flow wait for the cost of work that it has done beyond what its task said. Unlike [Queue.Charge], that also holds
 // back work of that flow which is past the queue already. The work is done, so a refusal lets nobody off.
 func (q *Queue) Repay(ctx context.Context, f Flow, cost int) {
-	for q != nil && cost > 0 && ctx.Err() == nil {
+	for cost > 0 && q != nil && ctx.Err() == nil {
 		instalment := cost
 		if q.debt() > 0 { // see [Queue.Pay]
 			instalment = min(cost, minQuantum)

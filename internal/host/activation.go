@@ -135,7 +135,7 @@ func (a *activation) drain() (jobs jobList) {
 			a.dropLink(id, l)
 		}
 	}
-	a.dropKept(0)
+	a.dropKept(true)
 	jobs, a.mailbox = a.mailbox.jobList, mailbox{}
 	return jobs
 }

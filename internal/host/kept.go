@@ -1,8 +1,8 @@
 package host
 
 import (
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -23,10 +23,10 @@ import (
 const (
 	// A token is backlogged at a host from its backlogWaits'th failed wait, until none has failed for backlogLasts.
 	backlogWaits, backlogLasts = 16, 10 * time.Second
-	// keepFor is how long a message is kept at least, and half as long as at most.
+	// keepFor is how long a message is kept after its last retry at least, and half as long as at most.
 	keepFor = 30 * time.Second
-	// keptOverhead is roughly a [kept] in its maps, and sendOverhead an [api.Send] with its strings.
-	keptOverhead, sendOverhead = 256, 512
+	// A caller's orders may have one part in keptPart of the messages' memory, and so may its bodies.
+	keptPart = 8
 )
 
 var errKept error = func() *api.Error {
@@ -57,110 +57,85 @@ func (f *failedWaits) backlogged() bool {
 	return f.count >= backlogWaits && time.Since(f.last) < backlogLasts
 }
 
-// keptSends is an actor's messages that have been answered, and still wait for their predecessors.
-// The activation's lock guards it. It counts as one of its postponed jobs, and is nil while there are none.
-type keptSends struct {
-	byID    map[string]*kept
-	byAfter map[string]*kept // a chain has one successor for each
-	expiry  *time.Timer
+// keptAccount is what one caller has in the [keptSends] of all of a host's actors.
+type keptAccount struct {
+	failedWaits
+	orders, bodies atomic.Int64 // in bytes
+	rationed       atomic.Int64 // actors
 }
 
-type kept struct {
-	id, after string
-	send      *api.Send // nil if it got 425, and so must not be applied
-	since     time.Time
-	client    *client
-	held      admission.Claim
+// take claims memory for the orders or for the bodies, if there is room.
+func (c *client) take(memory *admission.Budget, of *atomic.Int64, bytes int) bool {
+	if of.Load()+int64(bytes) > memory.Limit()/keptPart || !memory.Take(admission.Client, int(c.postponed.Load()), bytes) {
+		return false
+	}
+	of.Add(int64(bytes))
+	c.postponed.Add(int64(bytes))
+	return true
+}
+
+func (c *client) give(memory *admission.Budget, of *atomic.Int64, bytes int) {
+	of.Add(-int64(bytes))
+	c.postponed.Add(-int64(bytes))
+	memory.Release(bytes)
 }
 
 // retriesAlone reports whether a job's sender may be one of those. A batch is retried in order, and so is all that our clients send.
 func (j *job) retriesAlone() bool { return !j.send.Caller.Batch && j.send.Attempt == api.Attempt{} }
 
-// mayKeep reports whether a wait is to end by keeping its message. A predecessor that is waiting itself
-// counts only once that has lasted, since requests often overtake each other by a moment. The caller holds the lock.
+// The rest is for callers that hold the activation's lock.
+
+// mayKeep reports whether a wait is to end by keeping its message. A predecessor that is waiting
+// itself counts only once that has lasted, since requests often overtake each other by a moment.
 func (w *wait) mayKeep(lasted bool) bool {
 	a := w.job.to
-	return (a.kept != nil && a.kept.byID[w.id] != nil || lasted && len(a.copies[w.id]) > 0) && w.backlogged()
+	return (a.kept != nil && a.kept.knows(w.id) || lasted && len(a.copies[w.id]) > 0) && w.backlogged()
 }
 
 func (w *wait) backlogged() bool {
-	return !w.linked && w.job.retriesAlone() && w.job.batch.client.failedWaits.backlogged()
+	return !w.linked && w.job.retriesAlone() && w.job.batch.client.kept.backlogged()
 }
 
-// keep returns the answer for a wait's job. The caller holds the lock.
+// keep returns the answer for a wait's job.
 func (w *wait) keep() error {
-	if j := w.job; j.to.kept != nil && j.to.kept.byID[j.id].waitsFor(w.id) {
-		return errKept
-	} else if !w.remember(j.send) {
-		return j.to.shard.shed()
+	if !w.noteOrder() || !w.job.to.kept.keepBody(w.job) {
+		return w.job.to.shard.shed()
 	}
 	return errKept
 }
 
-func (k *kept) waitsFor(id string) bool { return k != nil && k.send != nil && k.after == id }
-
-// failed notes that a wait's job gets 425. The caller holds the lock.
+// failed notes that a wait's job gets 425, which says that it is not applied.
 func (w *wait) failed() {
-	if w.backlogged() {
-		w.remember(nil)
-	} else if w.job.retriesAlone() {
-		w.job.batch.client.failedWaits.note()
+	if j := w.job; w.backlogged() && w.noteOrder() {
+		j.to.kept.dropBody(hashOfID(j.id))
+	} else if j.retriesAlone() {
+		j.batch.client.kept.note()
 	}
 }
 
-// remember reports false if there is no room. It leaves half of the caller's to the jobs that wait.
-func (w *wait) remember(send *api.Send) bool {
-	j, a, client := w.job, w.job.to, w.job.batch.client
-	client.failedWaits.note()
-	bytes := keptOverhead + len(j.id) + len(w.id)
-	if send != nil {
-		bytes += j.cost() - jobOverhead + sendOverhead
-	}
-	if a.shard.over.Load() || !a.shard.Memory.Fits(admission.Client, 2*int(client.postponed.Load()), bytes) {
+// noteOrder reports false if there is no room to remember what the job comes after.
+func (w *wait) noteOrder() bool {
+	a := w.job.to
+	if a.shard.over.Load() {
 		return false
-	}
-	if a.kept == nil {
-		a.kept = &keptSends{byID: map[string]*kept{}, byAfter: map[string]*kept{}}
-		a.kept.expiry = time.AfterFunc(keepFor, func() { a.change(func() { a.dropKept(keepFor) }) })
+	} else if a.kept == nil {
+		a.kept = newKeptSends(a.shard.Memory)
+		a.kept.expiry = time.AfterFunc(keepFor, func() { a.change(func() { a.dropKept(false) }) })
 		a.nPostponed++
 	}
-	// The ids may be parts of a request's buffer.
-	k := &kept{id: strings.Clone(j.id), after: strings.Clone(w.id), send: send, since: time.Now(), client: client, held: a.shard.Memory.Claim(&client.working)}
-	k.held.Set(bytes)
-	client.postponed.Add(int64(k.held.Bytes()))
-	a.kept.put(k)
-	return true
+	defer a.reviewKept()
+	return a.kept.noteOrder(w.job.batch.client, hashOfID(w.job.id), hashOfID(w.id))
 }
-
-func (s *keptSends) put(k *kept) {
-	s.drop(s.byID[k.id])
-	s.drop(s.byAfter[k.after])
-	s.byID[k.id], s.byAfter[k.after] = k, k
-}
-
-// drop takes nil too.
-func (s *keptSends) drop(k *kept) {
-	if k != nil {
-		delete(s.byID, k.id)
-		delete(s.byAfter, k.after)
-		k.client.postponed.Add(-int64(k.held.Bytes()))
-		k.held.Release()
-	}
-}
-
-// The rest is for callers that hold the lock.
 
 // resumeKept puts the message that was kept behind an id in the mailbox. Nobody waits for its answer.
 func (a *activation) resumeKept(id string) {
 	if a.kept == nil {
 		return
 	}
-	a.kept.drop(a.kept.byID[id])
-	if k := a.kept.byAfter[id]; k.waitsFor(id) {
-		a.kept.drop(k)
-		b := &Batch{Sends: []*api.Send{k.send}, Deadline: k.since.Add(2 * keepFor), Answer: func(int, api.Ack, error) {}, client: k.client}
+	if next := a.kept.successorOf(hashOfID(id)); next.send != nil {
+		b := &Batch{Sends: []*api.Send{next.send}, Deadline: time.Now().Add(api.DefaultTimeout), Answer: func(int, api.Ack, error) {}, client: next.client}
 		j := b.job(0)
-		j.to, j.held = a, a.shard.Memory.Claim(&k.client.working)
+		j.to, j.held = a, a.shard.Memory.Claim(&next.client.working)
 		j.held.Set(j.cost())
 		a.admitted.Add(int64(j.held.Bytes()))
 		a.mailbox.push(j)
@@ -168,23 +143,18 @@ func (a *activation) resumeKept(id string) {
 	a.reviewKept()
 }
 
-// dropKept forgets those that are so old.
-func (a *activation) dropKept(age time.Duration) {
-	if a.kept == nil {
-		return
+// dropKept forgets them all, or those that have not been retried since the last call.
+func (a *activation) dropKept(all bool) {
+	if a.kept != nil {
+		a.kept.age(all)
+		a.kept.expiry.Reset(keepFor)
+		a.reviewKept()
 	}
-	for _, k := range a.kept.byID {
-		if time.Since(k.since) >= age {
-			a.kept.drop(k)
-		}
-	}
-	a.kept.expiry.Reset(keepFor)
-	a.reviewKept()
 }
 
 func (a *activation) reviewKept() {
-	if len(a.kept.byID) == 0 {
-		a.kept.expiry.Stop()
+	if len(a.kept.orders) == 0 {
+		a.kept.close()
 		a.kept = nil
 		a.endWait()
 	}

@@ -43,8 +43,14 @@ func (w *world) fallBehind() {
 }
 
 func TestChainsThatAreRetriedInNoOrderCatchUp(t *testing.T) {
-	const actors, length, connections = 5, 200, 50
+	t.Run("with room for all", func(t *testing.T) { catchUp(t, 5, 200, func(*world) {}) })
+	t.Run("with room for a few", func(t *testing.T) { catchUp(t, 2, 2000, (*world).withScarceMemory) })
+}
+
+func catchUp(t *testing.T, actors, length int, prepare func(*world)) {
+	connections := actors * length / 20
 	inWorld(t, func(t *testing.T, w *world) {
+		prepare(w)
 		var senders sync.WaitGroup
 		var mu sync.Mutex
 		pool, began := make(chan struct{}, connections), time.Now()
@@ -68,6 +74,7 @@ func TestChainsThatAreRetriedInNoOrderCatchUp(t *testing.T) {
 		if senders.Wait(); t.Failed() {
 			t.Fatal("some messages have no answer after 30 s")
 		}
+		t.Log("it took", time.Since(began))
 		for key := range actors {
 			w.wantLines(fmt.Sprint(key), chainOf(length)...)
 		}
@@ -138,6 +145,7 @@ func TestKeptMessagesLeaveRoomForOthers(t *testing.T) {
 		w.Must((<-w.link("a", 1)).err)
 		time.Sleep(5 * time.Second)
 		w.wantLines("a", chainOf(i)...)
+		w.Must((<-w.link("a", i)).err)
 		w.wantNothingKept()
 	})
 }

@@ -40,7 +40,7 @@ type client struct {
 	unsaved   atomic.Int64     // the bytes of its turns that wait for their commits
 	watching  admission.Holder // apart, or it would keep out its own sends just by being idle
 
-	failedWaits failedWaits
+	kept keptAccount
 }
 
 // noteUnsaved takes a nil client for that of mail and timers.

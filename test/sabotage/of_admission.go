@@ -11,14 +11,21 @@ var _ = guard([]safeguard{
 	{
 		name: "kept: a message that got 425 is not",
 		file: "internal/host",
-		find: "w.remember(nil)", put: "if BROKEN { w.remember(w.job.send) } else { w.remember(nil) }",
+		find: "j.to.kept.dropBody(hashOfID(j.id))", put: "if j.to.kept.dropBody(hashOfID(j.id)); BROKEN { j.to.kept.keepBody(j) }",
 		test:   "TestKeptMessagesFollowTheirPredecessorsOnce",
+		unseen: "its chains are seldom so far behind",
+	},
+	{
+		name: "kept: scarce room goes to the starts of the chains",
+		file: "internal/host",
+		find: "if s.rationed == nil {", put: "if s.rationed == nil && !BROKEN {",
+		test:   "TestChainsThatAreRetriedInNoOrderCatchUp",
 		unseen: "its chains are seldom so far behind",
 	},
 	{
 		name: "kept: messages leave room for others",
 		file: "internal/host",
-		find: "2*int(client.postponed.Load())", put: "map[bool]int{false: 2}[BROKEN]*int(client.postponed.Load())",
+		find: "if of.Load()+int64(bytes) >", put: "if !BROKEN && of.Load()+int64(bytes) >",
 		test:   "TestKeptMessagesLeaveRoomForOthers",
 		unseen: "its chains are seldom so far behind",
 	},
