@@ -432,7 +432,7 @@ var _ = guard([]safeguard{
 	{
 		name: "one piece at a time",
 		file: "internal/replication",
-		find: "}) && !done; {", put: "}) && !done && !BROKEN; {",
+		find: "&& !(synced && applied); {", put: "&& !(synced && applied) && !BROKEN; {",
 		test:   "TestFollowerThatAppliesNothingIsSentLittle",
 		unseen: "it does not count memory",
 	},

@@ -106,7 +106,10 @@ func (d *debt) spread(applied func() int64) func(bytes int) {
 
 // PaceBy makes flushes and compactions background work of a queue. Otherwise each would
 // keep a processor for 10 ms at a time, and on a small machine every commit would wait for it.
-func (d *Disk) PaceBy(q *admission.Queue) { d.guard.queue.Store(q) }
+func (d *Disk) PaceBy(q *admission.Queue) {
+	d.guard.queue.Store(q)
+	d.compactions.queue.Store(q)
+}
 
 // pacedFile is a table being written. Pebble writes it a block at a time, without its locks.
 type pacedFile struct {

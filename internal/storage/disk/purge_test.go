@@ -158,7 +158,7 @@ func TestDiskMayFailWhileAPurgeWaitsToCompact(t *testing.T) {
 			must(t, d.Close())
 		}()
 		if d.compactions.running.Add(-1); d.compactions.reserve() {
-			d.db.Schedule(d.compactions)
+			d.db.Schedule(d.compactions.grant())
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
@@ -29,6 +30,7 @@ func openPebble(dir string, options *pebble.Options) (db *pebble.DB, s *schedule
 // compaction only ever waits behind another, so one of those always comes.
 type scheduler struct {
 	db         pebble.DBForCompaction
+	queue      atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
 	held       atomic.Bool
 	paused     atomic.Bool
 	resting    atomic.Int32
@@ -78,7 +80,7 @@ func (s *scheduler) Unregister() {
 // TrySchedule is asked once. After a refusal the store waits for Schedule.
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	if s.reserve() {
-		return true, s
+		return true, s.grant()
 	}
 	wake.Up(s.wake) // it may be run that holds the place, and is about to give it back
 	return false, nil
@@ -92,7 +94,7 @@ func (s *scheduler) run() {
 			return
 		}
 		for s.reserve() {
-			if !s.db.Schedule(s) {
+			if !s.db.Schedule(s.grant()) {
 				s.running.Add(-1)
 				break
 			}
@@ -121,7 +123,7 @@ func (s *scheduler) reserve() bool {
 // UpdateGetAllowedWithoutPermission follows a flush.
 func (s *scheduler) UpdateGetAllowedWithoutPermission() { wake.Up(s.wake) }
 
-// Done follows a compaction, whose handle is the scheduler itself.
+// Done follows a compaction.
 func (s *scheduler) Done() {
 	s.ended.Add(1)
 	s.running.Add(-1)
@@ -129,5 +131,4 @@ func (s *scheduler) Done() {
 }
 
 func (*scheduler) Started()                                          {}
-func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
