@@ -59,8 +59,8 @@ func (r *rounds) join(propose func()) {
 	if r.gathering.Swap(true) {
 		return
 	}
-	period := max(time.Duration(r.period.Load()), shortestRound)
-	if wait := period - r.phase(period); r.timer == nil {
+	period := uint64(max(r.period.Load(), int64(shortestRound)))
+	if wait := time.Duration(period - uint64(r.now().UnixNano())%period); r.timer == nil {
 		r.timer = time.AfterFunc(wait, r.run)
 	} else {
 		r.timer.Reset(wait)
@@ -78,18 +78,6 @@ func (r *rounds) run() {
 			propose()
 		}
 	})
-}
-
-// awaitPeers holds a sync back during the first quarter of a round, in which the other leaders' entries are on their way.
-func (r *rounds) awaitPeers() {
-	if period := time.Duration(r.period.Load()); period != 0 {
-		time.Sleep(period/4 - r.phase(period))
-	}
-}
-
-// phase is how long ago a round of that period began.
-func (r *rounds) phase(period time.Duration) time.Duration {
-	return time.Duration(uint64(r.now().UnixNano()) % uint64(period))
 }
 
 // review sets the period by the load since it was last called.

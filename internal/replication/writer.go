@@ -52,11 +52,10 @@ const writeBatchBytes = 8 << 20
 // leader thus answers when any majority has synced, even one without its own disk.
 // No crash can keep the rows and lose the entry, which precedes them in the write-ahead log.
 type writer struct {
-	disk   *disk.Disk
-	rounds *rounds
-	wake   chan struct{}
-	quit   chan struct{}
-	done   chan struct{}
+	disk *disk.Disk
+	wake chan struct{}
+	quit chan struct{}
+	done chan struct{}
 
 	unsynced chan writeBatch // from the first stage to the second
 	cork     *transport.Cork // on what one sync releases
@@ -74,7 +73,7 @@ type writeBatch struct {
 
 func startWriter(s *Store) *writer {
 	w := &writer{
-		disk: s.Disk, rounds: &s.rounds, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
+		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
 		unsynced: make(chan writeBatch, maxUnsynced), cork: s.Transport.NewCork(),
 	}
 	go w.writeLoop()
@@ -196,7 +195,6 @@ func (w *writer) acknowledgeLoop() {
 		if r.sync != nil {
 			if !r.sync.Synced() {
 				w.cork.Flush()
-				w.rounds.awaitPeers()
 			}
 			// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
 			failure = cmp.Or(failure, r.sync.Wait())
