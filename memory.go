@@ -18,21 +18,35 @@ const maxDefaultMemory = 4 << 30
 // defaultMemory is three quarters of the machine or of the container. The rest
 // is for the kernel's cache, which holds the store's files.
 func defaultMemory() int64 {
-	total, err := memlimit.FromSystem()
+	total, err := machineMemory()
 	if err != nil {
 		return node.DefaultMemory
 	}
+	return max(node.MinMemory, min(total/4*3, maxDefaultMemory))
+}
+
+func machineMemory() (int64, error) {
+	total, err := memlimit.FromSystem()
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		total = min(total, limit)
 	}
-	return int64(max(node.MinMemory, min(total/4*3, maxDefaultMemory)))
+	return int64(total), err
 }
+
+// hugeFrom is the least budget with huge pages. Those are resident whole, even where the collector counts
+// only a part. So only the lower half of the heap has them, which is full long before the limit is near.
+const hugeFrom = 1 << 30
+
+var hugeHeap hugeRegion
 
 // limitMemory has the collector work harder as the process nears its budget, and keeps
 // the process to the processors that the budget is enough for. An operator's own limits stay.
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
+		if total, _ := machineMemory(); hugeFrom <= budget && budget <= total {
+			hugeHeap = newHugeRegion(heap / 2)
+		}
 		debug.SetMemoryLimit(heap)
 	}
 	if most := node.Memory(budget).Processors(); os.Getenv("GOMAXPROCS") == "" && most < runtime.GOMAXPROCS(0) {
@@ -51,7 +65,7 @@ const maxStack = 128 << 20
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
 // when the heap has doubled, and keeps room for it to double again.
 func returnMemory() {
-	debug.FreeOSMemory()
+	hugeHeap.rest(debug.FreeOSMemory)
 	returnOutsideHeap()
 }
 
