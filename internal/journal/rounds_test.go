@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-const longestRound = 4 * time.Millisecond
+const longestRound = 8 * time.Millisecond
 
 // onBusyNodes has three nodes for which any writes that overlap are many.
 func onBusyNodes(t *testing.T, test func(*testing.T, world, *journal.Actor)) {
@@ -46,8 +46,11 @@ func (w world) stream(a *journal.Actor, name string, turns int) (longest time.Du
 
 func TestBusyNodeCutsOneEntryAndSyncsOnceARound(t *testing.T) {
 	onBusyNodes(t, func(t *testing.T, w world, a *journal.Actor) {
+		for _, n := range w.Nodes {
+			n.DelaySyncs(longestRound / 2)
+		}
 		alone, _ := w.stream(a, "alone", 1)
-		w.stream(a, "warm", 500)
+		w.stream(a, "warm", 900)
 		leader, follower, proposed := w.Nodes[0], w.Nodes[1], "keelhaul_replication_proposed_entries_total"
 		began, entries, syncs := time.Now(), leader.Metric(proposed), follower.Disk.Syncs()
 		longest, failed := w.stream(a, "busy", 800)

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -39,6 +40,7 @@ type Lead struct {
 type proposal struct {
 	index  uint64
 	serial uint64 // see [pacer]
+	at     time.Time
 	done   func(any, error)
 }
 
@@ -136,7 +138,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	}
 	ran := l.do(func() {
 		g := l.g
-		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, done: done})
+		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, at: time.Now(), done: done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()
 			return
@@ -178,6 +180,7 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
 		l.g.store.pacer.done(l.proposals[0].serial)
+		l.g.store.rounds.committed(time.Since(l.proposals[0].at))
 		done = l.proposals[0].done
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]

@@ -16,10 +16,10 @@ import (
 // To Raft these are proposals that were made a little later, so safety is not involved.
 
 const (
-	shortestRound, longestRound = 2 * time.Millisecond, 4 * time.Millisecond
+	shortestRound, longestRound = 2 * time.Millisecond, 8 * time.Millisecond
 	// busyRatePerCore is how many overlapping writes a second make a node work in the shortest rounds.
-	// Without rounds they would take about a third of its time. The period doubles with the rate.
-	busyRatePerCore = 700
+	// Without rounds they would take about a fifth of its time.
+	busyRatePerCore = 500
 )
 
 // rounds decides whether a node is busy, and if so when its proposers are called.
@@ -29,9 +29,14 @@ type rounds struct {
 	busyRate float64
 
 	// Only writes that find another under way are counted, so a lone caller never waits for a round.
-	overlaps atomic.Int64
-	since    time.Time    // the ticker's own
-	period   atomic.Int64 // zero unless the node is busy
+	overlaps            atomic.Int64
+	commits, commitTime atomic.Int64
+	period              atomic.Int64 // zero unless the node is busy
+
+	// The ticker's own.
+	since  time.Time
+	load   float64       // in multiples of busyRate
+	commit time.Duration // the mean
 
 	gathering atomic.Bool // waiting is not empty
 	mu        sync.Mutex
@@ -80,17 +85,35 @@ func (r *rounds) run() {
 	})
 }
 
+// committed notes how long an entry took from its proposal until it was applied.
+func (r *rounds) committed(took time.Duration) {
+	r.commits.Add(1)
+	r.commitTime.Add(int64(took))
+}
+
 // review sets the period by the load since it was last called.
 func (r *rounds) review() {
 	now := time.Now()
-	rate := float64(r.overlaps.Swap(0)) / max(now.Sub(r.since), tickEvery).Seconds()
-	r.since = now
-	r.period.Store(int64(roundFor(rate / r.busyRate)))
+	load := float64(r.overlaps.Swap(0)) / max(now.Sub(r.since), tickEvery).Seconds() / r.busyRate
+	if load > 0 { // A node that stalls counts few writes, and needs its rounds most just after.
+		load = max(load, min(r.load, float64(2*longestRound/shortestRound))*3/4)
+	}
+	if commits := r.commits.Swap(0); commits > 0 {
+		r.commit = time.Duration(r.commitTime.Swap(0) / commits)
+	}
+	r.since, r.load = now, load
+	r.period.Store(int64(roundFor(load, r.commit)))
 }
 
-func roundFor(timesBusy float64) (period time.Duration) {
-	for ; timesBusy >= 1 && period < longestRound; timesBusy /= 2 {
-		period = max(2*period, shortestRound)
+// roundFor doubles the period with the load, but not beyond twice what a commit takes. So callers that wait for
+// each answer cannot leave a fast node idle, and rounds grow when processors or disks are short, which slows commits.
+func roundFor(load float64, commit time.Duration) time.Duration {
+	if load < 1 {
+		return 0
+	}
+	period := shortestRound
+	for ; load >= 2 && period < longestRound && period <= commit; load /= 2 {
+		period *= 2
 	}
 	return period
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -136,7 +135,7 @@ func New(c Config) *Store {
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
-	c.BusyRate = cmp.Or(c.BusyRate, busyRatePerCore*runtime.GOMAXPROCS(0))
+	c.BusyRate = cmp.Or(c.BusyRate, busyRatePerCore*env.Cores())
 	c.TrialEvery = cmp.Or(c.TrialEvery, 2*time.Second)
 	s := &Store{
 		Config:     c,
