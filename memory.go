@@ -33,9 +33,9 @@ func machineMemory() (int64, error) {
 	return int64(total), err
 }
 
-// hugeFrom is the least budget with huge pages. Those are resident whole, even where the collector counts
+// roomyFrom is the least budget that spends memory on speed. Huge pages are resident whole, even where the collector counts
 // only a part. So only the lower half of the heap has them, which is full long before the limit is near.
-const hugeFrom = 1 << 30
+const roomyFrom = 2 << 30
 
 var hugeHeap hugeRegion
 
@@ -44,13 +44,15 @@ var hugeHeap hugeRegion
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		if total, _ := machineMemory(); hugeFrom <= budget && budget <= total {
+		if total, _ := machineMemory(); roomyFrom <= budget && budget <= total {
 			hugeHeap = newHugeRegion(heap / 2)
+			collectSeldom()
 		}
 		debug.SetMemoryLimit(heap)
 	}
-	if most := node.Memory(budget).Processors(); os.Getenv("GOMAXPROCS") == "" && most < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(most)
+	given := runtime.GOMAXPROCS(0)
+	if threads := threadsFor(given, runtime.NumCPU(), node.Memory(budget).Processors()); os.Getenv("GOMAXPROCS") == "" && threads != given {
+		runtime.GOMAXPROCS(threads)
 	}
 }
 
