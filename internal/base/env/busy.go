@@ -1,7 +1,6 @@
 package env
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 )
@@ -10,5 +9,5 @@ import (
 func processorsBusy() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
-	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(Cores())
 }
