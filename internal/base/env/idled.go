@@ -7,20 +7,31 @@ import (
 )
 
 // processorsIdled is [Env.Idled], by what Linux says of each processor. Where there is no /proc it is zero.
-func processorsIdled() time.Duration {
+func processorsIdled() time.Duration { return readProcessors().idle }
+
+// processorTimes are those of the processors that the process may use, together.
+type processorTimes struct {
+	idle, busy time.Duration
+	stolen     time.Duration // they had work, and the hypervisor ran another machine
+}
+
+func readProcessors() (all processorTimes) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return all
 	}
 	self, err := proc.Self()
 	if err != nil {
-		return 0
+		return all
 	}
 	status, _ := self.NewStatus() // if either fails, nothing is counted
 	stat, _ := proc.Stat()
-	var seconds float64
-	for _, cpu := range status.CpusAllowedList {
-		seconds += stat.CPU[int64(cpu)].Idle + stat.CPU[int64(cpu)].Iowait
+	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+	for _, number := range status.CpusAllowedList {
+		cpu := stat.CPU[int64(number)]
+		all.idle += seconds(cpu.Idle + cpu.Iowait)
+		all.busy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ)
+		all.stolen += seconds(cpu.Steal)
 	}
-	return time.Duration(seconds * float64(time.Second))
+	return all
 }

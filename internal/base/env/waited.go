@@ -5,11 +5,38 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 )
 
-// threadsWaited is [Env.Waited], by what Linux says of each thread. Where there are
-// no such files it is zero.
+// systemWaited is [Env.Waited].
+func systemWaited(threads int) func() (waited, ran time.Duration) {
+	var mu sync.Mutex
+	var steal stealMeter
+	return func() (waited, ran time.Duration) {
+		mu.Lock()
+		defer mu.Unlock()
+		waited, ran = threadsWaited(threads)
+		return waited + steal.read(ran, readProcessors()), ran
+	}
+}
+
+// stealMeter adds up the process's part of the time that a hypervisor has taken, which Linux counts for no thread.
+// That goes by its part of the work, or on a shared machine the process that did least would seem to suffer most.
+type stealMeter struct {
+	ran, total time.Duration
+	last       processorTimes
+}
+
+func (m *stealMeter) read(ran time.Duration, now processorTimes) time.Duration {
+	if busy := now.busy - m.last.busy; busy > 0 && now.stolen > m.last.stolen && ran > m.ran { // the processors or the threads may have changed
+		m.total += time.Duration(float64(now.stolen-m.last.stolen) * min(float64(ran-m.ran)/float64(busy), 1))
+	}
+	m.ran, m.last = ran, now
+	return m.total
+}
+
+// threadsWaited goes by what Linux says of each thread. Where there are no such files it is zero.
 func threadsWaited(threads int) (waited, ran time.Duration) {
 	paths, _ := filepath.Glob("/proc/self/task/*/schedstat") // the pattern is well formed
 	for _, path := range paths {
