@@ -74,7 +74,7 @@ func System(log *slog.Logger) Env {
 		FS:      files.System(),
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
-		Waited:  func() (waited, ran time.Duration) { return threadsWaited(threads) },
+		Waited:  systemWaited(threads),
 		Idled:   processorsIdled,
 		Busy:    processorsBusy,
 		Slept:   machineSlept(),
