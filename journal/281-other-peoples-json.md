@@ -29,6 +29,8 @@ The refusal waits for the host to look the id up, as for a retired message, so a
 
 It could have been a kind of handler failure. But clients retry those, and an early event would sit at the head of its line, before the message that it waits for. So it is final, and released clients get `invalid`, the one final code of theirs that leaves an id free.
 
+A test with the released programs showed that the first two Go clients still retried until their time ran out: they send none of the headers by which we know our clients. They send only batches with a time-out, so those need `Keelhaul-Codes` too.
+
 Being final was not enough. A rejection does not end a doubt, so after one lost answer the line would be blocked by a message that only its successor can cure. Released Python and TypeScript clients ask for a bar only after `handler_failed`.
 So the host bars a numbered sender's copies at every "not yet". That costs a commit and a row, as a refusal does.
 
@@ -49,3 +51,7 @@ Mail and timers use the retries and the parking that failures have. To wake park
 
 The first version missed the direct writer, which calls the library for one string at a time. A test that sends a full megabyte as mail found it.
 Python had the same fault with spaces: `json.dumps` made a list of digits half again as long.
+
+## The cost to other messages
+
+They meet a look into an empty map, and a check of their first bytes. The gateway's `BenchmarkBatchOf100` took a median of 232 µs before and 235 after, in twelve runs each on a busy machine (177 to 266, and 137 to 252), with the same 641 allocations. A request is 32 bytes larger.
