@@ -9,3 +9,30 @@ On one machine of 32 cores, nine nodes share one disk and loopback, each has thr
 3. Is all that was acknowledged still there after a real loss of power, of one machine and of all?
 
 The smallest cluster that answers them has nine nodes of 8 cores, since with three each zone is one node and no shard has a choice of survivors. Two more machines make the load.
+
+## Method
+
+Commit 359776f4, on virtual machines of a shared AMD EPYC host, with TLS, `--memory 16GiB` and 128 shards. A round trip takes 2 ms, through tunnels that take about a core of each node. A disk writes 320 to 400 MB/s, and has 24 GB free.
+**The machines were noisy:** over half a minute, other tenants stole 0 to 52% of a machine's time, and in every half minute over 10% of some machine's. Each figure is of one run.
+The load is the Parcelwise mix by the Go client: 30M stored, 5M active by Zipf with at most 200 events a second each, random ids, and a tenth cold. The preload took 74 s.
+
+## Answers
+
+**1. The rate.** 250,000 a second, which is the target's rate for each core, was served for 15 s at 149 µs an event. But p50 was 21 ms and p99 467. The node that lost 31% of its time went on hosting.
+The profile is flat: turns 24%, applying entries 18%, marking garbage 9%, system calls 9%, merges 5% and flushes 5%.
+
+**2. The zone. Missed.** The rate rose from 50,000 to 150,000 in a minute, and a zone was cut off from the 84th second to the 174th.
+
+| ms | p99 | Of the median second | Of the worst |
+| --- | --- | --- | --- |
+| All up | 52 | 35 | 1,057, the first |
+| Zone down | 254 | 99 | 643 |
+| Back | 721 | 179 | 1,663 |
+
+The longest wait was 3.3 s, and an event cost 204 µs. None of 38 million answers was wrong.
+The return was worse than the loss, for the 75 s that catching up took, although the returning nodes were mostly idle. Sends had a p99 of 565 ms where reads had 72, which points at waiting in the client.
+
+**3. Power.** At 60,000 a second over 1M stored, one machine lost its power and its unsynced writes, and later all nine did, for 4 s. The longest waits were 2.5 and 9.6 s; a node took 2.6 s to open its folder.
+All 3.7 million acknowledged events were there, and again after all nine lost their power a second time.
+
+The cluster was held for 13 minutes, or 20 core-hours.
