@@ -99,7 +99,8 @@ type lane struct {
 	open   bool // see [runQueue.take]
 	placed bool // it counts against [runQueue.free]
 	actors []*activation
-	at     int // those before it are finished, and those after it not begun
+	at     int  // those before it are finished, and those after it not begun
+	warmth byte // keeps the compiler from dropping the reads of [lane.warm]
 	clock  moment
 	commit *commit // the turns that are not yet appended
 }
@@ -168,6 +169,7 @@ func (l *lane) nextBatch() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.flush()
+	defer l.warm()
 	sh.mu.Lock()
 	defer sh.unlock()
 	if l.starting {
@@ -185,6 +187,15 @@ func (l *lane) nextBatch() bool {
 		q.retire(l)
 	}
 	return jobs > 0
+}
+
+// warm brings a batch's actors into the processor's cache. In so short a loop the misses overlap, where each turn would wait for its own.
+func (l *lane) warm() {
+	for _, a := range l.actors {
+		if a.journal != nil && a.actor.Key != "" {
+			l.warmth += a.journal.Warm() + a.actor.Key[0]
+		}
+	}
 }
 
 // giveBack frees the activations that are finished, and the lane's place. The caller holds both locks, and has flushed.
