@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,19 +40,22 @@ type forecast struct {
 	places chan struct{}
 	// encoders has as many places again, for the last part of the runs that have none.
 	encoders chan struct{}
+	// pacing has a place for each run that waits in the admission queue, about as many as one round can let out.
+	pacing chan struct{}
 
 	tried     chan struct{} // closed when a run has ended
 	markTried func()
 
-	born      time.Time
-	slowUntil atomic.Int64 // since born
+	born       time.Time
+	slowUntil  atomic.Int64 // since born
+	quickUntil atomic.Int64 // likewise: a moment after the last run that cost nothing
 }
 
 func newForecast(places int) *forecast {
 	tried := make(chan struct{})
 	return &forecast{
 		places: make(chan struct{}, places), encoders: make(chan struct{}, places), born: time.Now(),
-		tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
+		pacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)), tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
 	}
 }
 
@@ -123,7 +127,11 @@ func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfR
 // pace has a costly handler's run wait for a round of its own. Jobs that were admitted one by
 // one gather behind a lock or a read of the disk, and would otherwise all run at once.
 func (sh *shard) pace(f *forecast) {
-	if f.costly() {
+	if !f.costly() || !acquire(sh.session.Context(), f.pacing) {
+		return
+	}
+	defer func() { <-f.pacing }()
+	if f.costly() { // still: thousands must not pay by a forecast that the first of them has put right
 		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: int(f.cost.Load())}) // it ends early only with the session
 	}
 }
@@ -140,13 +148,26 @@ func (r run) end(bytes int) {
 	}
 	now := time.Since(f.born)
 	took := now - r.began
-	if old, cost := f.cost.Load(), int64(admission.CostOfRun(took)); cost != old {
-		f.cost.Store(min(cost, 2*old+1))
-	}
+	f.noteCost(r.began, now)
 	if took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
 		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))
 	}
 	r.cancel()
+}
+
+// noteCost takes in one run's time.
+//
+// One pause of the process makes all the runs under way look slow, and a busy node has enough of those to
+// double the cost to its limit. So runs that began among quick ones count as one, however many they are.
+func (f *forecast) noteCost(began, ended time.Duration) {
+	old, cost := f.cost.Load(), int64(admission.CostOfRun(ended-began))
+	quickUntil := time.Duration(f.quickUntil.Load())
+	if cost == 0 && quickUntil < ended+quickRun { // seldom, since all lanes read it
+		f.quickUntil.Store(int64(ended + 2*quickRun))
+	}
+	if cost < old || cost > old && (old == 0 || began >= quickUntil) {
+		f.cost.Store(min(cost, 2*old+1))
+	}
 }
 
 // cancel ends a run that has shown nothing.

@@ -51,3 +51,20 @@ func TestFewOfASlowHandlersRunsEncodeASurprise(t *testing.T) {
 		}
 	})
 }
+
+func TestOnePauseMakesNoQuickHandlerCostly(t *testing.T) {
+	f, pause := newForecast(32), 20*time.Millisecond
+	f.noteCost(time.Second, time.Second)
+	for range 32 {
+		f.noteCost(time.Second, time.Second+pause)
+	}
+	if f.costly() {
+		t.Errorf("after one pause it costs %d", f.cost.Load())
+	}
+	for range 8 {
+		f.noteCost(time.Second+pause, time.Second+2*pause)
+	}
+	if !f.costly() {
+		t.Errorf("it has stayed slow, and costs only %d", f.cost.Load())
+	}
+}
