@@ -13,7 +13,8 @@ func (h *Host) Requests() uint64 { return h.requests.Load() + h.routed.Load() }
 func (h *Host) Forget() {
 	for _, sh := range *h.shards.Load() {
 		sh.mu.Lock()
-		sh.idle.evictDownTo(0)
+		sh.idle.evictDownTo(0, 0)
+		sh.session.FitPacked(0)
 		busy := make(map[ident.Actor]*activation, len(sh.actors)) // a map never shrinks
 		maps.Copy(busy, sh.actors)
 		sh.actors = busy

@@ -88,6 +88,7 @@ type Session struct {
 	sweeps      sync.Map // of *sweepProgress, by sweepID
 	indexWork   indexWork
 	tail        feedTail
+	packed      packedActors
 
 	mu          sync.Mutex
 	backupEpoch uint64

@@ -1,0 +1,153 @@
+package journal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// An idle actor is eight objects that point at each other, and Go's collector takes seconds over a million of
+// them. So its host may have the [Actor] packed into bytes, which the collector never looks at.
+//
+// Invariant: an actor is packed only while it has no Actor in use, and [Session.Activate], the only way to get
+// one, takes it out. So no turn can come between the two, and it goes on exactly as if it had been kept.
+
+const (
+	packedChunk = 64 << 10
+	// maxPacked is the most [Actor.Bytes] of one that is packed. Larger ones are few, and dear to copy.
+	maxPacked = packedChunk / 8
+	// LeastPacked is the least room with which it is worth packing any.
+	LeastPacked = 2 * packedChunk
+	// packedIndexBytes is what an actor takes in the index.
+	packedIndexBytes = 40
+)
+
+// A record is
+//
+//	activation:8 follows:8 position:8 readAt:8 version:4 flags:1 (size:2 bytes) for the address, the state and the names
+const packedFixed = 4*8 + 4 + 1
+
+const (
+	packedParted = 1 << iota
+	packedAllNames
+	packedNamesGrown
+	packedHasState // which may yet be empty
+)
+
+// packedActors is a cache of records, in chunks that are dropped oldest first.
+type packedActors struct {
+	mu     sync.Mutex
+	seed   maphash.Seed
+	index  map[uint64]packedPlace // by a hash of the address. Of two that collide, the earlier is forgotten
+	peak   int                    // its greatest length, since a map never shrinks
+	chunks [][]byte
+	first  uint32 // the number of chunks[0]
+}
+
+type packedPlace struct{ chunk, offset uint32 }
+
+// Packable reports whether [Actor.Pack] may be called. One that has scanned a collection knows more than a record holds.
+func (a *Actor) Packable() bool { return a.unsavedItems.bytes() == 0 && a.Bytes() <= maxPacked }
+
+// Pack keeps the actor for its next activation. All its turns must be saved, and it must not be used again.
+func (a *Actor) Pack() {
+	p := &a.s.packed
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.index == nil {
+		p.index, p.seed = map[uint64]packedPlace{}, maphash.MakeSeed()
+	}
+	size := packedFixed + 3*2 + len(a.address) + len(a.state.Data) + len(a.names.hashes)
+	if n := len(p.chunks); n == 0 || len(p.chunks[n-1])+size > packedChunk {
+		p.chunks = append(p.chunks, make([]byte, 0, packedChunk))
+	}
+	last := len(p.chunks) - 1
+	p.index[maphash.String(p.seed, a.address)] = packedPlace{p.first + uint32(last), uint32(len(p.chunks[last]))}
+	p.chunks[last], p.peak = a.appendRecord(p.chunks[last]), max(p.peak, len(p.index))
+}
+
+func (a *Actor) appendRecord(b []byte) []byte {
+	for _, n := range [...]uint64{a.activation, a.follows, uint64(a.position), a.readAt} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	flag := func(bit byte, set bool) byte {
+		if set {
+			return bit
+		}
+		return 0
+	}
+	b = append(binary.LittleEndian.AppendUint32(b, a.state.Version),
+		flag(packedParted, a.parted)|flag(packedAllNames, a.names.all)|flag(packedNamesGrown, a.names.grown)|flag(packedHasState, a.state.Data != nil))
+	return appendSized(appendSized(appendSized(b, a.address), a.state.Data), a.names.hashes)
+}
+
+func appendSized[T string | []byte](b []byte, field T) []byte {
+	return append(binary.LittleEndian.AppendUint16(b, uint16(len(field))), field...)
+}
+
+// packedRecord is one as it lies in its chunk.
+type packedRecord struct{ fixed, address, state, names []byte }
+
+func cutRecord(b []byte) (r packedRecord, rest []byte) {
+	r.fixed, rest = b[:packedFixed], b[packedFixed:]
+	for _, field := range [...]*[]byte{&r.address, &r.state, &r.names} {
+		end := 2 + int(binary.LittleEndian.Uint16(rest))
+		*field, rest = rest[2:end], rest[end:]
+	}
+	return r, rest
+}
+
+// unpack takes an actor out of the cache, or returns nil.
+func (s *Session) unpack(o owner) *Actor {
+	p := &s.packed
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.index == nil {
+		return nil
+	}
+	hash := maphash.String(p.seed, o.address)
+	at, ok := p.index[hash]
+	if !ok {
+		return nil
+	}
+	delete(p.index, hash)
+	r, _ := cutRecord(p.chunks[at.chunk-p.first][at.offset:])
+	if string(r.address) != o.address {
+		return nil
+	}
+	number, flags := func(i int) uint64 { return binary.LittleEndian.Uint64(r.fixed[8*i:]) }, r.fixed[packedFixed-1]
+	a := &Actor{
+		s: s, owner: o, activation: number(0), follows: number(1), position: ident.Position(number(2)), readAt: number(3),
+		state: app.State{Version: binary.LittleEndian.Uint32(r.fixed[4*8:])}, parted: flags&packedParted != 0,
+		names: names{hashes: append([]byte(nil), r.names...), all: flags&packedAllNames != 0, grown: flags&packedNamesGrown != 0},
+	}
+	if flags&packedHasState != 0 {
+		a.state.Data = bytes.Clone(r.state)
+	}
+	return a
+}
+
+// FitPacked forgets the actors that were packed longest ago, until the rest take no more than so many bytes.
+func (s *Session) FitPacked(budget int64) {
+	p := &s.packed
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.chunks) > 0 && int64(len(p.chunks)*packedChunk+p.peak*packedIndexBytes) > budget {
+		for chunk, rest := p.chunks[0], p.chunks[0]; len(rest) > 0; {
+			at := packedPlace{p.first, uint32(len(chunk) - len(rest))}
+			var r packedRecord
+			r, rest = cutRecord(rest)
+			if hash := maphash.Bytes(p.seed, r.address); p.index[hash] == at { // or else it has been packed again since
+				delete(p.index, hash)
+			}
+		}
+		p.chunks[0], p.chunks, p.first = nil, p.chunks[1:], p.first+1
+	}
+	if len(p.chunks) == 0 {
+		p.index, p.peak, p.chunks = nil, 0, nil
+	}
+}
