@@ -33,9 +33,9 @@ func machineMemory() (int64, error) {
 	return int64(total), err
 }
 
-// roomyFrom is the least budget that spends memory on speed. Huge pages are resident whole, even where the collector counts
+// hugeFrom is the least budget with huge pages. Those are resident whole, even where the collector counts
 // only a part. So only the lower half of the heap has them, which is full long before the limit is near.
-const roomyFrom = 2 << 30
+const hugeFrom = 2 << 30
 
 var hugeHeap hugeRegion
 
@@ -44,9 +44,8 @@ var hugeHeap hugeRegion
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		if total, _ := machineMemory(); roomyFrom <= budget && budget <= total {
+		if total, _ := machineMemory(); hugeFrom <= budget && budget <= total {
 			hugeHeap = newHugeRegion(heap / 2)
-			collectSeldom()
 		}
 		debug.SetMemoryLimit(heap)
 	}

@@ -8,7 +8,6 @@ import (
 func TestCollectorIsGivenLessThanTheBudget(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	for budget, want := range map[int64]int64{96 << 20: 56 << 20, 768 << 20: 608 << 20, 1 << 30: 864 << 20, 4 << 30: 3808 << 20} {
 		limitMemory(budget)
 		if got := debug.SetMemoryLimit(-1) + reserveOutsideHeap(budget); got != want {
