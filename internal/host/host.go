@@ -98,6 +98,8 @@ type Config struct {
 	Reads int
 	// MemoryBudget bounds the bytes of idle activations. The default is 128 MiB.
 	MemoryBudget int64
+	// Unpacked is for tests, in place of [maxUnpacked].
+	Unpacked int
 	// TurnTimeout is how long a handler may run. The default is 2 s.
 	TurnTimeout time.Duration
 	// ParkAfter is how long mail or a timer must keep failing to be parked. The default is 15 s.
