@@ -47,6 +47,7 @@ type activation struct {
 	nextReady   *activation
 	nextIdle    *activation
 	size        int32 // while idle
+	packable    bool  // likewise
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu         sync.Mutex

@@ -90,6 +90,7 @@ type world struct {
 	// nextView, if set, runs once before a state is shown.
 	nextView  atomic.Pointer[func()]
 	budget    int64
+	unpacked  int
 	memory    int64            // for messages; zero for the default
 	workspace int64            // likewise
 	retention time.Duration    // the next host's; zero for an hour
@@ -146,7 +147,7 @@ func (w *world) moveTo(n *rig.Node) {
 	}
 	retention, version := cmp.Or(w.retention, time.Hour), w.version
 	h := host.New(host.Config{
-		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace, Queue: w.queue,
+		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Unpacked: w.unpacked, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
 		Deliver: host.Singly(func(d *host.Delivery, done func(host.Receipt)) {

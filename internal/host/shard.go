@@ -54,8 +54,7 @@ func newShard(h *Host, session *journal.Session) *shard {
 // unlock releases the lock, and does once what any number of changes under it call for.
 func (sh *shard) unlock() {
 	if sh.tab.Settle(); sh.idle.grown {
-		share := sh.shardBudget()
-		sh.idle.evictDownTo(share - sh.session.FeedBytes())
+		sh.fitIdle()
 	}
 	l := sh.ready.laneToStart(sh)
 	if sh.mu.Unlock(); l != nil {

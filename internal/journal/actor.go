@@ -38,6 +38,9 @@ type Actor struct {
 // Activate reads an actor's head. That is all there is to recover.
 func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
+	if packed := s.unpack(o); packed != nil {
+		return packed, s.checked(nil)
+	}
 	head, err := s.head(o)
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
