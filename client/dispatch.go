@@ -21,6 +21,7 @@ func (c *Client) wake(lines ...*line) {
 
 // queue has a line wait for its turn, if it has something to send and does not already.
 func (c *Client) queue(l *line) {
+	c.noteGap(l)
 	if l.queued && l.shard.sender.mayOvertake(l) {
 		l.shard.sender.arrears.note(l)
 	}

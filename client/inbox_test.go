@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/test/standin"
 )
 
 // The last messages of a burst are too few to fill the inbox, and nothing comes after them.
@@ -45,4 +46,15 @@ func TestEveryMessageOfABurstIsAnsweredInOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLastOfABurstLeavesThoughNoAnswerComes(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Play(failing("hung", 1000, standin.Hang))
+		for i := range 450 {
+			w.send(w.Context(), keyOn(0, i), "hung", client.InOrder)
+		}
+		w.send(w.Context(), keyOn(1, 0), "a", client.InOrder).want(nil).within(20 * time.Millisecond)
+	})
 }

@@ -140,6 +140,7 @@ type line struct {
 	counted *shard   // among whose actors it counts, while something is in flight
 
 	queued    bool // it waits for its shard's turn, or among the retries
+	gapNoted  bool // it is among a sender's gaps
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call

@@ -65,8 +65,9 @@ type sender struct {
 	queued  int      // lines in those
 	arrears arrears  // some of those lines
 	retries []*line
-	hung    bool  // most of the latest batch of first attempts failed; see [sender.popLine]
-	slow    *line // which had the latest batch to itself, and took long over it; see [sender.done]
+	gaps    []*line // see gap.go
+	hung    bool    // most of the latest batch of first attempts failed; see [sender.popLine]
+	slow    *line   // which had the latest batch to itself, and took long over it; see [sender.done]
 
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
@@ -166,6 +167,12 @@ func (s *sender) overloaded() bool { return s.waited >= 2*window.Target }
 
 // next returns a batch to send now. If there is none, it may name a time to ask again.
 func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
+	b := batch{left: now}
+	if s.takeGaps(&b); len(b.calls) > 0 {
+		s.retryRequests++
+		b.retry, b.inFlight = true, s.window.Send(len(b.calls))
+		return new(b), again
+	}
 	room := s.window.Room(now)
 	if room <= 0 && s.overloaded() {
 		return nil, again
@@ -180,7 +187,6 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		}
 		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
-	b := batch{left: now}
 	if s.retryRequests < maxRetryRequests {
 		s.takeRetries(&b, max(room, trialActors))
 	}
