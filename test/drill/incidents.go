@@ -22,9 +22,19 @@ type incident struct {
 	outage bool // it is a fault, so there is a failover
 }
 
+const outageHold = 22 * time.Second
+
+// aftermath is for how long the load goes on. A longer outage takes longer to catch up on.
+func (i incident) aftermath() time.Duration {
+	if i.outage && i.hold > outageHold {
+		return secondsAfter*time.Second + i.hold - outageHold
+	}
+	return secondsAfter * time.Second
+}
+
 var incidents = map[string]incident{
-	"zone":        {play: loseZone(Pause), hold: 22 * time.Second, outage: true},
-	"zone-killed": {play: loseZone(Kill), hold: 22 * time.Second, outage: true},
+	"zone":        {play: loseZone(Pause), hold: outageHold, outage: true},
+	"zone-killed": {play: loseZone(Kill), hold: outageHold, outage: true},
 	"rolling":     {play: operate(deploy), hold: time.Minute},
 	"join":        {play: operate(addNode), hold: time.Minute},
 	"drain":       {play: operate(removeNode), hold: time.Minute},

@@ -154,7 +154,7 @@ func (p Peak) prepare(ctx context.Context, c *cluster.Cluster) (load bench.Confi
 // endure makes the load, and plays the incident beside it.
 func (p Peak) endure(ctx context.Context, c *cluster.Cluster, load bench.Config, what incident) (*bench.Result, error) {
 	const preparation = 4 * time.Second
-	load.Start, load.Duration = time.Now().Add(preparation), what.hold+(secondsBefore+secondsAfter)*time.Second
+	load.Start, load.Duration = time.Now().Add(preparation), secondsBefore*time.Second+what.hold+what.aftermath()
 	begins := load.Start.Add(peakWarmup + secondsBefore*time.Second)
 	playing, stop := context.WithCancel(ctx)
 	played := make(chan error)
