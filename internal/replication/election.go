@@ -357,7 +357,7 @@ func (g *group) yieldToPreferred(now tick) {
 		return
 	}
 	heir, _ := g.desc.on(line[0])
-	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
+	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].returning || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
 		g.heirReady = 0
 	}
 	if g.heirReady >= 2 && !g.peers[heir.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[heir.ID], now) {

@@ -54,3 +54,11 @@ func (g *group) mayHandBack(heir *peer, now tick) bool {
 	idle := g.commits[1] == g.entries.last
 	return !heir.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
 }
+
+// noteLateness runs at each tick at which a follower is being fed. One that is back from an absence is late for what it has
+// missed, and not by its links or its disk. That does not count against it, or its shard would come back ten seconds later.
+func (p *peer) noteLateness(late bool) {
+	if p.returning = p.returning && late; !p.returning {
+		p.lateness.note(late)
+	}
+}

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,53 @@ func TestNodeGetsNoShardBackWhileItCatchesUpOnAnother(t *testing.T) {
 			t.Errorf("it leads the idle shard, and still lacks %d entries of the other", lacks)
 		}
 		w.Leader(rig.Shard+1, back)
+	})
+}
+
+func TestReturningNodeCatchesUpOnAFewShardsAtATime(t *testing.T) {
+	const shards = 16
+	inWorld(t, three, func(t *testing.T, w *world) {
+		leads, back := w.divide(shards), w.Nodes[2]
+		w.Await("it to have every shard", func() bool { return logged(back) == logged(w.Nodes[0]) })
+		w.Isolate(back)
+		time.Sleep(5 * time.Second)
+		for i, l := range leads {
+			for range 8 {
+				w.set(l, ident.Slice(i), make([]byte, 300<<10))
+			}
+		}
+		time.Sleep(2 * time.Second) // until none is in memory, from where it would be pushed
+		missed := logged(w.Nodes[0]) - logged(back)
+		back.DelaySyncs(50 * time.Millisecond)
+		w.Net.Heal()
+		w.Await("a shard to be whole", func() bool {
+			leaders := w.Nodes[0].Store.Replicas()
+			return slices.ContainsFunc(back.Store.Replicas(), func(r replication.Status) bool { return r.LastIndex == leaders[r.Shard-rig.Shard].LastIndex })
+		})
+		if left := logged(w.Nodes[0]) - logged(back); left < missed/2 {
+			t.Errorf("the first shard was whole only when %d of %d entries were left", left, missed)
+		}
+	})
+}
+
+func TestCatchingUpDoesNotCountAsLateness(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		l, back := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+		time.Sleep(time.Second)
+		w.Isolate(back)
+		time.Sleep(5 * time.Second)
+		for range 50 {
+			w.set(l, 1, make([]byte, 300<<10))
+		}
+		missed := logged(w.Nodes[0])
+		back.DelaySyncs(50 * time.Millisecond)
+		w.Net.Heal()
+		w.Favour(back)
+		w.Await("it to catch up", func() bool { return logged(back) >= missed })
+		caughtUp := time.Now()
+		if w.Leader(rig.Shard, back); time.Since(caughtUp) > 3*time.Second {
+			t.Errorf("it had its shard back %v after it had caught up", time.Since(caughtUp))
+		}
 	})
 }
 

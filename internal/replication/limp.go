@@ -175,7 +175,9 @@ func (g *group) watchGait(now tick) {
 		if id == g.id {
 			*slot = pr.Match
 		} else if g.responsive(id, now) && pr.State == tracker.StateReplicate { // one that is down or away is not slow
-			g.peers[id].lateness.note(pr.Match < due)
+			g.peers[id].noteLateness(pr.Match < due)
+		} else if now-g.peers[id].heard > staleAfter {
+			g.peers[id].returning = true
 		}
 	})
 }

@@ -138,6 +138,7 @@ func (p Peak) prepare(ctx context.Context, c *cluster.Cluster) (load bench.Confi
 	if p.Rate == 0 {
 		saturating := load
 		saturating.Distribution = bench.Uniform // or the busiest shipment would set the pace
+		saturating.Duration = 30 * time.Second  // so that it includes flushes
 		saturated, err := p.Run(ctx, saturating)
 		if err != nil {
 			return load, err

@@ -29,4 +29,18 @@ var _ = guard([]safeguard{
 		test:   "TestNodeGetsNoShardBackWhileItCatchesUpOnAnother",
 		unseen: "it costs only time",
 	},
+	{
+		name: "a returning node catches up on one shard after another",
+		file: "internal/replication/fetchline.go",
+		find: "l.passed%fairEvery == 0 {", put: "BROKEN || l.passed%fairEvery == 0 {",
+		test:   "TestReturningNodeCatchesUpOnAFewShardsAtATime",
+		unseen: "it costs only time",
+	},
+	{
+		name: "a returning node is not blamed for what it missed",
+		file: "internal/replication/handback.go",
+		find: "late; !p.returning {", put: "late; BROKEN || !p.returning {",
+		test:   "TestCatchingUpDoesNotCountAsLateness",
+		unseen: "it costs only time",
+	},
 })
