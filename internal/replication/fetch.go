@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +132,9 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	// take appends a piece, and reports whether that has brought the log on.
 	take := func() (advanced bool) {
 		if w := s.call(ctx, leader, &ask); w != nil {
+			if g.atLeisure.Load() {
+				s.throttle.charge(w.SizeVT())
+			}
 			locked(func() { advanced = g.takePiece(leader, w) })
 		}
 		return advanced
@@ -193,15 +197,18 @@ func (g *group) allowedBacklog() uint64 {
 // awaitTurn waits for a turn at catching up, or until the group needs this replica.
 func (g *group) awaitTurn(ctx context.Context) (done func()) {
 	s := g.store
+	ticket := s.catchingUp.join(g.shard, slices.Index(s.Advisor.Preference(g.shard), s.self) == 0 || g.shard == ident.Directory)
 	for g.atLeisure.Load() && ctx.Err() == nil {
 		select {
-		case s.catchingUp <- struct{}{}:
+		case <-ticket.called:
+			s.throttle.wait(ctx, 0)
 			s.Queue.Yield()
-			return s.catchingUp.give
+			return func() { s.catchingUp.leave(ticket) }
 		case <-g.progressed:
 		case <-ctx.Done():
 		}
 	}
+	s.catchingUp.leave(ticket)
 	return func() {}
 }
 

@@ -96,6 +96,7 @@ type peer struct {
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 
 	nodeBehind   bool   // its node is catching up, as it last said; see handback.go
+	returning    bool   // it was absent, and has not been prompt since
 	shunnedUntil tick   // see [shunFor]
 	failedTrials uint32 // of this replica, its leader, as it last said; see reach.go
 }

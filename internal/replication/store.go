@@ -117,9 +117,10 @@ type Store struct {
 	doubted    atomic.Int64 // the tick after the last [Store.Doubt]
 	completeAt atomic.Int64 // when no listed replica was last missing
 
-	memory                          *memory
-	sending                         *peerPool // places for snapshots
-	receiving, checking, catchingUp slots
+	memory              *memory
+	sending             *peerPool // places for snapshots
+	receiving, checking slots
+	catchingUp          fetchLine
 	// rebuilding is held while a replica is replaced or removed. That waits for
 	// the disk, so it is not a mutex.
 	rebuilding slots
@@ -143,7 +144,6 @@ func New(c Config) *Store {
 		memory:     newMemory(c.Memory),
 		sending:    newPeerPool(maxSending),
 		receiving:  make(slots, maxReceiving),
-		catchingUp: make(slots, maxCatchingUp),
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),
 		donating:   make(slots, 1),
@@ -278,7 +278,7 @@ func (s *Store) tickLoop() {
 		if now%beat == 0 {
 			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
 		}
-		s.handBacks.noteCatchUp(len(s.catchingUp)+len(s.receiving) > 0 && !s.throttle.spare, now)
+		s.handBacks.noteCatchUp((s.catchingUp.inUse() || len(s.receiving) > 0) && !s.throttle.spare, now)
 		logged := 0
 		for _, g := range s.all() {
 			g.do(func() {
