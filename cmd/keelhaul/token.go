@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,18 +31,20 @@ copy it to each node, which takes it up within a second. See docs/security.md.`,
 }
 
 func (c *cli) addTokenCommand() *cobra.Command {
-	var roles, types []string
+	var roles, types, messages, prefixes []string
 	var life time.Duration
 	cmd := &cobra.Command{
 		Use:     "add DIR NAME --role ROLE",
 		Short:   "Make a token and print it, this once",
-		Example: "  keelhaul token add keys carrier --role send --type shipment > carrier.token",
+		Example: "  keelhaul token add keys carrier --role send --type shipment --message carrier_event --key-prefix MAEU > carrier.token",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cmd.Flags().Changed("type") && len(types) == 0 {
 				return usagef("--type is empty; name an actor type, or leave the flag out to grant all")
+			} else if cmd.Flags().Changed("message") && len(messages) == 0 {
+				return usagef("--message is empty; name a message, or leave the flag out to grant all")
 			}
-			grant := api.Grant{Name: args[1], Types: types}
+			grant := api.Grant{Name: args[1], Types: types, Messages: messages, KeyPrefixes: prefixes}
 			for _, role := range roles {
 				grant.Roles = append(grant.Roles, api.Role(role))
 			}
@@ -59,11 +62,13 @@ func (c *cli) addTokenCommand() *cobra.Command {
 			return c.print(map[string]string{"name": grant.Name, "token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
 		},
 	}
-	cmd.Flags().StringSliceVar(&roles, "role", nil, "read, send, erase, several with commas, or admin")
+	cmd.Flags().StringSliceVar(&roles, "role", nil, "read, send, erase, metrics, several with commas, or admin")
 	cmd.Flags().StringSliceVar(&types, "type", nil, "the only actor types that it may reach (default: all)")
+	cmd.Flags().StringSliceVar(&messages, "message", nil, "the only messages that it may send (default: all that are open to clients)")
+	cmd.Flags().StringArrayVar(&prefixes, "key-prefix", nil, "it may reach only actors whose keys begin so; repeat the flag for several (default: all)")
 	cmd.Flags().DurationVar(&life, "expires-in", 0, "how long it lasts (default: until revoked)")
 	_ = cmd.MarkFlagRequired("role")
-	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"read", "send", "admin"}, cobra.ShellCompDirectiveNoFileComp))
+	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"read", "send", "erase", "metrics", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }
 
@@ -78,18 +83,24 @@ func (c *cli) listTokensCommand() *cobra.Command {
 				return err
 			}
 			return c.print(tokens, func(w io.Writer) {
-				row(w, "NAME", "ROLES", "TYPES", "EXPIRES")
+				row(w, "NAME", "ROLES", "TYPES", "EXPIRES", "MESSAGES", "KEY PREFIXES")
 				for _, t := range tokens {
 					expires := "never"
 					if !t.Expires.IsZero() {
 						expires = t.Expires.Format(time.RFC3339)
 					}
-					row(w, t.Name, strings.Trim(fmt.Sprint(t.Roles), "[]"), cmp.Or(strings.Join(t.Types, " "), "all"), expires)
+					var prefixes []string
+					for _, p := range t.KeyPrefixes {
+						prefixes = append(prefixes, strconv.Quote(p))
+					}
+					row(w, t.Name, strings.Trim(fmt.Sprint(t.Roles), "[]"), orAll(t.Types), expires, orAll(t.Messages), orAll(prefixes))
 				}
 			})
 		},
 	}
 }
+
+func orAll(limit []string) string { return cmp.Or(strings.Join(limit, " "), "all") }
 
 func (c *cli) revokeTokenCommand() *cobra.Command {
 	return &cobra.Command{

@@ -40,11 +40,3 @@ func (g *Gateway) parseErasure(x *exchange) (*api.Send, *api.Error) {
 	}
 	return s, g.admit(x, len(s.Body))
 }
-
-// needRoleFor judges each send, since one batch may have messages and erasures.
-func (x *exchange) needRoleFor(message string) *api.Error {
-	if message == api.EraseMessage {
-		return x.needRole(api.RoleErase)
-	}
-	return x.needRole(api.RoleSend)
-}

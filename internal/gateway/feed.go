@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,6 +73,8 @@ func (f *feedRoute) serve(x *exchange) error {
 	}
 	if err := mayRead(x, q.Types); err != nil { // after all waiting, so that it sees no turn that came after its revocation
 		return err
+	} else if !slices.Equal(q.Keys, x.grant.KeyPrefixes) {
+		return api.Errorf(api.CodeForbidden, "the key prefixes of token %q have changed while this request waited", x.grant.Name)
 	}
 	body := parts{last: strconv.AppendBool([]byte(`{"cursor":"`+page.Cursor+`","caught_up":`), page.CaughtUp)}
 	if len(page.Actors) > 0 {
@@ -103,7 +106,7 @@ func (f *feedRoute) query(x *exchange) (q feed.Query, err error) {
 	} else if err := mayRead(x, request.Types); err != nil {
 		return q, err
 	}
-	if q, err = feed.Parse(request); err != nil || q.Resumes() { // a cursor works on a node whose build lacks its types
+	if q, err = feed.Parse(request, x.grant.KeyPrefixes); err != nil || q.Resumes() { // a cursor works on a node whose build lacks its types
 		return q, err
 	}
 	for _, name := range q.Types {

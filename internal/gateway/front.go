@@ -112,7 +112,9 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (f *Front) judge(x *exchange) error {
 	route, err := f.door.receive(x)
 	if err == nil && route == f.door.routes.send {
-		if denied := x.needType(x.actor.Type); denied != nil {
+		if denied := x.needMessage(x.actor.Type, x.message); denied != nil {
+			return denied
+		} else if denied := x.needKey(x.actor.Key); denied != nil && x.actor.Key != "" { // or else it may be in the body
 			return denied
 		}
 	}

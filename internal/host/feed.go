@@ -81,6 +81,7 @@ func (f *Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBoun
 
 // Turns returns the turns that follow a place.
 func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, err error) {
+	q.Keys = api.Visible(ctx)
 	page.FeedRecords, page.Bounds, err = f.makePage(ctx, q.From.Range.Start, q.From.Next, func(p *feedPage) error {
 		turns, next, err := p.session.ReadFeed(q, p.pace.step)
 		if page.Next = next; err != nil {

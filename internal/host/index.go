@@ -36,6 +36,9 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 	case building && unbuilt.Stuck == nil:
 		return api.Errorf(api.CodeUnavailable, "the index %s is being built, and shard %d has done %d%%; retry", x, sh.session.Shard(), 100-100*unbuilt.Slices/int(all.End-all.Start))
 	case building && strings.HasPrefix(unbuilt.Stuck.Actor, x.Type+"/"):
+		if !api.Visible(ctx).Cover(unbuilt.Stuck.Actor[len(x.Type)+1:]) {
+			return api.Errorf(api.CodeUnavailable, "the index %s cannot be built until the program can index the state of an actor that this token may not see", x)
+		}
 		return api.Errorf(api.CodeUnavailable, "the index %s cannot be built until the program can index the state of %s: %s", x, unbuilt.Stuck.Actor, unbuilt.Stuck.Cause)
 	case building: // the caller may have no right to hear of that actor
 		return api.Errorf(api.CodeUnavailable, "the index %s is being built together with one of another type, which has a state that the program cannot index; a query of that one says more", x)

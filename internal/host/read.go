@@ -175,7 +175,7 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	t := api.Turn{
 		Position: position, Token: ident.Token(r.Token), Node: r.Node, TimeMs: r.TimeMs,
 		Message: r.Message, Body: app.Unstamped(r.Body), Outcome: outcomes[r.Outcome], Reason: r.Reason,
-		ID: r.Id, From: r.From, Timer: r.Timer, Exchange: r.Exchange, Erased: r.Erased, Erases: r.Erases,
+		ID: r.Id, SentBy: r.SentBy, From: r.From, Timer: r.Timer, Exchange: r.Exchange, Erased: r.Erased, Erases: r.Erases,
 	}
 	switch {
 	case r.Service != "":

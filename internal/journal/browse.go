@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -25,14 +26,18 @@ func (s *Session) Reached(a ident.Actor) (ident.Position, error) {
 	return ident.Position(head.Position), s.checked(err)
 }
 
-// Actors reads a page of the shard's actors that have state, and whose addresses begin like one. It says
-// where the next begins.
+// Actors reads a page of the shard's actors that have state, and whose addresses begin like one, if they
+// are [api.Visible]. It says where the next begins.
 //
 // There is no index by type, which every new actor would have to pay for. But a
 // slice's heads sort by the length of the address and then by the address, so a
 // type has one run of them for each length, and seeks skip the rest.
 func (s *Session) Actors(ctx context.Context, like ident.Actor, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
-	next, prefix := CursorAt(s.desc.Range.End), []byte(like.String())
+	next = CursorAt(s.desc.Range.End)
+	var prefixes [][]byte
+	for _, like.Key = range api.Visible(ctx).Under(like.Key) {
+		prefixes = append(prefixes, []byte(like.String()))
+	}
 	list := func(it *disk.Iterator) error {
 		for ok, steps := it.SeekGE(append([]byte{byte(kindHead)}, from...)), 0; ok; steps++ {
 			key := it.Key()
@@ -41,15 +46,16 @@ func (s *Session) Actors(ctx context.Context, like ident.Actor, from Cursor, lim
 				return malformed(key)
 			}
 			run, address := key[:sliceKeyLen+n:sliceKeyLen+n], key[sliceKeyLen+n:]
-			ours, onward := bytes.HasPrefix(address, prefix), key
-			if !ours && bytes.Compare(address, prefix) < 0 {
-				onward = append(run, prefix...)
+			at := slices.IndexFunc(prefixes, func(p []byte) bool { return bytes.HasPrefix(address, p) || bytes.Compare(address, p) < 0 })
+			ours, onward := at >= 0 && bytes.HasPrefix(address, prefixes[at]), key
+			if !ours && at >= 0 {
+				onward = append(run, prefixes[at]...)
 			} else if !ours {
 				onward = append(run, app.AfterKeys...)
 			}
 			switch {
 			case len(page) == limit || steps == listSteps:
-				next = bytes.Clone(onward[1:]) // never another type's key, which the caller may have no right to see
+				next = bytes.Clone(onward[1:]) // never a key that is not listed, which the caller may have no right to see
 				return nil
 			case ours:
 				var head pb.Head

@@ -158,6 +158,10 @@ type feedRead struct {
 	pace    func()
 }
 
+func (r *feedRead) wants(a ident.Actor) bool {
+	return slices.Contains(r.Types, a.Type) && r.Keys.Cover(a.Key)
+}
+
 func (r *feedRead) full() bool { return len(r.turns) >= max(r.Limit, 1) || r.size >= max(r.Bytes, 1) }
 
 func (r *feedRead) add(turn Fed) {
@@ -229,7 +233,7 @@ func (r *feedRead) rows(it *disk.Iterator, partition kind, below uint64) (rows [
 			if !whole || len(position) != 8 || len(it.Key()) != len(end) {
 				return nil, malformed(it.Key())
 			}
-			if slices.Contains(r.Types, actor.Type) {
+			if r.wants(actor) {
 				rows = append(rows, Fed{lastNumber(it.Key()), actor, Past{Position: ident.Position(lastNumber(position))}})
 			}
 		}

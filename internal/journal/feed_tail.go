@@ -125,7 +125,7 @@ func (r *feedRead) readTail(runs []*feedRun) error {
 				return nil
 			}
 			turn := run.turns[r.next-run.first]
-			if actor, _ := ident.ParseActor(turn.address); slices.Contains(r.Types, actor.Type) && r.From.Range.Contains(actor.Slice()) {
+			if actor, _ := ident.ParseActor(turn.address); r.wants(actor) && r.From.Range.Contains(actor.Slice()) {
 				record := new(pb.Record)
 				if err := record.UnmarshalVTUnsafe(turn.record); err != nil {
 					return err

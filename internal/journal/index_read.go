@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -56,6 +57,7 @@ type IndexReader struct {
 
 	s     *Session
 	index uint64
+	keys  api.KeyPrefixes // it sees no other actor's entries
 	pace  func() error
 }
 
@@ -67,7 +69,7 @@ func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, p
 		return nil, err
 	}
 	in.End = min(in.End, s.desc.Range.End)
-	return &IndexReader{in, s, index, pace}, nil
+	return &IndexReader{in, s, index, api.Visible(ctx), pace}, nil
 }
 
 func (s *Session) checkBuilt(index uint64) error {
@@ -170,7 +172,9 @@ func (r *IndexReader) scan(values app.IndexRange, after IndexPlace, visit func(k
 				start = append(appendText(start, resumesIn.address), 0)
 			}
 			for ok := it.SeekGE(start); ok && within(it.Key()); ok = it.Next() {
-				if move := visit(it.Key()); move == noFurther {
+				if !r.sees(it.Key()) {
+					continue
+				} else if move := visit(it.Key()); move == noFurther {
 					return nil
 				} else if move == nextSlice {
 					break
@@ -183,6 +187,16 @@ func (r *IndexReader) scan(values app.IndexRange, after IndexPlace, visit func(k
 		return nil
 	})
 	return errors.Join(r.s.checked(err), late)
+}
+
+// sees reports whether an entry is of one of the reader's keys.
+func (r *IndexReader) sees(key []byte) bool {
+	if len(r.keys) == 0 {
+		return true
+	}
+	_, address, _ := bytes.Cut(key[entryPrefixLen:], valueEnd)
+	a, _, ok := cutActor(address)
+	return ok && r.keys.Cover(a.Key)
 }
 
 // Position is that of the latest turn of a place's actor. It is 0 if that no longer has the place, or is not in the reader's slices.

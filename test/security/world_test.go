@@ -130,7 +130,7 @@ func (w *world) start(folder keys.Folder) *member {
 	e := w.env(ip)
 	e.Net = tapped{e.Net, &w.wire}
 	m := &member{name: fmt.Sprint("harbour-", number), ip: ip, url: "http://" + ip + apiPort, fs: e.FS}
-	types, err := actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings, gossips)
+	types, err := actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings, gossips, crates)
 	w.must(err)
 	config := node.Config{
 		Env: e, Types: types, Name: m.name, Data: "/data", Memory: node.MinMemory,

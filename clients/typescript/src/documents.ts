@@ -34,6 +34,8 @@ export interface Turn {
   outcome: "applied" | "refused" | "skipped";
   reason?: string;
   id?: string;
+  /** With `id`: the name of the client's API token. */
+  sent_by?: string;
   from?: string;
   timer?: string;
   exchange?: string;

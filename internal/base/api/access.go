@@ -13,10 +13,11 @@ import (
 type Role string
 
 const (
-	RoleRead  Role = "read"
-	RoleSend  Role = "send"
-	RoleErase Role = "erase"
-	RoleAdmin Role = "admin" // includes the others
+	RoleRead    Role = "read"
+	RoleSend    Role = "send"
+	RoleErase   Role = "erase"
+	RoleMetrics Role = "metrics" // for a scraper, which need not be shown any actor
+	RoleAdmin   Role = "admin"   // includes the others
 )
 
 // Grant is what a token may do.
@@ -25,6 +26,18 @@ type Grant struct {
 	Roles []Role `json:"roles"`
 	// Types, unless empty, are the only actor types that the roles hold for.
 	Types []string `json:"types,omitempty"`
+	// KeyPrefixes are the only keys that they hold for, in each of those types.
+	KeyPrefixes KeyPrefixes `json:"key_prefixes,omitempty"`
+	// Messages, unless empty, are the only ones that [RoleSend] holds for.
+	Messages []string `json:"messages,omitempty"`
+}
+
+// Limited reports whether there is any actor or message that the roles do not hold for.
+func (g *Grant) Limited() bool { return len(g.Types)+len(g.KeyPrefixes)+len(g.Messages) > 0 }
+
+// CoversMessage reports whether the role to send holds for a message's name.
+func (g *Grant) CoversMessage(name string) bool {
+	return len(g.Messages) == 0 || slices.Contains(g.Messages, name)
 }
 
 // Has reports whether the grant includes a role, for any type at all.

@@ -203,6 +203,8 @@ type Turn struct {
 	ID       string          `json:"id,omitempty"`
 	From     string          `json:"from,omitempty"`
 	Timer    string          `json:"timer,omitempty"`
+	// SentBy names the API token of the client whose request took the turn. A repeat does not change it.
+	SentBy string `json:"sent_by,omitempty"`
 	// Exchange is the id of the question that the turn answered, or of the question
 	// or call that it is the sequel of. A call's id is its idempotency key.
 	Exchange string   `json:"exchange,omitempty"`

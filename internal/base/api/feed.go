@@ -90,6 +90,7 @@ func (b FeedBounds) SameEnd(other FeedBounds) bool {
 type FeedRead struct {
 	From         FeedPlace
 	Types        []string
+	Keys         KeyPrefixes // the host sets them to those that are [Visible]
 	States       bool
 	Limit, Bytes int // its last record may pass Bytes
 }

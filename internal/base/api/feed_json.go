@@ -31,6 +31,7 @@ func (t *FeedTurn) AppendJSON(to []byte) ([]byte, error) {
 	w.optional(`,"id":`, t.ID)
 	w.optional(`,"from":`, t.From)
 	w.optional(`,"timer":`, t.Timer)
+	w.optional(`,"sent_by":`, t.SentBy)
 	w.optional(`,"exchange":`, t.Exchange)
 	if t.Result != nil {
 		result, err := Encode(t.Result)

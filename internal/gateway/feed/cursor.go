@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -32,7 +33,14 @@ const cursorFormat = 1
 
 var errCursor = api.Errorf(api.CodeInvalid, `"cursor" must be that of an earlier page, whole and unchanged`)
 
-func digest(types []string) uint64 { return xxhash.Sum64String(strings.Join(types, "/")) }
+// digest stands for what a reader gets. Its cursor has passed over all else, so it is no place for a reader of anything else.
+func digest(types []string, keys api.KeyPrefixes) uint64 {
+	names := slices.Clone(types)
+	for _, prefix := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		names = append(names, "", hex.EncodeToString([]byte(prefix))) // no type's name is empty
+	}
+	return xxhash.Sum64String(strings.Join(names, "/"))
+}
 
 // String takes three to seven bytes for each shard. Neighbours count at about the same pace, so it has their differences.
 func (c *cursor) String() string {

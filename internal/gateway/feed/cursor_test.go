@@ -14,7 +14,7 @@ import (
 
 // cursorOf has shards that are each a billion turns on, give or take a tenth.
 func cursorOf(shards int) *cursor {
-	c, random := &cursor{history: 7, types: digest([]string{"box"}), first: 4096}, rand.New(rand.NewPCG(1, 2))
+	c, random := &cursor{history: 7, types: digest([]string{"box"}, nil), first: 4096}, rand.New(rand.NewPCG(1, 2))
 	for i := range shards {
 		r := ident.Range{Start: ident.Slice(i * ident.Slices / shards), End: ident.Slice((i + 1) * ident.Slices / shards)}
 		c.places = append(c.places, api.FeedPlace{Range: r, Recoveries: uint32(i / 1000), Next: 900e6 + random.Uint64N(200e6)})
@@ -87,7 +87,7 @@ func (twoShards) Layout() (ident.History, []ident.Range, error) {
 }
 
 func TestCursorOfFarMoreShardsThanThereAreIsRefused(t *testing.T) {
-	q, err := Parse(api.FeedRequest{Types: []string{"box"}, Cursor: cursorOf(1000).String()})
+	q, err := Parse(api.FeedRequest{Types: []string{"box"}, Cursor: cursorOf(1000).String()}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,8 @@ type Shards interface {
 
 // Query is a request that has been checked.
 type Query struct {
-	Types  []string // sorted, and each once
+	Types  []string        // sorted, and each once
+	Keys   api.KeyPrefixes // that the reader may see. The hosts leave out the others.
 	Wait   time.Duration
 	part   ident.Range
 	cursor *cursor // nil for a new reader
@@ -43,9 +44,10 @@ type Query struct {
 }
 
 // Parse checks all of a request that needs nothing of the cluster.
-func Parse(r api.FeedRequest) (q Query, err error) {
+func Parse(r api.FeedRequest, keys api.KeyPrefixes) (q Query, err error) {
 	q = Query{
 		Types: slices.Compact(slices.Sorted(slices.Values(r.Types))), start: cmp.Or(r.Start, api.FeedOldest), states: r.States,
+		Keys:  keys,
 		limit: min(*cmp.Or(r.Limit, new(api.DefaultFeedLimit)), api.MaxFeedLimit),
 		Wait:  time.Duration(min(r.WaitMs, api.MaxFeedWait.Milliseconds())) * time.Millisecond,
 	}
@@ -65,8 +67,8 @@ func Parse(r api.FeedRequest) (q Query, err error) {
 	switch q.cursor, err = parseCursor(r.Cursor); {
 	case err != nil:
 		return q, err
-	case q.cursor.types != digest(q.Types) || q.cursor.copyType >= len(q.Types):
-		return q, invalid("this cursor is for other types than %.200q; a reader of those must begin without one", q.Types)
+	case q.cursor.types != digest(q.Types, q.Keys) || q.cursor.copyType >= len(q.Types):
+		return q, invalid("this cursor is for other types than %.200q, or for a token with other key prefixes; a reader of those must begin without one", q.Types)
 	case !q.cursor.narrow(q.part):
 		return q, invalid("this cursor is for another part, which does not have all of %q", cmp.Or(r.Part, "1/1"))
 	}

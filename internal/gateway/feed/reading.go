@@ -54,7 +54,7 @@ func (r *reading) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.cursor = &cursor{history: history, types: digest(r.Types)}
+	r.cursor = &cursor{history: history, types: digest(r.Types, r.Keys)}
 	for _, s := range shards {
 		r.cursor.places = append(r.cursor.places, api.FeedPlace{Range: s})
 	}

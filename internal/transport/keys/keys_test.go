@@ -82,6 +82,13 @@ func TestTokensThatWouldMislead(t *testing.T) {
 		{Name: "admin", Roles: []api.Role{api.RoleRead}},
 		{Name: "none"},
 		{Name: "typo", Roles: []api.Role{"raed"}},
+		{Name: "half", Roles: []api.Role{api.RoleAdmin}, Messages: []string{"payment"}},
+		{Name: "half", Roles: []api.Role{api.RoleMetrics}, KeyPrefixes: []string{"a"}},
+		{Name: "idle", Roles: []api.Role{api.RoleRead}, Messages: []string{"payment"}},
+		{Name: "typed", Roles: []api.Role{api.RoleSend}, Messages: []string{"shipment/payment"}},
+		{Name: "empty", Roles: []api.Role{api.RoleSend}, Messages: []string{}},
+		{Name: "empty", Roles: []api.Role{api.RoleSend}, KeyPrefixes: []string{}},
+		{Name: "empty", Roles: []api.Role{api.RoleSend}, KeyPrefixes: []string{"a", ""}},
 		{Name: "half", Roles: []api.Role{api.RoleAdmin}, Types: []string{"shipment"}},
 	} {
 		if _, err := f.AddToken(grant, time.Time{}); err == nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // tokenPrefix lets a scanner for leaked secrets know a token.
@@ -35,7 +36,7 @@ var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 func (t Token) check() error {
 	unknown := func(r api.Role) bool {
-		return r != api.RoleRead && r != api.RoleSend && r != api.RoleErase && r != api.RoleAdmin
+		return r != api.RoleRead && r != api.RoleSend && r != api.RoleErase && r != api.RoleMetrics && r != api.RoleAdmin
 	}
 	switch sum, err := hex.DecodeString(t.SHA256); {
 	case !tokenName.MatchString(t.Name):
@@ -43,14 +44,31 @@ func (t Token) check() error {
 	case err != nil || len(sum) != sha256.Size:
 		return fmt.Errorf("token %s has no good sha256", t.Name)
 	case len(t.Roles) == 0 || slices.ContainsFunc(t.Roles, unknown):
-		return fmt.Errorf("token %s needs roles, from read, send, erase and admin", t.Name)
-	case t.Has(api.RoleAdmin) && len(t.Types) > 0:
-		return fmt.Errorf("token %s cannot be both an admin and limited to types, since an admin's work touches all of them", t.Name)
+		return fmt.Errorf("token %s needs roles, from read, send, erase, metrics and admin", t.Name)
+	case t.Has(api.RoleMetrics) && t.Limited():
+		return fmt.Errorf("token %s cannot both be limited and have the role admin or metrics, since those span all actors", t.Name)
+	case t.Messages != nil && !t.Has(api.RoleSend):
+		return fmt.Errorf("token %s is limited to messages, but lacks the role send, which is all that this limits", t.Name)
+	case badLimit(t.Messages, badName):
+		return fmt.Errorf("token %s has the messages %q; give the name of each that it may send, without its type, or no list at all", t.Name, t.Messages)
+	case badLimit(t.KeyPrefixes, func(p string) bool { return !ident.ValidKey(p) }) || len(t.KeyPrefixes) > maxKeyPrefixes:
+		return fmt.Errorf("token %s needs 1 to %d key prefixes, each 1 to %d bytes of UTF-8, or no list at all", t.Name, maxKeyPrefixes, ident.MaxKeyBytes)
 	}
 	return nil
 }
 
-// parseTokens is strict, or a misspelt "types" would grant them all.
+// maxKeyPrefixes is small because they travel to the host with each of the token's reads.
+const maxKeyPrefixes = 16
+
+// badLimit is true of a list that is there but empty, too: that would grant everything.
+func badLimit(list []string, bad func(string) bool) bool {
+	return list != nil && len(list) == 0 || slices.ContainsFunc(list, bad)
+}
+
+func badName(name string) bool { return strings.TrimSpace(name) == "" || strings.Contains(name, "/") }
+
+// parseTokens is strict, or a misspelt "types" would grant them all. Every release is, so one that
+// does not know a limit refuses the file. A new limit must therefore be a new field or a new role.
 func parseTokens(text []byte) (tokens []Token, _ error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -79,8 +97,8 @@ func (f Folder) Tokens() ([]Token, error) {
 
 // AddToken makes a token and returns it. A zero expires means never.
 func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
-	if grant.Types != nil && len(grant.Types) == 0 || slices.ContainsFunc(grant.Types, func(t string) bool { return strings.TrimSpace(t) == "" }) {
-		return "", errors.New("a token's type cannot be empty; name each that it may reach, or give none at all for every type")
+	if badLimit(grant.Types, badName) {
+		return "", errors.New("a token's type cannot be empty, or have a '/'; name each that it may reach, or give none at all for every type")
 	}
 	unlock, err := f.lock()
 	if err != nil {

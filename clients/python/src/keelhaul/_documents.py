@@ -45,6 +45,7 @@ class Turn:
     result: Any = None
     erased: bool = False  # and so without its body
     erases: bool = False  # itself, and all turns before it
+    sent_by: str | None = None  # with `id`: the name of the client's API token
 
 
 _D = TypeVar("_D", Ack, Snapshot, Turn)

@@ -62,7 +62,7 @@ export function actorView(actor, signal) {
 // A turn under a new token is the first after a failover, and is marked so.
 function turnRow(t, before) {
   const fenced = before && before.token !== t.token;
-  const source = t.from ? actorLink(t.from) : t.timer ? `timer ${plain(t.timer)}` : plain(t.id ?? t.exchange);
+  const source = t.from ? actorLink(t.from) : t.timer ? `timer ${plain(t.timer)}` : [t.sent_by && `${plain(t.sent_by)}: `, plain(t.id ?? t.exchange)];
   const body = h('details', {toggle: () => fill(whole, json(t.body), t.result && json(t.result))}, h('summary.clip', json(t.body, 120)));
   const whole = body.appendChild(h('div'));
   return h(fenced ? 'tr.fenced' : 'tr',

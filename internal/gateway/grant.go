@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+func (x *exchange) needKey(key string) *api.Error {
+	if !x.grant.KeyPrefixes.Cover(key) {
+		return api.Errorf(api.CodeForbidden, "token %q is limited to keys that begin with one of %q, and cannot reach %.64q", x.grant.Name, x.grant.KeyPrefixes, key)
+	}
+	return nil
+}
+
+func (x *exchange) needActor(a ident.Actor) *api.Error {
+	return cmp.Or(x.needType(a.Type), x.needKey(a.Key))
+}
+
+// needMessage judges all of a send but its key, which may be in its body. One batch may have messages and erasures.
+func (x *exchange) needMessage(actorType, message string) *api.Error {
+	if message == api.EraseMessage {
+		return cmp.Or(x.needRole(api.RoleErase), x.needType(actorType))
+	} else if !x.grant.CoversMessage(message) {
+		return api.Errorf(api.CodeForbidden, "token %q is limited to the messages %q, and cannot send %.64q", x.grant.Name, x.grant.Messages, message)
+	}
+	return cmp.Or(x.needRole(api.RoleSend), x.needType(actorType))
+}
+
+func (x *exchange) needSend(s *api.Send) *api.Error {
+	return cmp.Or(x.needMessage(s.Type, s.Message), x.needKey(s.Key))
+}
+
+// rejectForbidden is the last word on every send, by whichever route it came. Routes ask earlier too, to spare
+// the reading of a body, but the token may have been narrowed while that arrived.
+func (x *exchange) rejectForbidden(sends []*api.Send, results []api.Result) {
+	for i, s := range sends {
+		if s == nil {
+			continue
+		} else if err := x.needSend(s); err != nil {
+			sends[i], results[i].Err = nil, err
+		}
+	}
+}
