@@ -248,6 +248,8 @@ func writeHistory(w io.Writer, turns []api.Turn) {
 			source = turn.From
 		} else if turn.Timer != "" {
 			source = "timer " + turn.Timer
+		} else if turn.SentBy != "" {
+			source = turn.SentBy + ": " + source
 		}
 		outcome := string(turn.Outcome)
 		if turn.Reason != "" {

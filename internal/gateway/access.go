@@ -21,13 +21,15 @@ type Keys interface {
 type audience uint8
 
 const (
-	admins      audience = iota
-	readers              // of every type, since the answer may speak of any actor
-	typeReaders          // of the type in the path
-	senders              // of some type; checkAddress looks at each send's
-	erasers              // of the type in the path
-	anyToken             // what a client needs to find its way
-	anyone               // what gives nothing away
+	admins       audience = iota
+	readers               // of every type, since the answer may speak of any actor
+	scrapers              // those, and the role for metrics
+	actorReaders          // of the actor in the path
+	typeReaders           // of the type in the path; the answer must have only what is [api.Visible]
+	senders               // of some type; dispatch looks at each send
+	erasers               // of the actor in the path
+	anyToken              // what a client needs to find its way, which a scraper does not
+	anyone                // what gives nothing away
 )
 
 // to widens a route's audience from the admins.
@@ -67,20 +69,25 @@ func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 	case x.grant == nil:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 		return errUnauthenticated
-	case a == anyToken, a == senders && x.grant.Has(api.RoleErase): // see [exchange.needRoleFor]
+	case a == scrapers && x.grant.Has(api.RoleMetrics):
+		return nil
+	case !x.grant.Has(api.RoleSend) && !x.grant.Has(api.RoleRead) && !x.grant.Has(api.RoleErase):
+		return api.Errorf(api.CodeForbidden, "token %q is only for /metrics", x.grant.Name)
+	case a == anyToken, a == senders && x.grant.Has(api.RoleErase): // see [exchange.needMessage]
 		return nil
 	case a == senders:
 		return x.needRole(api.RoleSend)
 	case a == erasers:
-		return cmp.Or(x.needRole(api.RoleErase), x.needType(x.actor.Type))
+		return cmp.Or(x.needRole(api.RoleErase), x.needActor(x.actor))
+	case a == actorReaders:
+		return cmp.Or(x.needRole(api.RoleRead), x.needActor(x.actor))
 	case a == typeReaders:
-		if err := x.needRole(api.RoleRead); err != nil {
-			return err
-		}
-		return x.needType(x.actor.Type)
+		return cmp.Or(x.needRole(api.RoleRead), x.needType(x.actor.Type))
 	case len(x.grant.Types) > 0:
 		return api.Errorf(api.CodeForbidden, "token %q is limited to %q, and this route spans all actor types", x.grant.Name, x.grant.Types)
-	case a == readers:
+	case len(x.grant.KeyPrefixes) > 0:
+		return api.Errorf(api.CodeForbidden, "token %q is limited to some keys, and this route spans all actors", x.grant.Name)
+	case a == readers, a == scrapers:
 		return x.needRole(api.RoleRead)
 	}
 	return x.needRole(api.RoleAdmin)

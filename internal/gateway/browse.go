@@ -36,6 +36,8 @@ func (g *Gateway) listActors(x *exchange) error {
 	prefix := x.r.URL.Query().Get("prefix")
 	if prefix != "" && !ident.ValidKey(prefix) {
 		return invalid("prefix must be the start of a key: up to %d bytes of UTF-8", ident.MaxKeyBytes)
+	} else if len(x.grant.KeyPrefixes.Under(prefix)) == 0 {
+		return x.needKey(prefix)
 	}
 	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
 		return g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -75,7 +74,7 @@ func (g *Gateway) checkAddress(a ident.Actor, message string) *api.Error {
 
 // checkEnvelope checks all of a send but its body.
 func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
-	if err := cmp.Or(x.needRoleFor(s.Message), x.needType(s.Type)); err != nil {
+	if err := x.needSend(s); err != nil {
 		return err
 	}
 	switch s.Rejection = g.checkAddress(s.Actor(), s.Message); {

@@ -37,7 +37,7 @@ func (x *exchange) token() string {
 
 // describeWebhook serves GET. A client needs to know a message's id and key before it sends it, to keep order and to settle doubts.
 func (g *Gateway) describeWebhook(x *exchange) error {
-	if err := cmp.Or(x.needType(x.actor.Type), g.checkAddress(ident.Actor{Type: x.actor.Type, Key: "any"}, x.message)); err != nil {
+	if err := cmp.Or(x.needMessage(x.actor.Type, x.message), g.checkAddress(ident.Actor{Type: x.actor.Type, Key: "any"}, x.message)); err != nil {
 		return err
 	}
 	return x.respond(g.webhooks[webhookName{x.actor.Type, x.message}])
@@ -68,7 +68,7 @@ func (w webhooks) has(s *api.Send) bool {
 // parseWebhook is the rest of [Gateway.parseSend] for a message whose envelope is partly in its body.
 func (g *Gateway) parseWebhook(x *exchange, s *api.Send) (_ *api.Send, err *api.Error) {
 	hook := g.webhooks[webhookName{s.Type, s.Message}]
-	if err := cmp.Or(x.needRoleFor(s.Message), x.needType(s.Type)); err != nil {
+	if err := x.needMessage(s.Type, s.Message); err != nil {
 		return nil, err
 	} else if x.webhook && hook.KeyFrom == "" {
 		return nil, cmp.Or(g.checkAddress(ident.Actor{Type: s.Type, Key: "any"}, s.Message),
@@ -86,7 +86,7 @@ func (g *Gateway) parseWebhook(x *exchange, s *api.Send) (_ *api.Send, err *api.
 
 // checkWebhook checks all of such a send, and completes it from its body.
 func (g *Gateway) checkWebhook(x *exchange, s *api.Send) (err *api.Error) {
-	if err := cmp.Or(x.needRoleFor(s.Message), x.needType(s.Type)); err != nil {
+	if err := x.needMessage(s.Type, s.Message); err != nil {
 		return err
 	} else if s.Body, err = normalize(s.Body); err != nil {
 		return err

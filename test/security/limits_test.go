@@ -165,6 +165,9 @@ func TestEachSendIsJudgedAndItsTurnNamesItsToken(t *testing.T) {
 				w.Error("another token's repeat was taken for a new message")
 			}
 		}
+		withPassword := "POST " + strings.Replace(w.nodes[0].url, "//", "//carrier:"+carrier.Token+"@", 1) + "/v1/webhooks/crate/scan"
+		w.expect(api.Credentials{TLS: carrier.TLS}, withPassword, `{"crate": "ours", "id": "1"}`, 200)
+		w.expect(api.Credentials{TLS: carrier.TLS}, withPassword, `{"crate": "theirs", "id": "1"}`, 403)
 		ask[api.Ack](w, w.admin, "POST /v1/actors/crate/ours/weigh", "{}")
 
 		for line, body := range map[string]string{"GET /v1/actors/crate/ours/history": "", "POST /v1/feed": `{"types": ["crate"]}`} {
