@@ -155,7 +155,7 @@ func (x *exchange) workContext() (context.Context, context.CancelFunc) {
 }
 
 func (x *exchange) readContext() context.Context {
-	return api.WithRoom(api.WithCaller(x.r.Context(), x.caller), x.memory.hasRoom)
+	return api.WithRoom(api.WithCaller(api.WithVisible(x.r.Context(), x.grant.KeyPrefixes), x.caller), x.memory.hasRoom)
 }
 
 // nameHost tells the caller which node it could have asked to save a hop, if there is one.

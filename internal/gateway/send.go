@@ -70,6 +70,7 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 // dispatch hands on the sends, in order, and returns when each has a result or
 // it is time to answer. A nil send has its result already.
 func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, results []api.Result) {
+	x.rejectForbidden(sends, results)
 	g.rejectOutlived(x, sends, results)
 	attempt, bad := attemptOf(x)
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}

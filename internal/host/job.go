@@ -194,6 +194,9 @@ func (j *job) recordIn(r *pb.Record, now time.Time) *pb.Record {
 	if j.exchange == "" {
 		r.Timer = j.timer
 	}
+	if j.send != nil {
+		r.SentBy = j.send.Caller.Token
+	}
 	return r
 }
 

@@ -143,7 +143,7 @@ func (r *Router) await(ctx context.Context, request *pb.Request) (*pb.Answer, er
 	if !ok {
 		deadline = time.Now().Add(api.DefaultTimeout)
 	}
-	request.Caller = api.CallerOf(ctx).Token
+	request.Caller, request.Visible = api.CallerOf(ctx).Token, api.Visible(ctx)
 	answered := make(chan *pb.Answer, 1)
 	r.start(request, deadline, func(a *pb.Answer) {
 		if len(a.Json) > 0 && !api.HasRoom(ctx, len(a.Json)) {

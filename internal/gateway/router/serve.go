@@ -144,7 +144,7 @@ func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Ans
 	} else if !r.spawn(func() {
 		ctx, cancel := context.WithDeadline(r.ctx, deadline)
 		defer cancel() // after done, since the host counts what it read until then
-		answer := f(ctx)
+		answer := f(api.WithVisible(ctx, request.Visible))
 		claim.Release()
 		done(answer)
 	}) {

@@ -1885,6 +1885,7 @@ type Record struct {
 	Outcome Outcome                `protobuf:"varint,6,opt,name=outcome,proto3,enum=keelhaul.journal.Outcome" json:"outcome,omitempty"`
 	Reason  string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	Id      string                 `protobuf:"bytes,8,opt,name=id,proto3" json:"id,omitempty"`
+	SentBy  string                 `protobuf:"bytes,255,opt,name=sent_by,json=sentBy,proto3" json:"sent_by,omitempty"` // with id: the name of the client's token
 	From    string                 `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
 	// For mail other than an answer: what a scan needs to know it again, and to find the piece before it.
 	Number        uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
@@ -1985,6 +1986,13 @@ func (x *Record) GetReason() string {
 func (x *Record) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *Record) GetSentBy() string {
+	if x != nil {
+		return x.SentBy
 	}
 	return ""
 }
@@ -4145,7 +4153,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa3\x04\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xbd\x04\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -4154,7 +4162,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x123\n" +
 	"\aoutcome\x18\x06 \x01(\x0e2\x19.keelhaul.journal.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x0e\n" +
-	"\x02id\x18\b \x01(\tR\x02id\x12\x12\n" +
+	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
+	"\asent_by\x18\xff\x01 \x01(\tR\x06sentBy\x12\x12\n" +
 	"\x04from\x18\t \x01(\tR\x04from\x12\x16\n" +
 	"\x06number\x18i \x01(\x04R\x06number\x12\x12\n" +
 	"\x04root\x18j \x01(\fR\x04root\x12\x10\n" +

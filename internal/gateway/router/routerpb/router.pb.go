@@ -153,8 +153,9 @@ type Request struct {
 	Work  isRequest_Work `protobuf_oneof:"work"`
 	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
 	// An api.Caller.
-	Caller        string `protobuf:"bytes,9,opt,name=caller,proto3" json:"caller,omitempty"`
-	Batch         bool   `protobuf:"varint,10,opt,name=batch,proto3" json:"batch,omitempty"`
+	Caller        string   `protobuf:"bytes,9,opt,name=caller,proto3" json:"caller,omitempty"`
+	Batch         bool     `protobuf:"varint,10,opt,name=batch,proto3" json:"batch,omitempty"`
+	Visible       []string `protobuf:"bytes,255,rep,name=visible,proto3" json:"visible,omitempty"` // see api.WithVisible
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +408,13 @@ func (x *Request) GetBatch() bool {
 		return x.Batch
 	}
 	return false
+}
+
+func (x *Request) GetVisible() []string {
+	if x != nil {
+		return x.Visible
+	}
+	return nil
 }
 
 type isRequest_Work interface {
@@ -2351,7 +2359,7 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\x97\t\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xb2\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2382,7 +2390,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
 	"\x05batch\x18\n" +
-	" \x01(\bR\x05batchB\x06\n" +
+	" \x01(\bR\x05batch\x12\x19\n" +
+	"\avisible\x18\xff\x01 \x03(\tR\avisibleB\x06\n" +
 	"\x04workB\b\n" +
 	"\x06_slice\"\xeb\x02\n" +
 	"\x04Send\x12\x18\n" +

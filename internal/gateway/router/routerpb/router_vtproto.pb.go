@@ -61,6 +61,17 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.Visible) > 0 {
+		for iNdEx := len(m.Visible) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Visible[iNdEx])
+			copy(dAtA[i:], m.Visible[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Visible[iNdEx])))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if m.Slice != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Slice))
 		i--
@@ -2234,6 +2245,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.Slice != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Slice))
 	}
+	if len(m.Visible) > 0 {
+		for _, s := range m.Visible {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4122,6 +4139,38 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Work = &Request_Parcel{Parcel: v}
 			}
+			iNdEx = postIndex
+		case 255:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Visible", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Visible = append(m.Visible, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9303,6 +9352,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Work = &Request_Parcel{Parcel: v}
 			}
+			iNdEx = postIndex
+		case 255:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Visible", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Visible = append(m.Visible, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
