@@ -47,7 +47,6 @@ type activation struct {
 	nextReady   *activation
 	nextIdle    *activation
 	size        int32 // while idle
-	packable    bool  // likewise
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu         sync.Mutex
@@ -61,6 +60,8 @@ type activation struct {
 	last       *flight // the latest, unless that has landed
 	unsaved    int32   // flights that have not
 	lost       bool    // one was not saved
+
+	packable bool // while idle, and so guarded by shard.mu. Here it takes no room
 }
 
 // review queues the activation if it has work, or lets it rest if it has
