@@ -29,3 +29,25 @@ What a parcel does not settle goes alone, by the old way, which knows how to wai
 
 Once a scan carries mail, what it has read can be stale. A piece that is posted during the read finds no route, and only marks the slice; the next scan then skipped the route as one that "has no more".
 We found that by reading. A scan now goes by the numbers on the disk.
+
+## Measured
+
+`bench/mail/run.sh` with 100,000 actors, on 32 cores that ran nothing else. Three runs each, in turn, against the same commit with this entry's changes and those of [261](261-lanes-on-a-starved-node.md) to [263](263-a-calls-answer-goes-to-its-sequel.md) undone.
+So each row has the gain of splitting batches in two, which the first shows by itself.
+
+| Thousands a second; µs each | Before | After |
+| --- | --- | --- |
+| A client sends to each | 174, 177, 148; 100, 84, 100 | 222, 163, 198; 71, 91, 81 |
+| A client sends all to one | 66, 65, 70; 43, 43, 41 | 88, 78, 89; 41, 45, 40 |
+| Each is sent a message, and mails one actor | 48, 49, 53; 242, 226, 218 | 75, 57, 70; 158, 208, 166 |
+| One actor mails each | 26, 27, 29; 288, 272, 263 | 70, 62, 73; 113, 130, 110 |
+
+The goal was half of a client's rate. **Mail to one actor meets it, at 0.7 to 0.9. Mail from one misses it, at 0.3 to 0.4** of a client that sends to the same actors.
+All of that mail is written, read and trimmed by one shard, and its sender reads a count for each receiver within its turn. On four cores, where the client is slower, one run gave 0.51.
+
+The old special cases for failing and stranded routes all stay, so the relay has grown by a little. The parcels are new code too.
+
+## A fee's time to its charge
+
+It is **not mended**. Saturated with a window of 32,768, its p99 was 1,163, 213 and 520 ms before, and 1,360, 1,040 and 1,171 after. That led us to [the false forecasts](261-lanes-on-a-starved-node.md), whose fix we could time only on four cores.
+There the p99 stayed at 340 to 430 ms. It counts from the fee's turn, and in two traced runs the p99 of that turn's own commit was 350 and 360 ms, of 430. So the queue stands between the append and the apply, before the mail may leave.
