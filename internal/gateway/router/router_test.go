@@ -13,6 +13,7 @@ func FuzzRequest(f *testing.F) {
 		{Type: "a", Key: "b", Work: &pb.Request_Send{Send: &pb.Send{Id: "c"}}},
 		{Type: "a", Key: "b", Work: &pb.Request_Delivery{Delivery: &pb.Delivery{From: "c/d"}}},
 		{Type: "a", Key: "b", Work: &pb.Request_Parked{Parked: &pb.Parked{Id: "c", Action: pb.Parked_SKIP}}},
+		{Work: &pb.Request_Parcel{Parcel: &pb.Parcel{Deliveries: []*pb.Delivery{{From: "c/d", To: "a/b"}}}}},
 		{Slice: new(uint32(7)), Work: &pb.Request_ListStuck{ListStuck: &pb.ListStuck{From: []byte{0, 7}}}},
 	} {
 		seed, _ := r.MarshalVT()
@@ -20,7 +21,13 @@ func FuzzRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		// A job with neither id nor sender would be taken for a timer's.
-		if r, err := decodeRequest(payload); err == nil {
+		if r, err := decodeRequest(payload); err == nil && r.GetParcel() != nil {
+			for _, d := range r.GetParcel().Deliveries {
+				if to, _ := ident.ParseActor(d.To); !ident.ValidKey(to.Key) || d.From == "" {
+					t.Fatalf("let through %v", r)
+				}
+			}
+		} else if err == nil {
 			forActor := r.Slice == nil || r.GetSend() != nil || r.GetDelivery() != nil || r.GetRead() != nil || r.GetHistory() != nil || r.GetParked() != nil
 			if sliceOf(r) >= ident.Slices || forActor && !ident.ValidKey(r.Key) || r.GetSend() != nil && r.GetSend().Id == "" || r.GetDelivery() != nil && r.GetDelivery().From == "" {
 				t.Fatalf("let through %v", r)
