@@ -39,6 +39,9 @@ Twelve busy loops shared each node's core in turn, at 3,000 sends a second. This
 A real virtual machine later lost 31% of its time to its hypervisor, and shed nothing: Linux counts that time for no thread. It now counts as waiting, by the process's part of the machine's work.
 So much is for the slow rule. **That has been tested only with given figures,** since we cannot make a hypervisor steal.
 
+On nine real machines at 150,000 events a second, a zone was cut off for 90 s. One shard moved in its first seconds, and none in the rest. Before the cut, most moves were off the two machines that had 30 to 50% stolen.
+After the return, 17 shards were moved off survivors while the returned nodes were mostly idle. We suppose that those looked healthy only because they were still catching up. So a node now gets no shards for load until it hosts half of its own. That was not run again.
+
 ## One slow disk and one dead node
 
 A follower fetched one piece of 512 KiB for each fsync. With slow ones it fell ever further behind, which harmed nobody until it was needed. It now fetches up to eight while a sync is overdue.

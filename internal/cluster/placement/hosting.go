@@ -136,7 +136,8 @@ type hosting struct {
 	shed   map[ident.Node]bool     // whether any replica stands in for it
 	steady bool                    // every node that keeps a replica is in the latest sample, and none is lastingly overloaded
 
-	strained bool // over a third of the nodes have been overloaded lately
+	strained bool                   // over a third of the nodes have been overloaded lately
+	due      map[ident.Node]float64 // load, by the latest sample alone, and before any move
 }
 
 // move has later decisions on the same sample allow for an earlier one.
@@ -156,6 +157,7 @@ func (b *HostBalancer) survey(t *Table) hosting {
 	h := hosting{
 		rate: make(map[ident.Shard]float64, len(t.Shards)), load: make(map[ident.Node]float64), usual: make(map[ident.Node]float64),
 		peak: make(map[ident.Node]float64), own: make(map[ident.Node][]*Shard), shed: make(map[ident.Node]bool), steady: true,
+		due: make(map[ident.Node]float64),
 	}
 	rates := make([]float64, len(b.samples))
 	for i := range t.Shards {
@@ -169,6 +171,7 @@ func (b *HostBalancer) survey(t *Table) hosting {
 		h.rate[s.ID] = rate
 		h.usual[first] += rate
 		h.load[host] += rate
+		h.due[host] += b.samples[len(b.samples)-1].Rates[s.ID]
 		h.peak[host] = max(h.peak[host], rate)
 		if host != first {
 			h.shed[first] = true
@@ -242,6 +245,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 		return false
 	case (h.strained || !b.reported(slowSamples, s.Replicas...)) && !b.machineSlower(s, from, to):
 		return false // all its replicas are busier than usual, and a move would only add to that
+	case latest[to].Turns+fewTurns < h.due[to]/2 && !b.machineSlower(s, from, to):
+		return false // it looks idle only because it has yet to be handed its own shards, as after its return
 	case h.shed[to] && !b.overloaded(rateSamples, from) && !b.machineSlower(s, from, to):
 		return false // it has room only because it was relieved, and that is kept for real need
 	case b.slower(from, to):

@@ -252,3 +252,19 @@ func TestAHostOfHotShardsShedsOthers(t *testing.T) {
 	}
 	checkEven(t, "hosted shards, once cool", hosts)
 }
+
+func TestANodeThatIsStillCatchingUpIsGivenNoMoreShards(t *testing.T) {
+	const a, b, returned = 1, 2, 3
+	table := found(t, nodes(3, 1), Charter{Shards: 6})
+	survivor := Health{Waiting: 1.5, Running: 6, Turns: 3000}
+	sample := Sample{Health: healths{a: survivor, b: survivor, returned: {Waiting: 0.3, Running: 2}}, Rates: map[ident.Shard]float64{}}
+	for _, s := range table.Shards {
+		sample.Rates[s.ID] = 1000
+	}
+	var balancer HostBalancer
+	for range 2 * rateSamples {
+		if changes := balancer.Next(table, sample); len(changes) > 0 {
+			t.Fatal(changes)
+		}
+	}
+}
