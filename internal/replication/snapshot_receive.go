@@ -162,23 +162,27 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 // next may take seconds to come, and meanwhile a compaction could need what the copy has taken.
 func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *ancestry) error {
 	var chunk pb.Chunk
-	for last := false; !last; {
-		chunk.Keys, chunk.Values = slices.Delete(chunk.Keys, 0, len(chunk.Keys)), slices.Delete(chunk.Values, 0, len(chunk.Values))
-		s.throttle.wait(st.ctx, chunkBytes)
-		s.Queue.Yield()
-		stop := s.watchRoom(st, d, stage.heldBytes)
-		err := st.read(chunkInPlace{&chunk}, func() error { return stage.add(&chunk) })
-		if stop(); err != nil {
-			return err
-		}
-		if err := ancestors.note(&chunk); err != nil {
+	use := func() error {
+		defer func() { // the frame goes to another stream, so nothing may point into it any more
+			chunk.Keys, chunk.Values = slices.Delete(chunk.Keys, 0, len(chunk.Keys)), slices.Delete(chunk.Values, 0, len(chunk.Values))
+		}()
+		if err := stage.add(&chunk); err != nil {
 			return err
 		}
 		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
+		return ancestors.note(&chunk)
+	}
+	for !chunk.Last {
+		s.throttle.wait(st.ctx, chunkBytes)
+		s.Queue.Yield()
+		stop := s.watchRoom(st, d, stage.heldBytes)
+		err := st.read(chunkInPlace{&chunk}, use)
+		if stop(); err != nil {
+			return err
+		}
 		if err := s.roomForCopy(d, stage.heldBytes); err != nil {
 			return err
 		}
-		last = chunk.Last
 	}
 	return nil
 }
