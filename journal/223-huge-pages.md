@@ -23,7 +23,7 @@ Three real nodes of 4 GiB, saturated, uniform keys and random ids. With `GOMEMLI
 | with it, huge pages | 90, 81, 84 | 18, 14, 17 | 249, 148, 163 |
 
 So the gain was large in two pairs of runs where other programs competed for the caches. **On the quiet machine it was 1 to 5% of CPU, within the noise, with no more events a second and a worse p99 in all three pairs.** We had expected 5 to 8%.
-The p99 is what matters most, so **it is reverted.** The code is the commit "Ask for huge pages for the lower half of the heap", 6175ea62. A longer comparison at a fixed rate may yet speak for it.
+The p99 is what matters most, so **it is reverted.** The code is the commit "Ask for huge pages for the lower half of the heap", 6175ea62. A comparison at a fixed rate [later spoke for it](251-what-the-collector-did-to-the-tail.md), and it is back.
 
 Peak memory was the same within 10%. A node of 1 GiB with states of 64 kB peaked at 741 MiB. Another went from 348 to 112 MiB within 25 s of rest.
 
