@@ -20,9 +20,14 @@ type Listed = api.ListedActor
 // pages as it goes, and ends at an error. An actor that has state throughout comes
 // exactly once; one that gets or loses it meanwhile, at most once.
 func (c *Client) List(ctx context.Context, actorType string) iter.Seq2[Listed, error] {
+	return c.ListPrefix(ctx, actorType, "")
+}
+
+// ListPrefix is [Client.List] for the actors whose keys begin with a prefix.
+func (c *Client) ListPrefix(ctx context.Context, actorType, prefix string) iter.Seq2[Listed, error] {
 	return pages(func(after string) ([]Listed, string, error) {
 		var page api.ActorList
-		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after)
+		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after) + "&prefix=" + url.QueryEscape(prefix)
 		err := c.persist(ctx, 0, "listing "+actorType, c.fetch(path, nil, &page))
 		return page.Actors, page.Next, err
 	})

@@ -37,3 +37,16 @@ Every release reads `tokens.json` strictly, so a new field or role has it refuse
 
 The token's name already went to the host with each send, for fair queues. The host copies it into the turn's record, which takes the name and three bytes: 10 for `carrier`, and none without keys.
 A number for each token would save about six, and need a table that outlives revocations and travels with backups. The name is not in the receipt, so what counts as a repeat is unchanged.
+
+## What each client can ask
+
+A limit is tested through every client, so we listed what each had. Those marked *added* were missing. The console already had indexes, and search by the start of a key.
+
+| | Go | Python, TypeScript | Command line |
+| --- | --- | --- | --- |
+| Feed | `Feed` | `feed` | `feed` |
+| Indexes | `Find`, `Count` | `find`, `count` | `find`, `indexes` |
+| Erasure | `Erase` | `erase` | `erase` |
+| Listings | `List`; *added* `ListPrefix` | *added* `list` | `list` |
+| Collections | `Items` | *added* `items` | *added* `items` |
+| An actor's timers and calls | *added* `Pending` | *added* `pending` | *added* `pending` |

@@ -74,6 +74,8 @@ func (c *cli) commands() []*cobra.Command {
 		c.feedCommand(),
 		c.eraseCommand(),
 		c.listCommand(),
+		c.itemsCommand(),
+		c.pendingCommand(),
 		c.findCommand(),
 		c.indexesCommand(),
 		c.placementCommand(),

@@ -68,6 +68,11 @@ func failHosts(t *testing.T, c *cluster.Cluster, program *exec.Cmd, url string) 
 func shipmentToken(t *testing.T, c *cluster.Cluster, role api.Role) string {
 	token, err := c.Keys.AddToken(api.Grant{Name: string(role), Roles: []api.Role{role}, Types: []string{"shipment"}}, time.Time{})
 	must.Do(t, err)
+	awaitKeys(t, c)
+	return token
+}
+
+func awaitKeys(t *testing.T, c *cluster.Cluster) {
 	want, err := c.Keys.Fingerprint()
 	must.Do(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -77,7 +82,6 @@ func shipmentToken(t *testing.T, c *cluster.Cluster, role api.Role) string {
 			must.Do(t, n.Get(ctx, "/v1/keys", &has))
 		}
 	}
-	return token
 }
 
 var someBatch = regexp.MustCompile(`keelhaul_http_request_duration_seconds_count\{route="batch"\} [1-9]`)

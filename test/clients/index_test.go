@@ -54,14 +54,19 @@ func TestEveryClientQueriesAnIndexWithANodeDown(t *testing.T) {
 	}
 	all, program := strings.Join(urls, ","), clustertest.Build(t, "cmd/keelhaul")
 	command := func(args string) *exec.Cmd { return exec.Command(program, strings.Fields(args+" --url "+all)...) }
-	for cmd, want := range map[*exec.Cmd]string{
+	expectOutputs(t, map[*exec.Cmd]string{
 		python("tests/find.py", all):                          "1200 1200 2=eta-2 3=eta-3",
 		in("node", "build/find.js", all):                      "1200 1200 2=eta-2 3=eta-3",
 		command("find shipment status --prefix held --count"): "1200",
 		command("find shipment status --gt eta-1 --limit 2"):  `KEY POSITION VALUE 2 1 "eta-2" 3 1 "eta-3"`,
 		command("indexes shipment"):                           "NAME VERSION KIND STATE status 1 text ready",
 		command("list shipment --prefix 1204"):                "KEY POSITION 1204 1",
-	} {
+	})
+}
+
+// expectOutputs compares what commands print, word by word.
+func expectOutputs(t *testing.T, outputs map[*exec.Cmd]string) {
+	for cmd, want := range outputs {
 		if got, err := cmd.Output(); err != nil || strings.Join(strings.Fields(string(got)), " ") != want {
 			t.Errorf("%q printed %q, and not %q: %v", cmd.Args, got, want, err)
 		}

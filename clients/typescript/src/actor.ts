@@ -1,3 +1,4 @@
+import { entries, type Item, type Pending } from "./browse.js";
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { Problem, problemOf, retryable, Unknown } from "./errors.js";
 import { ackMembers } from "./exchange.js";
@@ -96,6 +97,18 @@ export class Actor<T extends ActorType = ActorType> {
   /** Returns the state, with every turn that was committed before the call. */
   async read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
     return this.nodes.document(this.#get("", ["position", "state"]), this.#limit(options));
+  }
+
+  /** Yields a collection's items, in the order of their keys. Each page is as of one turn, and has the time-out. */
+  items<V = unknown>(collection: string, options: CallOptions & { after?: string } = {}): AsyncGenerator<Item<V>, void> {
+    const path = `${this.#path}/collections/${segment(collection)}?`;
+    const timeoutMs = options.timeoutMs ?? this.timeoutMs;
+    return entries(this.nodes, { path, member: "items", slice: this.#slice }, { ...options, timeoutMs });
+  }
+
+  /** Returns the timers, the open questions and calls, and the undelivered mail. */
+  async pending(options: CallOptions = {}): Promise<Pending> {
+    return this.nodes.document(this.#get("/pending", ["timers", "outbox"]), this.#limit(options));
   }
 
   /**

@@ -1,5 +1,6 @@
 import { defaultFetch } from "#fetch";
 import { Actor, type CallOptions } from "./actor.js";
+import { entries, type Listed } from "./browse.js";
 import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
@@ -57,6 +58,17 @@ export class Client {
   /** Addresses a kind of message whose bodies have their own ids, or their actors' keys. */
   webhook(type: string, message: string): Webhook {
     return new Webhook(this.#nodes, (key) => this.actor(type, key), this.#timeoutMs, type, message);
+  }
+
+  /**
+   * Yields the actors of a type that have state, and whose keys begin with `prefix`, in no useful order.
+   * One that has state throughout comes exactly once. The time-out is for each page.
+   */
+  list(type: string, options: CallOptions & { prefix?: string } = {}): AsyncGenerator<Listed, void> {
+    const { prefix = "", timeoutMs = this.#timeoutMs, signal } = options;
+    const path = `/v1/actors/${encodeURIComponent(type)}?prefix=${encodeURIComponent(prefix)}&`;
+    const slice = Math.floor(Math.random() * 2 ** 14); // any node will do
+    return entries(this.#nodes, { path, member: "actors", slice }, { timeoutMs, signal });
   }
 
   /**

@@ -87,6 +87,8 @@ func requiredMembers(document any) []string {
 		return []string{"actors"}
 	case *Items:
 		return []string{"position", "length", "items"}
+	case *Pending:
+		return []string{"timers", "outbox"}
 	case *Routes:
 		return []string{"urls", "shards"}
 	case *Standing, *Cluster:

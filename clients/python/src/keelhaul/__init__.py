@@ -7,6 +7,7 @@ with keelhaul.Client(["http://127.0.0.1:7700"]) as client:
 """
 
 from ._actor import Actor
+from ._browse import Pending, PendingMail, PendingTimer
 from ._client import Client
 from ._documents import Ack, Snapshot, Turn
 from ._errors import Blocked, Error, FirstAnswer, NotYet, Problem, Refused, Unavailable, Unknown
@@ -25,6 +26,9 @@ __all__ = [
     "FirstAnswer",
     "Found",
     "NotYet",
+    "Pending",
+    "PendingMail",
+    "PendingTimer",
     "Problem",
     "Query",
     "Refused",

@@ -9,6 +9,7 @@ from typing import Any
 from urllib.parse import quote
 
 from ._body import encode
+from ._browse import Pending, entries, pending_of
 from ._documents import Ack, Snapshot, Turn, decode, parse
 from ._errors import Problem, Unknown, problem_of
 from ._exchange import ACK, Request
@@ -94,6 +95,21 @@ class Actor:
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
         return decode(Snapshot, self._document("", ("position", "state"), timeout))
+
+    def items(self, collection: str, *, after: str = "", timeout: float | None = None) -> Iterator[tuple[str, Any]]:
+        """Yield a collection's keys and values, in the order of the keys.
+
+        Each page is as of one turn, and has the time-out to itself.
+        """
+
+        def fetch(query: str) -> Any:
+            return self._document(f"/collections/{_segment(collection)}?{query}", ("items",), timeout)
+
+        return ((item["key"], item["value"]) for item in entries(fetch, "items", after))
+
+    def pending(self, *, timeout: float | None = None) -> Pending:
+        """Return the timers, the open questions and calls, and the undelivered mail."""
+        return pending_of(self._document("/pending", ("timers", "outbox"), timeout))
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page.

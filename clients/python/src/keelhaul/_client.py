@@ -3,11 +3,12 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
 
 from ._actor import Actor
+from ._browse import actors
 from ._distance import Distance
 from ._exchange import Node
 from ._feed import FeedPage, pages
 from ._identity import Identity
-from ._index import Query, Value
+from ._index import Found, Query, Value
 from ._nodes import Nodes
 from ._process import PerProcess
 from ._routes import Routes
@@ -96,6 +97,13 @@ class Client:
         missed, or come under each. The time-out is for each page, and covers the wait while the index is being built.
         """
         return Query(self._process, self._timeout if timeout is None else timeout, type, index, conditions)
+
+    def list(self, type: str, *, prefix: str = "", timeout: float | None = None) -> Iterator[Found]:
+        """Yield the actors of a type that have state, and whose keys begin with `prefix`, in no useful order.
+
+        One that has state throughout comes exactly once. The time-out is for each page.
+        """
+        return actors(self._process, self._timeout if timeout is None else timeout, type, prefix)
 
     def close(self) -> None:
         """Close the connections that are kept open between calls."""

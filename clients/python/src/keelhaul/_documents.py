@@ -3,7 +3,10 @@
 import json
 from dataclasses import dataclass, fields
 from decimal import Decimal
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
+
+if TYPE_CHECKING:
+    from _typeshed import DataclassInstance
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,7 @@ class Turn:
     sent_by: str | None = None  # with `id`: the name of the client's API token
 
 
-_D = TypeVar("_D", Ack, Snapshot, Turn)
+_D = TypeVar("_D", bound="DataclassInstance")
 
 
 def decode(kind: type[_D], document: dict[str, Any]) -> _D:
