@@ -32,11 +32,11 @@ func TestBugLargeSlowActors(t *testing.T) {
 // lateBeside returns how late the latest of some actors' timers is, when 16 slow actors, which each need
 // more than half of the workspace, are in line already. All share a handler, which has just written much.
 func lateBeside(w *world, bystanders, state int) time.Duration {
-	return lateAfter(w, 2*time.Second, bystanders, state)
+	return lateAfter(w, 2*time.Second, 0, bystanders, state)
 }
 
-// lateAfter is that for slow actors that are due so much earlier.
-func lateAfter(w *world, lead time.Duration, bystanders, state int) (late time.Duration) {
+// lateAfter is that for slow actors that are due so much earlier, and so far apart.
+func lateAfter(w *world, lead, apart time.Duration, bystanders, state int) (late time.Duration) {
 	w.workspace = 8 << 20
 	w.moveTo(w.Nodes[1])
 	due := time.Now().Add(time.Minute)
@@ -44,7 +44,7 @@ func lateAfter(w *world, lead time.Duration, bystanders, state int) (late time.D
 		w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: state, In: time.Until(due), Then: &note{Line: "fired"}}).err)
 	}
 	for i := range 16 {
-		w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due) - lead, Then: &note{Hang: 1500 * time.Millisecond, Refuse: true}}).err)
+		w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due) - lead - time.Duration(i)*apart, Then: &note{Hang: 1500 * time.Millisecond, Refuse: true}}).err)
 	}
 	time.Sleep(time.Until(due) + time.Minute)
 	if left := w.node.Metric("keelhaul_host_working_bytes"); left != 0 {
@@ -62,12 +62,14 @@ func lateAfter(w *world, lead time.Duration, bystanders, state int) (late time.D
 
 func TestSmallActorsPassLargeSlowOnesOfTheSameHandler(t *testing.T) {
 	for _, state := range []int{0, 100 << 10} {
-		t.Run(fmt.Sprint(state), func(t *testing.T) {
-			inWorld(t, func(t *testing.T, w *world) {
-				if late := lateBeside(w, 20, state); late > 2*time.Second {
-					t.Errorf("a timer fired %v late", late)
-				}
+		for _, apart := range []time.Duration{0, 300 * time.Millisecond} { // as a burst, and one by one
+			t.Run(fmt.Sprint(state, apart), func(t *testing.T) {
+				inWorld(t, func(t *testing.T, w *world) {
+					if late := lateAfter(w, 2*time.Second, apart, 20, state); late > 2*time.Second {
+						t.Errorf("a timer fired %v late", late)
+					}
+				})
 			})
-		})
+		}
 	}
 }
