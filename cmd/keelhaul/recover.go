@@ -107,6 +107,7 @@ func (c *cli) readLine(ctx context.Context) string {
 func writeRecovery(w io.Writer, plan api.Recovery) {
 	if plan.Confirm == "" {
 		fmt.Fprintln(w, "Every shard has a majority of its replicas. There is nothing to recover.")
+		fmt.Fprintln(w, "If some are unavailable all the same, as when a replica waits after a reboot, `keelhaul doctor` says why.")
 		return
 	}
 	if len(plan.Shards) > 0 {

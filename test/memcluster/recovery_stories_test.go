@@ -310,7 +310,7 @@ func (s *recoveryStory) savedLog(name string, shard ident.Shard) *savedLog {
 func (s *recoveryStory) vouchForWaiting(survivors []*memcluster.Node) {
 	for _, n := range survivors {
 		var view api.Cluster
-		if _, body := n.Get("/v1/cluster"); json.Unmarshal([]byte(body), &view) == nil && strings.Contains(view.Waiting, "vouch") {
+		if _, body := n.Get("/v1/cluster"); json.Unmarshal([]byte(body), &view) == nil && strings.Contains(view.AwaitsVouch, "vouch") {
 			lastCopyAsk(s.Cluster, n, "POST", "/v1/cluster/vouch", "", "{}")
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 const (
 	cpuMetric     = "keelhaul_process_cpu_seconds_total"
+	startMetric   = "keelhaul_process_start_time_seconds"
 	scrapeTimeout = 2 * time.Second
 )
 
@@ -23,7 +25,7 @@ const (
 type CPU struct {
 	Seconds float64 `json:"seconds"`
 	// Measured is how many of the Nodes are in Seconds. A node that was out of
-	// reach at either end, or is seen to have restarted, is not.
+	// reach at either end, or has restarted or joined between them, is not.
 	Measured int `json:"measured"`
 	Nodes    int `json:"nodes"`
 }
@@ -51,37 +53,48 @@ func (r *run) measureCPU(ctx context.Context, urls []string) *CPU {
 	if len(urls) == 0 {
 		return nil
 	}
-	var readings [2][]float64
+	var readings [2][]*cpuReading
 	for end, at := range []time.Time{r.meter.zero, r.meter.zero.Add(r.Duration)} {
 		if !wake.After(ctx, time.Until(at)) {
 			return nil
 		}
-		readings[end] = make([]float64, len(urls))
+		readings[end] = make([]*cpuReading, len(urls))
 		inParallel(len(urls), func(i int) { readings[end][i] = r.scrapeCPU(ctx, urls[i]) })
 	}
 	cpu := &CPU{Nodes: len(urls)}
 	for i, before := range readings[0] {
-		if after := readings[1][i]; before >= 0 && after >= before {
-			cpu.Seconds += after - before
+		if after := readings[1][i]; before != nil && after != nil && after.started == before.started {
+			cpu.Seconds += after.used - before.used
 			cpu.Measured++
+		}
+	}
+	for _, url := range r.nodeURLs(ctx) {
+		if !slices.Contains(urls, url) {
+			cpu.Nodes++
 		}
 	}
 	return cpu
 }
 
-// scrapeCPU returns a node's CPU seconds, or -1.
-func (r *run) scrapeCPU(ctx context.Context, url string) float64 {
-	seconds := -1.0
+// A cpuReading is in seconds. A new process counts from zero, and may pass the old one's count, so only its start shows it.
+type cpuReading struct{ started, used float64 }
+
+// scrapeCPU returns nil if the node does not say.
+func (r *run) scrapeCPU(ctx context.Context, url string) *cpuReading {
+	found := map[string]float64{}
 	r.fetch(ctx, url+"/metrics", func(body io.Reader) {
 		for lines := bufio.NewScanner(body); lines.Scan(); {
-			if value, ok := strings.CutPrefix(lines.Text(), cpuMetric+" "); ok {
+			if name, value, _ := strings.Cut(lines.Text(), " "); name == cpuMetric || name == startMetric {
 				if parsed, err := strconv.ParseFloat(value, 64); err == nil {
-					seconds = parsed
+					found[name] = parsed
 				}
 			}
 		}
 	})
-	return seconds
+	if len(found) < 2 {
+		return nil
+	}
+	return &cpuReading{started: found[startMetric], used: found[cpuMetric]}
 }
 
 // fetch calls read with the body of a good answer, if there is one.

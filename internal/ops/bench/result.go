@@ -165,11 +165,15 @@ func (r *Result) Figures(prefix string) string {
 		fmt.Sprintf("p99_ms=%.2f", r.Latency.Ms(99)),
 		fmt.Sprintf("p999_ms=%.2f", r.Latency.Ms(99.9)),
 		fmt.Sprintf("max_ms=%.2f", r.Latency.Ms(100)),
-		fmt.Sprintf("cpu_us=%.1f", r.CPUPerEvent),
+	}
+	if r.CPUPerEvent > 0 {
+		pairs = append(pairs, fmt.Sprintf("cpu_us=%.1f", r.CPUPerEvent))
+	}
+	pairs = append(pairs,
 		fmt.Sprintf("charge_p99_ms=%.0f", r.FeeToCharge.Ms(99)),
 		fmt.Sprintf("timer_p99_ms=%.0f", r.TimerLateness.Ms(99)),
 		fmt.Sprintf("unsent=%d", r.Counts.Unsent),
 		fmt.Sprintf("wrong=%d", r.Wrong),
-	}
+	)
 	return prefix + strings.Join(pairs, " "+prefix)
 }

@@ -41,6 +41,7 @@ func TestBugGobStateCannotDropAField(t *testing.T) {
 	if _, err = compile(t, actor.Define[inGob[dropped]]("gauge")).View(stored); err == nil || !strings.Contains(err.Error(), "a new Go name") {
 		t.Errorf("the error does not say what to do: %v", err)
 	}
+	actor.UnchangedMarshalers[inGob[advised]]()
 	_, err = compile(t, actor.Define[inGob[advised]]("gauge")).View(stored)
 	wantNoError(t, "following that advice", err)
 }
