@@ -44,11 +44,11 @@ func (n CallName) applyTo(call *app.Call, _ time.Time, e *effects) {
 	}
 }
 
-// Independent says that a call would ask for the same whatever its service had answered to the actor's
+// Independent says that a call would have the same name, and ask for the same, whatever had come of the actor's
 // earlier calls. That is so for an e-mail, or a debit for one fee, and not for a debit of whatever is open.
 //
-// It matters only once [Turn.AfterLoss] is true, to an actor that has since called the service and then been erased. The erasure
-// may have destroyed the news that a lost call did more than its repeat asked for. So any later call that
+// It matters only once [Turn.AfterLoss] is true, to an actor that has been erased since. The erasure may have destroyed the
+// news that a lost call did more than its repeat asked for, or the count that named it. So any later call that
 // is not independent is parked, until an operator has compared it with the service's books.
 func Independent() CallOption { return independent{} }
 

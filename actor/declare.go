@@ -33,7 +33,7 @@ func ByMethods[T any](form string, earlier ...string) {
 //
 // Each type that needs [ByFields] or [ByMethods] needs this too, or [ReadsOldValues], to read such values. Without either, a node
 // does not convert an earlier release's folder, and restored values wait. Call it from an init function.
-// One call holds for the types within T, and for all instances of a generic type.
+// One call holds for the types within T. Each instance of a generic type needs its own.
 func UnchangedMarshalers[T any]() { values.DeclareUnchanged(reflect.TypeFor[T]()) }
 
 // ReadsOldValues declares that T rightly reads its values from before cluster version 11, although a type with marshalers, which is T or lies within it,

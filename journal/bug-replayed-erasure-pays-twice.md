@@ -33,6 +33,8 @@ Its program can say what the runtime cannot know, with `actor.Independent()`.
 
 A cluster that has lost nothing writes and reads nothing more. One that has writes a row for each erased actor, and one for each actor and service that it calls.
 
+That rule was too narrow: [any erasure since the loss](287-three-fixes-of-wrong-answers-checked.md) now makes later calls doubtful, and only an operator's retry writes the second row.
+
 ## On real nodes
 
 Three nodes, a restore, and a provider with receipts. Account a is the test's case, b has its replay after the release, and c's second fee truly came after its erasure.

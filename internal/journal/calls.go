@@ -112,7 +112,6 @@ type turnCalls struct {
 	t      *Turn
 	counts map[string]uint64     // see [Draft.callKey]
 	named  map[string]*namedCall // by key
-	called map[string]bool       // by service: what [Draft.noteCall] has said
 }
 
 type namedCall struct {
@@ -157,12 +156,11 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().Held, UnsentUnder: uint64(s.token),
 		MostAttempts: call.Retry.Attempts, FirstWaitMs: call.Retry.FirstWait.Milliseconds(), LongestWaitMs: call.Retry.LongestWait.Milliseconds(),
 	}
-	if !call.Cancel {
-		doubtful, err := c.doubts(row)
-		if err != nil {
+	if !call.Cancel && !call.Independent {
+		var err error
+		if row.Call.Doubtful, err = c.d.actor.doubtsCallsTo(call.Service); err != nil {
 			return err
 		}
-		row.Call.Doubtful = doubtful && !call.Independent
 	}
 	if !call.Deadline.IsZero() {
 		row.Call.DeadlineMs, row.Call.CountedMs = max(call.Deadline.UnixMilli(), 1), nowMs
@@ -187,19 +185,6 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 	}
 	last.use, last.call = app.NameTaken, row
 	return c.write(app.SequelTimer(key), nil, row)
-}
-
-// doubts is [Draft.noteCall], once for each service.
-func (c *turnCalls) doubts(call *pb.Timer) (doubtful bool, err error) {
-	doubtful, noted := c.called[call.Service]
-	if noted || !c.d.actor.s.Hold().AfterLoss {
-		return doubtful, nil
-	} else if c.called == nil {
-		c.called = map[string]bool{}
-	}
-	doubtful, err = c.d.noteCall(call)
-	c.called[call.Service] = doubtful
-	return doubtful, err
 }
 
 func (c *turnCalls) addUnnamed(timer *app.Timer, row *pb.Timer) error {

@@ -4,17 +4,19 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// Once turns have been lost, a call may repeat a lost one that asked for more, and only its answer tells the program so: a debit
-// for 500 gets the receipt of the 800 that were taken. An erasure destroys that knowledge, whether it drops the sequel or the state
-// that the sequel wrote. If the missing 300 then arrive, the program sees them as open, and collects them under a new key.
+// Once turns have been lost, a program needs its state to avoid doing again what a lost call did. An erasure that is replayed
+// too soon destroys two things:
 //
-// No row tells such a late message from a new one. So a call is doubtful if its actor has, since the loss, called that
-// service and then been erased. The host parks it for an operator, who has the service's books.
+//   - Answers. A debit for 500 gets the receipt of the 800 that were taken. If that is erased, the missing 300 look open when they arrive.
+//   - Whatever names were made from. A count that begins again may come to a name which the service has never seen.
+//
+// No row tells a late message from a new one. So a call is doubtful if its actor has been erased since the loss.
+// The host parks it for an operator, who has the service's books.
 //
 // Two sorts of [kindSent] row keep those facts, each a Count with a position. A cluster that has lost no turns writes neither.
 const (
-	erasedMark = "\xf8" // the actor's last erasure
-	calledMark = "\xf9" // and a service: the first call to it that no operator has vouched for
+	erasedMark  = "\xf8" // the actor's last erasure
+	vouchedMark = "\xf9" // and a service: the last doubtful call to it that an operator has sent
 )
 
 // noteErasure is for the turn that erases.
@@ -24,21 +26,23 @@ func (d *Draft) noteErasure(position uint64) {
 	}
 }
 
-// noteCall records that a turn calls a service after a loss, and reports whether the answer to an earlier call may have been erased.
-func (d *Draft) noteCall(call *pb.Timer) (doubtful bool, err error) {
-	var first, erased pb.Count
-	if found, err := d.actor.lookup(kindSent, calledMark+call.Service, &first); !found || err != nil {
-		d.put(kindSent, calledMark+call.Service, &pb.Count{Last: call.SetAt})
+// doubtsCallsTo reports whether an earlier turn has erased the actor after a loss, with no operator's word since.
+func (a *Actor) doubtsCallsTo(service string) (bool, error) {
+	if !a.s.Hold().AfterLoss {
+		return false, nil
+	}
+	var erased, vouched pb.Count
+	if found, err := a.lookup(kindSent, erasedMark, &erased); !found || err != nil {
 		return false, err
 	}
-	_, err = d.actor.lookup(kindSent, erasedMark, &erased)
-	return first.Last <= erased.Last, err
+	_, err := a.lookup(kindSent, vouchedMark+service, &vouched)
+	return vouched.Last <= erased.Last, err
 }
 
-// vouchBefore is for a doubtful call that an operator has sent. That ends the doubt about the calls before it.
+// vouchBefore is for a doubtful call that an operator has sent. That ends the doubt about the erasures before it.
 func (d *Draft) vouchBefore(call *pb.Timer) error {
-	var first pb.Count
-	_, err := d.actor.lookup(kindSent, calledMark+call.Service, &first)
-	d.put(kindSent, calledMark+call.Service, &pb.Count{Last: max(first.Last, call.SetAt)})
+	var vouched pb.Count
+	_, err := d.actor.lookup(kindSent, vouchedMark+call.Service, &vouched)
+	d.put(kindSent, vouchedMark+call.Service, &pb.Count{Last: max(vouched.Last, call.SetAt)})
 	return err
 }

@@ -108,7 +108,7 @@ func (d *Draft) parkTimer(p *pb.Stuck) error {
 	}
 	timer := proto.CloneOf(old)
 	if timer.Parked = true; IsCall(timer) && p.Doubtful {
-		NoteFailure(timer, "parked: it may repeat a part of a lost call, whose answer an erasure has destroyed; see `keelhaul parked`", p.Record.TimeMs, true)
+		NoteFailure(timer, "parked: it may repeat a part of a lost call, which its erased actor cannot know; see `keelhaul parked`", p.Record.TimeMs, true)
 	} else if IsCall(timer) {
 		NoteFailure(timer, "parked: its provider has crashed a process", p.Record.TimeMs, true)
 	}

@@ -2,10 +2,16 @@ package replication_test
 
 import (
 	"errors"
+	"flag"
+	"fmt"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -116,6 +122,56 @@ func TestSoundSnapshotNeedsNoMajorityAndLeavesNoLineageBehind(t *testing.T) {
 			}
 		}
 	})
+}
+
+var lineageStories = flag.Uint64("lineages", 1, "stories of bare majorities to draw")
+
+// In each round another bare majority runs, so its leader can commit nothing until the laggards have taken its snapshots.
+func TestBareMajoritiesTakeEachOthersSnapshots(t *testing.T) {
+	for seed := range *lineageStories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, replicas := rand.New(rand.NewPCG(seed, 0)), 3+2*int(seed%2)
+			config := withShortLogs(replicas + 1)
+			config.Replicas = replicas
+			inWorld(t, config, func(t *testing.T, w *world) {
+				draw := func(from []*rig.Node, n int) []*rig.Node {
+					from = slices.Clone(from)
+					r.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+					return from[:n]
+				}
+				members, running := w.Nodes[:replicas], w.Nodes
+				run := func(nodes []*rig.Node) {
+					for _, n := range running {
+						n.Crash()
+					}
+					for _, n := range nodes {
+						n.Restart()
+					}
+					running = nodes
+				}
+				w.set(w.Prefer(members[0], rig.Shard), 0, make([]byte, limits.ChunkFull)) // so that the lineage comes in a pooled frame
+				for round := range ident.Shard(12) {
+					if r.IntN(4) == 0 {
+						run(w.Nodes)
+						members = draw(w.Nodes, replicas)
+						w.reshape(members...)
+						time.Sleep(time.Second)
+					}
+					run(draw(members, replicas/2+1))
+					_, lead := w.Leader(rig.Shard, running...)
+					for i := range r.IntN(60) {
+						w.set(lead, 1, append(make([]byte, 4<<10), byte(i)))
+					}
+					if r.IntN(4) == 0 {
+						w.Must(lead.Split(t.Context(), ident.Slice(100-round), rig.Shard+1+round))
+					}
+					w.converge(running...)
+					time.Sleep(time.Duration(r.IntN(3000)) * time.Millisecond)
+					w.areSound(running...)
+				}
+			})
+		})
+	}
 }
 
 func lineageRows(n *rig.Node) int { return replication.LineageRows(n.Disk.DB, rig.Shard) }

@@ -12,21 +12,14 @@ import (
 // Two programs with the same Go fields can store the same bytes for different values, so no reader is right for both.
 // Only the program's author knows whether the methods have changed, and the value is not read until they have said.
 
-var unchanged sync.Map // by reflect.Type, or by the name of a generic type
+var unchanged sync.Map // by reflect.Type. Each instance of a generic type stores other types, and so needs its own word.
 
 // DeclareUnchanged takes the program's word that a type's marshalers are those that wrote its values before cluster version 11.
 func DeclareUnchanged(t reflect.Type) {
 	for t.Kind() == reflect.Pointer && t.Name() == "" {
 		t = t.Elem()
 	}
-	unchanged.Store(unchangedKey(t), true)
-}
-
-func unchangedKey(t reflect.Type) any {
-	if name, generic := genericName(t); generic {
-		return name
-	}
-	return t
+	unchanged.Store(t, true)
 }
 
 // Marshalers are the types by whose methods a type's values from before cluster version 11 would be read.
@@ -76,7 +69,7 @@ func (m *Marshalers) find(t reflect.Type, seen map[reflect.Type]bool) {
 // Stated returns an [Unstated] unless the program has answered for all of them.
 func (m Marshalers) Stated() error {
 	missing := slices.DeleteFunc(slices.Clone(m.types), func(t reflect.Type) bool {
-		_, ok := unchanged.Load(unchangedKey(t))
+		_, ok := unchanged.Load(t)
 		return ok
 	})
 	if len(missing) == 0 || ReadsOld(m.of) {

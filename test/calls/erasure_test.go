@@ -60,7 +60,6 @@ func TestCallAfterAnErasedAnswerWaitsForAnOperator(t *testing.T) {
 		s.order("nothing is lost yet", order{Name: "b", Cents: 2, Erase: true})
 		mark(s)()
 		s.release()
-		s.order("no call since the loss", order{Erase: true})
 		s.order("erases itself", order{Name: "c", Cents: 4, Erase: true})
 		s.order("independent", order{Name: "d", Cents: 8, Alone: true})
 		s.wantTaken(15)
@@ -92,4 +91,60 @@ func (s *shop) sendDoubtfulCall() {
 		s.t.Fatalf("want one doubtful call, got %+v", parked)
 	}
 	s.want(http.StatusOK, "/v1/parked/retry", "", map[string]string{"actor": "till/a", "id": parked[0].ID})
+}
+
+// An erasure sets the count of debits back, and a skipped debit has left a name that the bank has never seen.
+func TestErasureThatIsReplayedBeforeAnyDebitCollectsNothingTwice(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		fee := func(id string, cents int) {
+			s.send("shipment/1/customs_fee", id, map[string]any{"account": "acme", "cents": cents})
+		}
+		settle := func(id string) { s.send("account/acme/settle", id, freight.Settle{}) }
+		erase := func() { s.send("account/acme/"+api.EraseMessage, "erase", struct{}{}) }
+		s.be(unreachable)
+		fee("first fee", 500)
+		settle("skipped")
+		s.want(http.StatusOK, "/v1/calls/skip", "", api.EndCall{Actor: "account/acme", ID: s.onlyCall().ID})
+		s.be(sound)
+		settle("kept")
+
+		lose := mark(s)
+		fee("second fee", 300)
+		settle("lost")
+		erase()
+		s.wantTaken(800)
+		lose()
+		settle("lost")
+		erase()
+		fee("second fee", 300)
+		s.release()
+		settle("new")
+		s.wantTaken(800)
+	})
+}
+
+func TestDoubtfulCallCanAlwaysBeEnded(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		mark(s)()
+		s.release()
+		s.order("erases itself", order{Name: "a", Cents: 1, Erase: true})
+		s.order("times out", order{Name: "b", Cents: 2, Deadline: new(5 * time.Second)})
+		time.Sleep(10 * time.Second)
+		s.order("is cancelled", order{Name: "c", Cents: 4})
+		s.order("cancels", order{Name: "c", Cancel: true})
+		s.order("is skipped", order{Name: "d", Cents: 8})
+		s.want(http.StatusOK, "/v1/calls/skip", "", api.EndCall{Actor: "till/a", ID: s.onlyCall().ID})
+		s.wantEndings("deadline, in doubt", "cancelled, in doubt", "skipped, in doubt")
+
+		s.order("outlives an erasure and a failed retry", order{Name: "e", Cents: 16})
+		s.send("till/a/"+api.EraseMessage, "erase", struct{}{})
+		s.be(unreachable)
+		s.post("/v1/parked/retry", "", map[string]string{"actor": "till/a", "id": get[api.StuckList](s, "/v1/parked").Messages[0].ID})
+		s.be(sound)
+		s.sendDoubtfulCall()
+		s.wantTaken(17)
+		if calls, parked := s.Nodes[0].Calls().Calls, get[api.StuckList](s, "/v1/parked").Messages; len(calls)+len(parked) > 0 {
+			s.t.Errorf("still pending: %+v, and parked: %+v", calls, parked)
+		}
+	})
 }

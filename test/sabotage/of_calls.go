@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "calls: one after an erased answer is parked",
 		file: "internal/journal",
-		find: "return first.Last <= erased.Last, err", put: "return first.Last <= erased.Last && !BROKEN, err",
+		find: "return vouched.Last <= erased.Last, err", put: "return vouched.Last <= erased.Last && !BROKEN, err",
 		pkg: "test/calls", test: "TestErasureThatIsReplayedBeforeAFeeCollectsItOnce",
 		unseen: "its erased actors make no calls",
 	},

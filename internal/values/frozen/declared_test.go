@@ -31,6 +31,7 @@ func (b *silentBill) UnmarshalJSON(data []byte) error { return (*firstBill)(b).U
 func init() {
 	actor.ByFields[firstBill]()
 	actor.UnchangedMarshalers[firstBill]()
+	actor.UnchangedMarshalers[grownBill]()
 	actor.ByFields[silentBill]()
 	actor.ReadsOldValues[declaredBill]()
 }
@@ -78,4 +79,11 @@ func TestSilenceIsNotTakenForUnchangedMarshalers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWordForOneInstanceOfAGenericTypeCoversNoOther(t *testing.T) {
+	data, err := frozen.EncodeAsVersion(10, new(marshaled[silentBill]), true, nil)
+	wantNoError(t, "saving", err)
+	_, err = compile(t, actor.Define[marshaled[silentBill]]("gauge")).View(app.State{Version: 1, Data: data})
+	wantNewer(t, "marshalers of which nothing was said", err)
 }

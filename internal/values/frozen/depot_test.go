@@ -21,7 +21,6 @@ func init() {
 	actor.ReadsOldValues[checkedFee]()
 	actor.ReadsOldValues[frozenFee]()
 	actor.ByFields[inGob[int]]()
-	actor.UnchangedMarshalers[inGob[int]]()
 }
 
 // depot holds one old item.
