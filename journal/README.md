@@ -268,11 +268,28 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [247](247-the-new-engine-measured.md) The new engine, measured against its goals.
 - [248](248-indexes-and-erasure-from-outside.md) Indexes, erasure and retention, tried from outside.
 - [249](249-fewer-copies-of-the-largest-turns.md) Fewer copies of the largest turns.
+- [250](250-a-busy-node-works-in-rounds.md) A busy node works in rounds.
+- [251](251-what-the-collector-did-to-the-tail.md) What the collector did to the tail.
+- [255](255-one-clients-ceiling.md) One client's ceiling.
+- [256](256-what-the-gateway-still-costs.md) What the gateway still costs.
+- [257](257-a-retry-behind-its-own-successors.md) A retry behind its own successors.
 - [260](260-a-courier-for-each-kind-of-mail.md) A courier for each kind of mail.
+- [261](261-lanes-on-a-starved-node.md) Lanes on a starved node.
+- [262](262-one-hot-actor.md) One hot actor.
+- [263](263-a-calls-answer-goes-to-its-sequel.md) A call's answer goes straight to its sequel.
 - [265](265-heads-in-the-sorted-runs.md) Heads in the sorted runs.
 - [266](266-finding-a-place-in-the-memtable.md) Finding a row's place in the memtable.
+- [275](275-grey-nodes.md) A grey node sheds its shards in seconds.
+- [276](276-a-backlog-of-chains.md) Why a backlog of chains never ended.
+- [277](277-a-light-caller-beside-large-turns.md) A light caller beside a flood of large turns.
+- [278](278-two-tests-made-strict-again.md) Two tests made strict again.
+- [279](279-from-kafka-to-sql.md) From Kafka to SQL.
+- [280](280-the-feed-on-the-new-engine.md) The feed on the new engine.
 - [281](281-other-peoples-json.md) Other people's JSON.
+- [282](282-bulk-commands.md) Bulk commands.
 - [283](283-rehearsal-on-nine-machines.md) A rehearsal on nine machines.
+- [285](285-finer-tokens.md) Finer tokens.
+- [287](287-three-fixes-of-wrong-answers-checked.md) 287. Three fixes of wrong answers, checked.
 
 ## Bugs
 
@@ -588,6 +605,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
 - [`old_value_is_misread`](bug-old-value-is-misread.md) An old value is misread after its type has changed.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
+- [`omitted_enum_is_misread`](bug-omitted-enum-is-misread.md) An omitted enum is misread.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
