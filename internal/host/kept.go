@@ -93,7 +93,7 @@ func (w *wait) mayKeep(lasted bool) bool {
 }
 
 func (w *wait) backlogged() bool {
-	return !w.linked && w.job.retriesAlone() && w.job.batch.client.kept.backlogged()
+	return !w.linked && w.job.retriesAlone() && (w.job.to.shard.Eager || w.job.batch.client.kept.backlogged())
 }
 
 // keep returns the answer for a wait's job.

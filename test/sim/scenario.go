@@ -31,6 +31,8 @@ type Scenario struct {
 	Hostility
 	// CheckRaft has package raftcheck watch the run. No disk may then go back.
 	CheckRaft bool
+	// Eager is for the seeds in eager.go.
+	Eager bool
 	// Lasting, unless nil, is the first round's fault, which stays in force. See lasting.go.
 	Lasting *Fault
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
@@ -101,6 +103,8 @@ func Draw(seed uint64) Scenario {
 	switch {
 	case seed >= lastingSeeds:
 		s.aimAtLastingFaults(env.Seeded(seed, rollbackStream))
+	case seed >= eagerSeeds:
+		s.aimAtBusyHosts()
 	case seed >= slowSyncSeeds:
 		s.aimAtSlowSyncs(env.Seeded(seed, rollbackStream))
 	case seed >= ballotSeeds:
