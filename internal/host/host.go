@@ -100,6 +100,8 @@ type Config struct {
 	MemoryBudget int64
 	// Unpacked is for tests, in place of [maxUnpacked].
 	Unpacked int
+	// Eager is for simulations. It has a light load pack actors, look ahead and keep sends, as a heavy one does.
+	Eager bool
 	// TurnTimeout is how long a handler may run. The default is 2 s.
 	TurnTimeout time.Duration
 	// ParkAfter is how long mail or a timer must keep failing to be parked. The default is 15 s.
@@ -156,6 +158,9 @@ func New(c Config) *Host {
 	c.TurnTimeout = min(cmp.Or(c.TurnTimeout, 2*time.Second), app.LongestTimeout)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
+	if c.Eager {
+		c.Unpacked = 1
+	}
 	if c.Time == nil {
 		c.Time = func() (now, reached time.Time) {
 			now = c.Env.Now()

@@ -5,18 +5,22 @@ const lookAheadFrom, lookAheadJobs = 64, 512
 
 // lookAhead is for the worker: see [journal.LookAhead].
 func (a *activation) lookAhead() {
-	if a.sinceLookAhead++; a.sinceLookAhead < lookAheadJobs/2 {
+	from, jobs := lookAheadFrom, lookAheadJobs
+	if a.shard.Eager {
+		from, jobs = 1, 3
+	}
+	if a.sinceLookAhead++; int(a.sinceLookAhead) < jobs/2 {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	n := min(a.mailbox.length, lookAheadJobs)
-	if n < lookAheadFrom {
-		a.sinceLookAhead -= lookAheadFrom
+	n := min(a.mailbox.length, jobs)
+	if n < from {
+		a.sinceLookAhead -= int16(from)
 		return
 	}
 	ahead := a.journal.LookAhead(n)
-	a.sinceLookAhead = int16(lookAheadJobs-n) / 2
+	a.sinceLookAhead = int16(jobs-n) / 2
 	for j := a.mailbox.first; n > 0; j, n = j.next, n-1 {
 		if j.kind == sendJob {
 			ahead.AddID(j.id)

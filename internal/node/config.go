@@ -76,6 +76,8 @@ type Config struct {
 	CheckEvery time.Duration
 	// And BusyRate, which has a light load proposed in rounds.
 	BusyRate int
+	// And Eager, which does the like for the host: see host.Config.
+	Eager bool
 	// And Observer, by which it checks Raft's invariants.
 	Observer replication.Observer
 	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].

@@ -160,6 +160,7 @@ func begin(cfg Config) (*life, error) {
 		MemoryBudget:   memory.cache(idleShare),
 		TurnTimeout:    cfg.TurnTimeout,
 		ParkAfter:      cfg.ParkAfter,
+		Eager:          cfg.Eager,
 	})
 	l.router = router.New(router.Config{
 		Env: e, Self: d.Node(), Transport: l.transport, Host: l.host, Queue: l.queue,

@@ -216,15 +216,13 @@ var _ = guard([]safeguard{
 		name: "a turn strikes its rows off the look ahead",
 		file: "internal/journal",
 		find: "ahead := d.actor.ahead; ahead != nil {", put: "ahead := d.actor.ahead; ahead != nil && !BROKEN {",
-		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat",
-		unseen: "its mailboxes are short",
+		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat", seed: 8000001,
 	},
 	{
 		name: "the look ahead sees unsaved rows",
 		file: "internal/journal",
 		find: "a.unsaved.find(row.kind, row.name); unsaved {", put: "a.unsaved.find(row.kind, row.name); unsaved && !BROKEN {",
-		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat",
-		unseen: "its mailboxes are short",
+		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat", seed: 8000001,
 	},
 	{
 		name: "each kind of mail has its own queue",

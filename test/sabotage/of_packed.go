@@ -6,13 +6,12 @@ var _ = guard([]safeguard{
 		file: "internal/journal",
 		find: "at, ok := p.index[hash]", put: "at, ok := p.index[hash]\nif BROKEN && ok {\ndefer func() { p.index[hash] = at }()\n}",
 		test:   "TestPackedActorComesBackOnceAndAsItWasLastPacked",
-		unseen: "its hosts have too few actors to pack any",
+		unseen: "its hosts have room to pack each actor again",
 	},
 	{
 		name: "packed: an actor keeps the filter of its ids",
 		file: "internal/journal",
 		find: "if flags&packedHasState != 0 {", put: "if BROKEN {\na.names.hashes = nil\n}\nif flags&packedHasState != 0 {",
-		pkg: "internal/host", test: "TestPackedActorsGoOnWhereTheyLeftOff",
-		unseen: "its hosts have too few actors to pack any",
+		pkg: "internal/host", test: "TestPackedActorsGoOnWhereTheyLeftOff", seed: 8000001,
 	},
 })

@@ -110,6 +110,7 @@ func (m *machine) start() {
 		NoLease:      s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 		Observer: m.newObserver(p),
 		BusyRate: int(s.Seed%4) / 3, // so one run in four has rounds whenever writes overlap
+		Eager:    s.Eager,
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")
