@@ -33,3 +33,5 @@ One profile of each, in µs an event on one replica. The counts of mail were sti
 | Compactions and merges | 4.3 + 2.2 | 0.2 + 4.5 |
 
 The second began just after its preload, and so paid for merges of that too.
+With states of 2 kB and saturated cores, reading, flushing and merging fell from about 30 µs to 17, and the store was 883 MB and not 717, after a fifth more events. That is one run each.
+[267](267-the-deep-store-measured.md) has the quiet machine's figures.

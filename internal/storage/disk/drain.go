@@ -62,6 +62,11 @@ func writeRun(t *Table, w *memtable.Window, kind byte, pace *flushPace) (err err
 
 func (d *drain) writeKind(w *memtable.Window, kind byte, pace *flushPace) (paths []string, err error) {
 	out := kindWriter{drain: d, window: w, rest: memtable.KindSpan(kind)}
+	if kind == KindLog {
+		if out.cuts, err = d.tree.logCuts(w); err != nil {
+			return nil, err
+		}
+	}
 	older := olderRows{tree: d.tree, span: out.rest}
 	for row := range pace.rows(w.Rows(kind)) {
 		// Most mail and timers come and go within a window, and the tree need not hear of them.
@@ -72,7 +77,7 @@ func (d *drain) writeKind(w *memtable.Window, kind byte, pace *flushPace) (paths
 			break
 		}
 	}
-	err = errors.Join(err, older.close(), out.endTable(out.rest.End))
+	err = errors.Join(err, older.close(), out.cutUpTo(out.rest.End), out.endTable(out.rest.End))
 	return out.paths, err
 }
 
@@ -114,9 +119,20 @@ type kindWriter struct {
 	table  *sstable.Writer
 	last   []byte // its last key
 	paths  []string
+	cuts   [][]byte // further keys before which a table must end
+}
+
+func (k *kindWriter) cutUpTo(key []byte) (err error) {
+	for ; err == nil && len(k.cuts) > 0 && bytes.Compare(k.cuts[0], key) <= 0; k.cuts = k.cuts[1:] {
+		err = k.endTable(k.cuts[0])
+	}
+	return err
 }
 
 func (k *kindWriter) add(row memtable.Row) error {
+	if err := k.cutUpTo(row.Key); err != nil {
+		return err
+	}
 	if k.table != nil && k.endsBefore(row.Key) {
 		if err := k.endTable(row.Key); err != nil {
 			return err
