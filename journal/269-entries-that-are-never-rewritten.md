@@ -17,7 +17,9 @@ A shard's new entries then overlap nothing, and go straight to the lowest level.
 
 ## What it gained
 
-In `TestEntriesKeptForAnAbsentReplicaAreNotRewritten`, 27 MiB of entries caused 40 MiB of compaction before, and 5 KiB after. We have not measured it on the nine machines.
+In `TestEntriesKeptForAnAbsentReplicaAreNotRewritten`, 27 MiB of entries caused 40 MiB of compaction before, and 5 KiB after.
+On three real nodes at 12,000 events a second, with one frozen for 45 s, a survivor's compactions fell from 3.9 µs an event to 1.0. Once all had caught up, its tables took 1 MB and not 101.
+That is one run each, and the nodes' total CPU showed no gain (207 and 210 µs). We have not measured it on the nine machines.
 
 ## What is left
 
