@@ -51,3 +51,14 @@ The old special cases for failing and stranded routes all stay, so the relay has
 
 It is **not mended**. Saturated with a window of 32,768, its p99 was 1,163, 213 and 520 ms before, and 1,360, 1,040 and 1,171 after. That led us to [the false forecasts](261-lanes-on-a-starved-node.md), whose fix we could time only on four cores.
 There the p99 stayed at 340 to 430 ms. It counts from the fee's turn, and in two traced runs the p99 of that turn's own commit was 350 and 360 ms, of 430. So the queue stands between the append and the apply, before the mail may leave.
+
+## What it costs
+
+Mail that multiplies now fills its whole credit, and that queue stands before the commit, where a client's turn waits too. Three nodes shared four cores, and each cell is one run.
+
+| A lone client's send beside a runaway, ms | Before | After |
+| --- | --- | --- |
+| Each node takes one core for its own | 39 | 52 |
+| Each takes all four for its own, so admission sees idle processors | 68 | 236 |
+
+Pacing a courier by its deliveries' delay would shorten that. But it would also hold back charges when it is clients that fill the queue, so we did not build it. Admission should see the commits' backlog instead.
