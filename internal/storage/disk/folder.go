@@ -34,7 +34,7 @@ const (
 
 const (
 	// format rises when one program could misread another's store, or take it for a corrupt one.
-	format = 4
+	format = 5
 	// This program also reads those from oldestFormat, whose name the store keeps, to lastReleasedFormat.
 	// Any between that and its own are of builds that were never released.
 	oldestFormat, lastReleasedFormat = 2, 3
