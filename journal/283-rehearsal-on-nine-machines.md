@@ -36,3 +36,9 @@ The return was worse than the loss, for the 75 s that catching up took, although
 All 3.7 million acknowledged events were there, and again after all nine lost their power a second time.
 
 The cluster was held for 13 minutes, or 20 core-hours.
+
+## A second question, written beforehand
+
+The long, bad return showed only on these machines: in the model the outage is short, and the return costs tens of milliseconds. Four changes were made from its traces, and none has met it:
+replicas catch up in order, the Go client lets a retry pass a full window, stolen time makes a node grey, and idle actors are packed.
+Do they end it? That decides whether the full size is worth its cost yet. We repeat only the zone's run, on as many machines.
