@@ -63,6 +63,24 @@ Two smaller steps were measured only on the three nodes, one run each in turn, a
 | A packet's appends wake the writer once, and a sync's acknowledgements share a packet | 166, with no fewer packets |
 | Followers' appliers are woken in turn, each for 32 KiB, and the trail makes less garbage | 146 |
 
+### The zone's drill
+
+With all of that day's work, [251](251-what-the-collector-did-to-the-tail.md) included, one run each on a quiet machine. Cells are the p99 of the median second and of the worst, in ms. The goals are 25 and 100, and no wait of over 2 s.
+
+| Events/s | All up | Zone down | Back | Longest wait | µs an event | Unsent; wrong |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000, in [247](247-the-new-engine-measured.md), on a noisy host | 3,867 / 5,243 | 11,403 / 12,648 | 16,908 / 19,661 | 21,234 | 224 | 1.6 million; 0 |
+| 100,000, before 251, with 64 shards, rounds of 8 ms and the waiting sync | 25 / 137 | 253 / 684 | 236 / 668 | 2,900 | 138 | 0; 0 |
+| **100,000** | **20 / 24** | 52 / 57 | 72 / 176 | 2,966 | 156 | 0; 0 |
+| 70,000 | 18 / 43 | 40 / 56 | 54 / 90 | 2,179 | 200 | 0; 0 |
+
+**The target is met with all nodes up, and missed otherwise.** We have no profile of those nine nodes with the zone down. By the means, the survivors then use most of their cores.
+
+Overloaded nodes in that sitting had rounds of only 4 ms. Behind a backlog turns come in larger writes, so the rate of writes falls. Since then slow commits lengthen rounds by themselves too.
+To go by commits alone cost closed loops of 8 and 32 callers 20 and 27%, and was dropped.
+
+A fresh `default.pgo` showed no gain: 155 µs against 151, in the one quiet pair.
+
 ## What it costs
 
 Closed loops of plain HTTP, on three nodes of one core, in events a second:

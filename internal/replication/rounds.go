@@ -106,13 +106,14 @@ func (r *rounds) review() {
 }
 
 // roundFor doubles the period with the load, but not beyond twice what a commit takes. So callers that wait for
-// each answer cannot leave a fast node idle, and rounds grow when processors or disks are short, which slows commits.
+// each answer cannot leave a fast node idle. Up to what a commit takes it doubles anyway: behind a backlog,
+// turns come in fewer and larger writes, and the load seems to fall.
 func roundFor(load float64, commit time.Duration) time.Duration {
 	if load < 1 {
 		return 0
 	}
 	period := shortestRound
-	for ; load >= 2 && period < longestRound && period <= commit; load /= 2 {
+	for ; period < longestRound && (load >= 2 && period <= commit || 2*period <= commit); load /= 2 {
 		period *= 2
 	}
 	return period

@@ -12,8 +12,10 @@ func TestRoundsGrowWithTheLoadAndInProportionToACommit(t *testing.T) {
 		commit, want time.Duration
 	}{
 		{0.9, 50 * ms, 0},
-		{1, 50 * ms, 2 * ms},
-		{2, 50 * ms, 4 * ms},
+		{1, 3 * ms, 2 * ms},
+		{2, 7 * ms, 4 * ms},
+		{1, 8 * ms, 8 * ms},
+		{4, 4 * ms, 8 * ms},
 		{100, 50 * ms, 8 * ms},
 		{100, 3 * ms, 4 * ms},
 		{100, ms, 2 * ms},
