@@ -88,7 +88,10 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 			return feedError(err)
 		}
 		p.text = make([]byte, 0, min(len(turns)*usualFeedRecord, q.Bytes+2*usualFeedRecord))
-		states := map[ident.Actor]api.FeedActor{}
+		var states map[ident.Actor]api.FeedActor
+		if q.States {
+			states = make(map[ident.Actor]api.FeedActor, len(turns))
+		}
 		for _, turn := range turns {
 			if p.full(q.Bytes) {
 				page.Next = turn.Number
@@ -164,7 +167,14 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 	if deadline, ok := ctx.Deadline(); ok {
 		p.due = time.Now().Add(time.Until(deadline) / 2)
 	}
-	if err := fill(p); err != nil {
+	unfinished, err := h.Quarantine.AwaitSeries(h.TurnTimeout, func(calls *quarantine.Series) error {
+		p.calls = calls
+		return fill(p)
+	})
+	if unfinished != nil {
+		_, err = h.checkView(unfinished.Input.Actor, "state", sandbox.Return{}, err)
+	}
+	if err != nil {
 		return api.FeedRecords{}, bounds, err
 	}
 	var work admission.Claim
@@ -178,6 +188,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 // feedPage is records on their way to a reader.
 type feedPage struct {
 	*shard
+	calls *quarantine.Series // that show its states
 	text  []byte
 	count int
 	pace  feedPace
@@ -210,10 +221,11 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 	if err != nil {
 		return api.FeedActor{}, feedError(err)
 	}
-	shown, err := p.view(&quarantine.Call{
+	shown, err := p.calls.Run(p.quit, &quarantine.Call{
 		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
 		Number: uint64(position),
-	}, "state")
+	})
+	shown, err = p.checkView(a, "state", shown, err)
 	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
 }
 

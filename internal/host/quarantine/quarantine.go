@@ -371,12 +371,7 @@ func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) 
 	case <-returned:
 		return r, err
 	case <-overrun.C:
-		q.Abandon(c, +1)
-		go func() {
-			<-returned
-			q.Abandon(c, -1)
-		}()
-		return sandbox.Return{}, sandbox.Failuref(sandbox.Overran, "it ran for more than %v", timeout)
+		return sandbox.Return{}, q.giveUp(c, returned, timeout)
 	}
 }
 
