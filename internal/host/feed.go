@@ -216,7 +216,9 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 	if p.Types[a.Type] == nil {
 		return api.FeedActor{}, api.Errorf(api.CodeUnavailable, "the host of %s runs a program without its type, and cannot show its state: %v", a, app.ErrNewer)
 	}
-	p.pace.slice = statesSlice
+	if p.pace.slice = followerSlice; p.pace.rests {
+		p.pace.slice = statesSlice
+	}
 	position, state, err := p.session.ReadApplied(a)
 	if err != nil {
 		return api.FeedActor{}, feedError(err)
@@ -232,6 +234,10 @@ func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
 // The making of a page runs for feedSlice at a time, and for statesSlice once it shows states. A saturated node
 // lets one slice out in each round, and a reader of states needs an eighth of its time to keep up.
 const feedSlice, statesSlice = time.Millisecond, 2 * time.Millisecond
+
+// followerSlice takes the place of statesSlice for a reader that keeps up. Its work is bounded by the turns
+// themselves, so a longer slice gives it no more, only sooner. It asks for no page until it has the last.
+const followerSlice = 5 * time.Millisecond
 
 // feedPace is an [admission.Slicer] that may also rest. Readers that are behind would take all the spare time, and a turn would
 // then wait for a slice at each of its steps. So they rest for two thirds of the time once the shard has committed a turn.
