@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net/http"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -63,11 +62,12 @@ type FeedPage = api.FeedPage
 func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.Seq2[FeedPage, error] {
 	return func(yield func(FeedPage, error) bool) {
 		request := api.FeedRequest{Types: types, Part: o.Part, Cursor: o.Cursor, Start: o.Start, States: o.States, Limit: new(cmp.Or(o.Limit, api.MaxFeedLimit))}
-		// Any node will do. To keep to one spares the others from watching every shard.
-		near := ident.Slice(c.jitter(ident.Slices))
+		pager := &feedPager{client: c, request: request, near: ident.Slice(c.jitter(ident.Slices))}
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
 		for {
-			var page FeedPage
-			if err := c.persist(ctx, near, "reading the feed", c.fetchFeed(request, &page)); err != nil {
+			page, err := pager.next(ctx)
+			if err != nil {
 				yield(FeedPage{}, err)
 				return
 			}
@@ -75,24 +75,10 @@ func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.S
 				return
 			}
 			// The first page does not wait, so that a new reader soon has a cursor to save.
-			if request.Cursor = page.Cursor; !o.UntilCaughtUp {
-				request.WaitMs = feedWait.Milliseconds()
+			if pager.request.Cursor = page.Cursor; !o.UntilCaughtUp {
+				pager.request.WaitMs = feedWait.Milliseconds()
 			}
 		}
-	}
-}
-
-func (c *Client) fetchFeed(request api.FeedRequest, page *FeedPage) attempt {
-	return func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
-		body, err := api.Encode(request)
-		if err != nil {
-			return 0, err
-		}
-		extra := feedWork + time.Duration(request.WaitMs)*time.Millisecond
-		advice, err := c.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, func(answer []byte) error {
-			return decodeFeedPage(answer, page)
-		})
-		return advice.retryAfter, err
 	}
 }
 
