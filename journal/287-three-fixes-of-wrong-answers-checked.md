@@ -29,7 +29,7 @@ The limit is honest for its own case: two programs store the same bytes, and the
 | The program | Outcome |
 | --- | --- |
 | Declares `Wrapper[A]` unchanged, which is true, and stores a `Wrapper[B]` whose `B` has changed | 500 was read as 5. Fixed: each instance needs its own word. |
-| States nothing, and has renumbered an enum that was omitted before version 8 | *Booked* is read as *draft*. Open, as `omitted_enum_is_misread`. To ask about enums would stop unchanged programs that need no declaration today. |
+| States nothing, and has renumbered an enum that was omitted before version 8 | *Booked* is read as *draft*. [Fixed](bug-omitted-enum-is-misread.md): such a value waits for the program's word. |
 | States nothing, and gives a number's or a text's same JSON another meaning | 500 cents are read as 500 dollars. The present form has the same rule, that the JSON is the meaning. The manual did not warn of it, and now does. |
 | Has added or removed marshalers | Refused from version 7. Before that it is misread, which is the limit `unmarked_value_is_misread`. |
 
@@ -42,4 +42,4 @@ The operator now reads that field. With the same draws, limits and checks, seeds
 
 ## A false figure for CPU
 
-`keelhaul bench` saw a restart only if a node's counter had fallen, and a new process soon passes the old one's first reading. It now compares the processes' start times, counts nodes that have joined, and leaves `cpu_us` out when it cannot know.
+`keelhaul bench` saw a restart only if a node's counter had fallen, and a new process soon passes the old one's first reading. It now compares the processes' start times, counts nodes that have joined, and leaves `cpu_us` out when it cannot know. Three real nodes, one of them killed and started again, gave no figure.

@@ -1,8 +1,14 @@
 # An omitted enum is misread
 
-`omitted_enum_is_misread`. Open. [A check of `UnchangedMarshalers`](287-three-fixes-of-wrong-answers-checked.md) found it.
+[A check of `UnchangedMarshalers`](287-three-fixes-of-wrong-answers-checked.md) found it. A program needed to say nothing of its enums, since their text is their meaning.
+But a zero under `omitempty` has no text, and only from cluster version 8 does a stamp have its name. So if another name had since moved to 0, an older value was read as that one: *booked* as *draft*.
 
-A program need say nothing of its enums, since their text is their meaning. But a zero under `omitempty` has no text, and only from cluster version 8 does a stamp have its name.
-So if another name has since moved to 0, an older value is read as that one.
+No reader can tell whether the name has moved, but it can see the danger: the value has such a zero, and its stamp names none.
 
-No reader can tell, but it could refuse until the program has spoken. Asking at the upgrade would stop every program with such an enum, though few have values so old. Asking only when one is met would stop its actor after the upgrade. Neither was built.
+| Option | Verdict |
+| --- | --- |
+| Ask at the upgrade, as for other marshalers | It would stop every program with such an enum, though no cluster that began at version 8 or later has such values. |
+| **Ask when such a value is met** | Chosen. It waits, and the sweep lists it, until the program declares the enum unchanged or converts from it. |
+
+The price is that an unchanged program with values so old must add a line, and may learn that only after the upgrade. The check is `internal/values/frozen/unnamed_zeros.go`.
+Its first form refused a sound pair at version 10, so it now asks only where the writer could have omitted that enum. It knows an enum as the stamps do, so it passes over one whose zero has a digit in its name today.

@@ -2,6 +2,7 @@ package frozen
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -35,14 +36,17 @@ func CheckState(data []byte, state any) error {
 	if _, isBinary := state.(Binary); isBinary {
 		return refuseIf(len(st.shape) > 0 || binaryChanged(st, form, v), v)
 	}
-	return refuseIf(len(form) < len(value) || jsonChanged(st, value, v), v)
+	if err := refuseIf(len(form) < len(value) || jsonChanged(st, value, v), v); err != nil {
+		return err
+	}
+	return checkUnnamedZeros(st, value, v)
 }
 
 // Check takes a value that some form can read. [Forms.Read] makes the likeliest agree, so it is enough that one of them passes.
 // If there are no earlier forms, read may point to what has been read already.
 func (fs Forms) Check(data []byte, read any) (err error) {
 	value, st := cutStamp(data)
-	if len(st.shape) == 0 || SurelyFits(data, fs.Type) {
+	if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitNamedZeros() {
 		return nil
 	}
 	readings := []fit{{value: read}}
@@ -52,7 +56,7 @@ func (fs Forms) Check(data []byte, read any) (err error) {
 	}
 	for _, r := range readings {
 		v := reflect.ValueOf(r.value).Elem()
-		if err = refuseIf(jsonChanged(st, value, v), v); err == nil {
+		if err = cmp.Or(refuseIf(jsonChanged(st, value, v), v), checkUnnamedZeros(st, value, v)); err == nil {
 			break
 		}
 	}
