@@ -39,7 +39,7 @@ func checkUnnamedZeros(st stamp, json []byte, v reflect.Value) error {
 		}
 		return !s.own && !f.cache // the word for a type with marshalers holds for all within it
 	})
-	if writer, _ := st.writer(reader); writer != nil && writer != reader.shape { // the reader has reported any damage
+	if writer, _ := st.writer(reader); writer != reader.shape && writer != nil { // the reader has reported any damage
 		omissible, before := omissibleIn(writer), map[*slot]bool{}
 		eachPair(writer, reader.shape, func(p pair) { before[p.is] = before[p.is] || omissible[p.was] && p.was.inArrays().mayBeEnum() })
 		maps.DeleteFunc(omitted, func(f *slot, _ bool) bool { return !before[f] }) // its writer had no such enum to omit
