@@ -33,6 +33,7 @@ func ByMethods[T any](form string, earlier ...string) {
 //
 // Each type that needs [ByFields] or [ByMethods] needs this too, or [ReadsOldValues], to read such values. Without either, a node
 // does not convert an earlier release's folder, and restored values wait. Call it from an init function.
+// So does an enum whose zero was omitted before cluster version 8, or those values wait.
 // One call holds for the types within T. Each instance of a generic type needs its own.
 func UnchangedMarshalers[T any]() { values.DeclareUnchanged(reflect.TypeFor[T]()) }
 

@@ -67,12 +67,15 @@ func (m *Marshalers) find(t reflect.Type, seen map[reflect.Type]bool) {
 }
 
 // Stated returns an [Unstated] unless the program has answered for all of them.
-func (m Marshalers) Stated() error {
-	missing := slices.DeleteFunc(slices.Clone(m.types), func(t reflect.Type) bool {
+func (m Marshalers) Stated() error { return Stated(m.of, m.types) }
+
+// Stated is the same for some types within a whole value's.
+func Stated(whole reflect.Type, types []reflect.Type) error {
+	missing := slices.DeleteFunc(slices.Clone(types), func(t reflect.Type) bool {
 		_, ok := unchanged.Load(t)
 		return ok
 	})
-	if len(missing) == 0 || ReadsOld(m.of) {
+	if len(missing) == 0 || ReadsOld(whole) {
 		return nil
 	}
 	return Unstated(missing)

@@ -40,6 +40,10 @@ func init() {
 func usesOfAnOldBill[S any](t *testing.T, migration []actor.Part[S], earlier ...actor.Conversion) map[string]error {
 	data, err := frozen.EncodeAsVersion(10, &firstBill{struct{ Fee int }{900}}, true, nil)
 	wantNoError(t, "saving", err)
+	return usesOfAnOldValue(t, data, migration, earlier...)
+}
+
+func usesOfAnOldValue[S any](t *testing.T, data []byte, migration []actor.Part[S], earlier ...actor.Conversion) map[string]error {
 	typ := compile(t, actor.Define("gauge", append(migration, actor.Holds(actor.Collection[S, string, S]("bills"), earlier...))...))
 	errs := map[string]error{"replacing an item": typ.Places[len(typ.Places)-1].Judge(data)}
 	_, errs["reading a state"] = typ.View(app.State{Version: 1, Data: data})
@@ -86,4 +90,49 @@ func TestWordForOneInstanceOfAGenericTypeCoversNoOther(t *testing.T) {
 	wantNoError(t, "saving", err)
 	_, err = compile(t, actor.Define[marshaled[silentBill]]("gauge")).View(app.State{Version: 1, Data: data})
 	wantNewer(t, "marshalers of which nothing was said", err)
+}
+
+type restage staged[newStage]
+
+func (restage) Apply(*actor.Turn[vault]) error { return nil }
+
+func TestOmittedEnumWithNoStoredNameWaitsForTheProgramsWord(t *testing.T) {
+	actor.UnchangedMarshalers[oldStage]()
+	for _, version := range []int{6, 7} {
+		save := func(value any) []byte {
+			data, err := frozen.EncodeAsVersion(version, value, true, nil)
+			wantNoError(t, "saving", err)
+			return data
+		}
+		booked, shipped := save(&[]staged[oldStage]{{1}, {0}}), save(&[]staged[oldStage]{{1}})
+		for use, err := range usesOfAnOldValue[[]restage](t, booked, nil) {
+			if wantNewer(t, use, err); err != nil && !strings.Contains(err.Error(), "actor.UnchangedMarshalers[newStage]()") {
+				t.Errorf("%s does not name the remedy: %v", use, err)
+			}
+		}
+		type phased struct{ Phase newStage }
+		renumber := func([]staged[oldStage]) ([]phased, error) { return nil, nil }
+		migration := []actor.Part[[]phased]{actor.Migrate(1, renumber)}
+		for program, errs := range map[string]map[string]error{
+			"declared":       usesOfAnOldValue[[]staged[oldStage]](t, booked, nil),
+			"converted":      usesOfAnOldValue(t, booked, migration, actor.Convert(renumber)),
+			"with its names": usesOfAnOldValue[[]restage](t, shipped, nil),
+		} {
+			for use, err := range errs {
+				wantNoError(t, program+", "+use, err)
+			}
+		}
+	}
+}
+
+func TestOmittedEnumNeedsNoWordIfItIsNamedOrNew(t *testing.T) {
+	for _, value := range []any{new(staged[newStage]), new(struct{ Stage newStage }), new(struct{})} {
+		data, err := frozen.EncodeAsVersion(8, value, true, nil)
+		wantNoError(t, "saving", err)
+		for use, err := range usesOfAnOldValue[restage](t, data, nil) {
+			wantNoError(t, use, err)
+		}
+	}
+	_, err := compile(t, actor.Define("gauge", actor.On[restage]("restage"))).Handlers["restage"].Run(app.Input{Body: []byte("{}")})
+	wantNoError(t, "a client's body", err)
 }
