@@ -42,9 +42,6 @@ const (
 	eagerRequests = 4
 	// minLinger is how long messages wait for one of those to return, if the host is not busy.
 	minLinger = 2 * time.Millisecond
-	// A request costs each end as much as dozens of messages do. So with a steady stream under way, in requests
-	// that have under thinBatch on average, those leave no closer than spacing. A few callers make no such stream.
-	steadyStream, thinBatch, spacing = 16, 128, 2 * time.Millisecond
 	// maxRequests bounds the connections for first attempts, and maxRetryRequests those for
 	// the rest. That is two, so that one stuck actor does not hold up all retries.
 	maxRequests, maxRetryRequests = 64, 2
@@ -74,7 +71,6 @@ type sender struct {
 
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
-	latest                  time.Time    // when the last of the first kind left
 	lingering               time.Time    // since when, or zero
 	held                    time.Time    // since when first attempts have waited for another's connection to a balancer, or zero
 	balanced                bool         // the latest batch went by a load balancer, or by a way that needs as many handshakes
@@ -197,7 +193,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 	if b.retry = len(b.calls) > 0; b.retry {
 		s.retryRequests++
 	} else if again = s.takeFresh(&b, room, now); len(b.calls) > 0 {
-		s.requests, s.latest = s.requests+1, now
+		s.requests++
 	} else {
 		return nil, again
 	}
@@ -244,10 +240,6 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	eager, linger := eagerRequests, max(minLinger, s.waited)
 	if s.waited > window.Target/2 {
 		eager = 1
-	}
-	inFlight := s.window.Size() - s.window.Room(now)
-	if due := s.latest.Add(spacing); due.After(now) && inFlight >= steadyStream && inFlight < thinBatch*s.requests && s.queued < thinBatch {
-		return due
 	}
 	dialling := s.connecting.Load() > 0
 	if !dialling && (s.requests < eager || min(room, s.queued) >= batchSends) {
