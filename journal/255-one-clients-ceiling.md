@@ -41,3 +41,20 @@ The p99 at saturation has risen because the window of 8,192 is now full.
 
 What was left under the lock was mostly cache misses, in two maps and a line. A message now brings its line and its actor's hash with it, and the first of a line enters only one map.
 On four cores the time under the lock fell from 1.7-1.8 µs an event to 0.8-1.2, in two profiles of each.
+
+A second sitting on 32 cores had this step and the next together. The next is for thin requests, which a saturated client seldom makes.
+
+| | Without both | With both |
+| --- | --- | --- |
+| Stolen, s | 225, 356, 45 | 354, 262, 40 |
+| Against `hollow`, thousands a second | 296, 237, 411 | 358, 271, 446 |
+| Nine nodes at 60,000 a second: CPU an event, µs | 239, 191, 235 | 205, 199, 228 |
+| Their p99, ms | 114, 700, 21 | 138, 242, 15 |
+
+The ceiling rose in each pair, by 9 to 21%, though the ranges overlap. **The aim of 500,000 is missed.** The window is full, so the limit is in the client's answers or in `hollow` itself; we have no profile from 32 cores.
+On four cores the load costs 7 to 8 µs an event when saturated, and 11 to 13 at 100,000 a second, where `net/http`'s cost for each request weighs more.
+
+## Not kept: spacing thin requests
+
+With a steady stream under way, a host would get a request only every 2 ms. The last two rows above are its trial. The quiet pair favours it, and the others show only the noise.
+So we reverted it. Its commit is "Space a steady stream's thin requests", and it deserves a quiet machine.

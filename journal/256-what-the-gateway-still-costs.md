@@ -33,3 +33,14 @@ No function of ours in the first four rows has much over 1% to itself. We change
 
 After a failover, `net/http` kept 5% of a node where it had had 0.8%. The backlog's large batches had taken the client's connections out of the express lane, for good.
 To take one back from `net/http` would mean knowing what its buffer holds. So the node closes it, after 500 small requests in a row, and only for our own clients. We have not measured the gain.
+
+## Where plain HTTP stands
+
+Three nodes on 12 cores with TLS, in turn with PostgreSQL, for 3 s a phase on a noisy host. **Both goals are missed.**
+
+| | Keelhaul, thousands a second | PostgreSQL | Times that | Goal |
+| --- | --- | --- | --- | --- |
+| Uniform | 45, 60, 78 | 9.1, 9.3, 12.7 | 4.9, 6.5, 6.1 | 8 |
+| Zipf | 21, 54, 40 | 2.9, 2.5, 3.9 | 7.1, 21, 10.2 | 12 |
+
+Only the last pair was quiet. In the second, the disk synced over twice as fast during our Zipf phase as during PostgreSQL's, so we do not count the 21.
