@@ -10,4 +10,4 @@
 
 **The fix** is [a queue for each kind](260-a-courier-for-each-kind-of-mail.md), whose routes count against that kind's credit. In one run of the tester's script the second letter then took up to 0.6 s.
 
-**Test.** The script depended on real time. `TestMailToBeReadWaitsBehindNoOtherKind` replaces it, and allows 1 s where that allowed 15.
+**Test.** `TestMailToBeReadWaitsBehindNoOtherKind` has 6,000 senders on one host in virtual time, and allows 1 s. [The tester's script](../test/record/kinds_of_mail/run.py) keeps its 250,000 and its 15 s, and is part of `make promises`.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -26,7 +25,8 @@ func TestTopicHasEachTurnOnceThoughItsBrokerDiesAsItCommits(t *testing.T) {
 	w := worldOf(t, kafka, cluster.Config{Nodes: 1, Shards: 2})
 	w.configure(servers + "sinks:\n" + toTopic)
 	w.pay("a", 1)
-	c, out := w.run(), w.follow("out")
+	w.run()
+	out := w.follow("out")
 	eventually(t, 1, func() any { return len(out()) })
 
 	sender, sent := w.client(), 1
@@ -65,5 +65,5 @@ func TestTopicHasEachTurnOnceThoughItsBrokerDiesAsItCommits(t *testing.T) {
 			t.Fatalf("turn %d is where %d should be", turn.Position, i+2)
 		}
 	}
-	t.Logf("%d transactions hung", strings.Count(string(must.Get(os.ReadFile(c.file+".log"))), "left hanging"))
+	t.Logf("%d transactions hung", w.hungTransactions())
 }

@@ -46,6 +46,7 @@ type broker struct {
 	dir, address, secure string
 	client               *kgo.Client
 	admin                *kadm.Client
+	killable             bool
 }
 
 const brokerSettings = `
@@ -88,6 +89,7 @@ func startBroker(dir string) *broker {
 // ownBroker is for a test that kills it.
 func ownBroker(t *testing.T) *broker {
 	b := startBroker(t.TempDir())
+	b.killable = true
 	t.Cleanup(func() { b.client.Close(); _ = b.end(syscall.SIGKILL) })
 	return b
 }

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"slices"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -191,16 +191,33 @@ func (w *world) follow(which string) func() []*kgo.Record {
 	reader := must.Get(kgo.NewClient(kgo.SeedBrokers(w.kafka.address), kgo.ConsumeTopics(w.topic(which)), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.FetchMaxWait(100*time.Millisecond)))
 	w.Cleanup(reader.Close)
 	var all []*kgo.Record
+	fillers := map[int32]int{}
 	return func() []*kgo.Record {
 		ctx, cancel := context.WithTimeout(w.Context(), 200*time.Millisecond)
 		defer cancel()
 		for ctx.Err() == nil {
-			all = append(all, slices.DeleteFunc(reader.PollFetches(ctx).Records(), func(r *kgo.Record) bool {
-				return string(r.Key) == "/" && r.Value == nil // a tombstone of no actor, which has ended a hanging transaction
-			})...)
+			for _, r := range reader.PollFetches(ctx).Records() {
+				// Each mending may leave one tombstone of no actor in a partition. Any other counts as a record.
+				if string(r.Key) == "/" && r.Value == nil && fillers[r.Partition] < w.hungTransactions() {
+					fillers[r.Partition]++
+				} else {
+					all = append(all, r)
+				}
+			}
 		}
 		return all
 	}
+}
+
+// hungTransactions counts those that the connectors have begun to end. Only a broker that is killed may leave any.
+func (w *world) hungTransactions() (n int) {
+	if !w.kafka.killable {
+		return 0
+	}
+	for _, log := range must.Get(filepath.Glob(w.dir + "/*.log")) {
+		n += strings.Count(string(must.Get(os.ReadFile(log))), "left hanging")
+	}
+	return n
 }
 
 // wantCommitted waits until the source's offsets add up to so many.

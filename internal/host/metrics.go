@@ -35,7 +35,7 @@ func newMetrics(h *Host) metrics {
 		})
 	}
 	sum("shards", "Shards that this node hosts.", func(*shard) int { return 1 })
-	sum("actors", "Actors in memory.", func(sh *shard) int {
+	sum("actors", "Actors in memory, less the idle ones that are packed.", func(sh *shard) int {
 		sh.mu.Lock()
 		defer sh.mu.Unlock()
 		return len(sh.actors)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -26,7 +25,7 @@ func bytesBelow(files vfs.FS, path string) (bytes int64) {
 // A copy has taken nearly all the room that it may when its link becomes narrow. Then a compaction needs more than is left.
 func TestBugCompactionBesideAStalledCopyFillsADisk(t *testing.T) {
 	const total, staged, left = 32 << 20, 6 << 20, 5 << 19 // a copy stops with 2 MiB left
-	inWorld(t, rig.Config{Nodes: 2, Replicas: 1, StoreMemory: 4 << 20}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 2, Replicas: 1, StoreMemory: 4 << 20}, func(t *testing.T, w *world) {
 		sender, full := w.Nodes[0], w.Nodes[1]
 		l := w.Prefer(sender, rig.Shard)
 		w.fill(l, 64, 128<<10)
@@ -36,7 +35,7 @@ func TestBugCompactionBesideAStalledCopyFillsADisk(t *testing.T) {
 		for i := range byte(192) {
 			_, _ = source.Read(value)
 			b := full.Disk.DB.NewBatch()
-			b.Set([]byte{disk.KindReceived + 3, i % 8, i}, value)
+			b.Set([]byte{w.cells.key(0)[0] + 2, i % 8, i}, value)
 			w.Must(errors.Join(full.Disk.Sync(b), b.Close()))
 			time.Sleep(time.Millisecond)
 		}
@@ -44,8 +43,12 @@ func TestBugCompactionBesideAStalledCopyFillsADisk(t *testing.T) {
 
 		full.Narrow(4 << 20)
 		defer full.Narrow(0)
+		staging, before := "/data/scratch", int64(0)
+		if !w.cells.inPebble { // a run is staged in its place
+			staging, before = "/data", bytesBelow(full.FS, "/data")
+		}
 		l.Reshape(rig.IDs(w.Nodes...))
-		w.Await("most of the copy", func() bool { return bytesBelow(full.FS, "/data/scratch") >= staged })
+		w.Await("most of the copy", func() bool { return bytesBelow(full.FS, staging)-before >= staged })
 		full.Narrow(8 << 10)
 
 		size := bytesBelow(full.FS, "/data") + left

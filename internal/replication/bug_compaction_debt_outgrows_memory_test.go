@@ -13,7 +13,7 @@ import (
 // whose compaction is slow must not let large rows pile up. It holds up nobody else, and catches up afterwards.
 func TestBugCompactionDebtOutgrowsMemory(t *testing.T) {
 	const memory, size, writes = 4 << 20, 2 << 20, 40
-	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Memory = memory }}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Memory = memory }}, func(t *testing.T, w *world) {
 		l, slow := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 		slow.DelayCompactions(time.Second)
 		source, value, deepest := rand.NewChaCha8([32]byte{}), make([]byte, size), 0

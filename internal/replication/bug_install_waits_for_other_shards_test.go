@@ -9,7 +9,7 @@ import (
 
 // A node installs one snapshot at a time. To stop the old replica it must wait for that one's syncs, and for no others.
 func TestBugInstallWaitsForOtherShards(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		leads, slow := w.divide(2), w.Nodes[2]
 		slow.DelaySyncs(time.Second)
 		defer slow.DelaySyncs(0)

@@ -12,7 +12,7 @@ import (
 // A large write waits for compaction to catch up. Small writes of another shard, which do not wait, must not keep it behind for ever.
 func TestBugLargeWriteWaitsBehindSmallOnes(t *testing.T) {
 	const memory, large, small = 4 << 20, 3 << 20, 32 << 10
-	inWorld(t, rig.Config{Nodes: 1, Replicas: 1, Tune: func(c *replication.Config) { c.Memory = memory }}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 1, Replicas: 1, Tune: func(c *replication.Config) { c.Memory = memory }}, func(t *testing.T, w *world) {
 		n, leads := w.Nodes[0], w.divide(2)
 		n.DelayCompactions(5 * time.Second)
 		defer n.DelayCompactions(0)
@@ -29,7 +29,7 @@ func TestBugLargeWriteWaitsBehindSmallOnes(t *testing.T) {
 		}
 		began, done := time.Now(), make(chan error, 1)
 		go func() {
-			_, err := leads[0].Commit(t.Context(), append(cellKey(0), make([]byte, large)...))
+			_, err := leads[0].Commit(t.Context(), append(w.cells.key(0), make([]byte, large)...))
 			done <- err
 		}()
 		for len(done) == 0 && time.Since(began) < 30*time.Second {

@@ -19,7 +19,7 @@ func TestBugNarrowLinkFillsTheSoundDisks(t *testing.T) { writeBesideASlowCopy(t,
 // writeBesideASlowCopy writes far more during a snapshot than its sender has room to keep.
 func writeBesideASlowCopy(t *testing.T, perTable time.Duration) {
 	const total, reserve, room, size = 4 << 20, 1 << 20, 256 << 10, 32 << 10
-	inWorld(t, rig.Config{Nodes: 2, Replicas: 1}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 2, Replicas: 1}, func(t *testing.T, w *world) {
 		sender, slow := w.Nodes[0], w.Nodes[1]
 		l := w.Prefer(sender, rig.Shard)
 		w.fill(l, 48, 128<<10)

@@ -13,7 +13,7 @@ import (
 // The writes during a snapshot take three quarters of its sender's spare room, which is no reason to give it up.
 func TestBugRebuildIsBegunAgainForEver(t *testing.T) {
 	const total, reserve, spare, size = 4 << 20, 1 << 20, 2 << 20, 32 << 10
-	inWorld(t, rig.Config{Nodes: 2, Replicas: 1}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 2, Replicas: 1}, func(t *testing.T, w *world) {
 		sender, slow := w.Nodes[0], w.Nodes[1]
 		l := w.Prefer(sender, rig.Shard)
 		w.fill(l, 48, 128<<10)

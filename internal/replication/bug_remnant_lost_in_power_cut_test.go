@@ -13,7 +13,7 @@ import (
 // as the snapshot, or a forced recovery of the upper half would start empty beside its rows.
 func TestBugRemnantLostInPowerCut(t *testing.T) {
 	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 4 << 10 }}
-	inWorld(t, config, func(t *testing.T, w *world) {
+	inBothStores(t, config, func(t *testing.T, w *world) {
 		const middle, upper = ident.Slices / 2, rig.Shard + 1
 		first, sleeper := w.Nodes[0], w.Nodes[2]
 		l := w.Prefer(first, rig.Shard)
@@ -50,7 +50,7 @@ func TestBugRemnantLostInPowerCut(t *testing.T) {
 
 		w.Must(sleeper.Store.Recover(upper, ident.Range{Start: middle, End: ident.Slices}, 20, 1))
 		time.Sleep(time.Second)
-		if got := w.rows(sleeper)[string(cellKey(middle))]; got != "kept" {
+		if got := w.rows(sleeper)[string(w.cells.key(middle))]; got != "kept" {
 			t.Errorf("the upper half was recovered with %q in place of its committed row", got)
 		}
 	})

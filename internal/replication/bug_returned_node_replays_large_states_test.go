@@ -12,7 +12,7 @@ import (
 // The replica that is needed for a majority has missed several pieces of the log, which take a minute to apply.
 func TestBugReturnedNodeReplaysLargeStates(t *testing.T) {
 	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Actors = largeStateCells{} }}
-	inWorld(t, config, func(t *testing.T, w *world) {
+	inBothStores(t, config, func(t *testing.T, w *world) {
 		returner, leader, other := w.Nodes[0], w.Nodes[1], w.Nodes[2]
 		l := w.Prefer(leader, rig.Shard)
 		returner.Crash()

@@ -52,7 +52,7 @@ func TestSenderWaitsForASlowInstall(t *testing.T) {
 
 // The newcomer writes a table in the middle of the snapshot, and reads nothing for longer than a frame may take.
 func TestBugLargeShardIsNeverRebuiltOnASlowDisk(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 3, Replicas: 2}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 3, Replicas: 2}, func(t *testing.T, w *world) {
 		slow := w.Nodes[2]
 		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 48, 128<<10)
 		slow.DelayStaging(12 * time.Second)

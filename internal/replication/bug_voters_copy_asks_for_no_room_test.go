@@ -12,7 +12,7 @@ import (
 
 // A voter comes back, and its snapshot does not fit. Only if its store says so does its node delete a disk that it has set aside.
 func TestBugVotersCopyAsksForNoRoom(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 4 << 10 }}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 4 << 10 }}, func(t *testing.T, w *world) {
 		l, voter := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 		voter.Crash()
 		w.fill(l, 24, 128<<10)

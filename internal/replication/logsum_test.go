@@ -38,13 +38,19 @@ func (w *world) forkApart(byOriginals, byCopies, bytes int) (original, copied *r
 }
 
 func TestForkedLogsWaitForAMajority(t *testing.T) {
+	forksWaitForAMajority(t, three, 1, map[string][2]int{"equally long": {20, 20}, "the copy's is longer": {0, 100}, "the original's is longer": {100, 0}})
+}
+
+// Each fork is the number of writes, of that size, by the copies and by the originals.
+func forksWaitForAMajority(t *testing.T, config rig.Config, size int, forks map[string][2]int) {
 	unstamp := func(w *replicationpb.Message) { w.StampSyncs, w.StampTime = 0, 0 }
-	for name, writes := range map[string][2]int{"equally long": {20, 20}, "the copy's is longer": {0, 100}, "the original's is longer": {100, 0}} {
+	for name, writes := range forks {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, censored(three, unstamp), func(t *testing.T, w *world) {
+			inWorld(t, censored(config, unstamp), func(t *testing.T, w *world) {
 				a := w.Nodes[0]
-				b, c := w.forkApart(writes[0], writes[1], 1)
+				b, c := w.forkApart(writes[0], writes[1], size)
 				a.Restart()
+				rows := w.rows(a)
 				w.sync(a, 300) // or the copy's mark of it would convict it
 				a.Crash()
 
@@ -59,8 +65,8 @@ func TestForkedLogsWaitForAMajority(t *testing.T) {
 
 				a.Restart()
 				time.Sleep(15 * time.Second)
-				if a.Lead(rig.Shard) == nil && b.Lead(rig.Shard) == nil || !maps.Equal(w.rows(a), w.rows(b)) {
-					t.Errorf("the originals do not go on together: %q, %q", w.rows(a), w.rows(b))
+				if a.Lead(rig.Shard) == nil && b.Lead(rig.Shard) == nil || !maps.Equal(w.rows(a), rows) || !maps.Equal(w.rows(b), rows) {
+					t.Error("the originals do not go on with their own rows")
 				}
 				if !errors.Is(c.Disk.Err(), disk.ErrGivenUp) {
 					t.Errorf("the copy's disk is not set aside: %v", c.Disk.Err())

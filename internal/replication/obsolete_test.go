@@ -12,7 +12,7 @@ import (
 // The nodes that a recovery gave up were only cut off, and are a majority of the old group. All are of one
 // history here, as after a recovery by a release that had none, so the transport does not keep them apart.
 func TestReplicasFromBeforeARecoveryElectNoLeader(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 3, Replicas: 3}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 3, Replicas: 3}, func(t *testing.T, w *world) {
 		keeper, givenUp := w.Nodes[0], w.Nodes[1:]
 		w.set(w.Prefer(givenUp[0], rig.Shard), 1, []byte("before"))
 		w.converge(w.Nodes...)

@@ -22,14 +22,21 @@ import (
 )
 
 // cells is a machine with one value for each slice. An empty value deletes it.
-type cells struct{}
+// The values lie in the sorted runs, as actors' states do, or else in Pebble, as timers and collections do.
+type cells struct{ inPebble bool }
 
-func cellKey(s ident.Slice) []byte {
-	return binary.BigEndian.AppendUint16([]byte{disk.KindReceived + 1}, uint16(s)) // a kind that Pebble keeps, whose work the rig can delay
+func (c cells) key(s ident.Slice) []byte {
+	kind := byte(disk.KindHead)
+	if c.inPebble {
+		kind = disk.KindReceived + 1
+	}
+	return binary.BigEndian.AppendUint16([]byte{kind}, uint16(s))
 }
 
-func (cells) Spans(d replication.Descriptor) []replication.Span {
-	return []replication.Span{{Start: cellKey(d.Range.Start), End: cellKey(d.Range.End)}}
+var cellKey = cells{}.key
+
+func (c cells) Spans(d replication.Descriptor) []replication.Span {
+	return []replication.Span{{Start: c.key(d.Range.Start), End: c.key(d.Range.End)}}
 }
 
 func (cells) Apply(tx *replication.Tx, command []byte) (any, error) {
@@ -44,15 +51,27 @@ func (cells) Apply(tx *replication.Tx, command []byte) (any, error) {
 // world is a rig, and what its nodes should hold.
 type world struct {
 	*rig.Rig
-	t    *testing.T
-	want map[string]string
+	t     *testing.T
+	want  map[string]string
+	cells cells
 }
 
 func inWorld(t *testing.T, c rig.Config, test func(*testing.T, *world)) {
+	inWorldOf(t, cells{}, c, test)
+}
+
+// inBothStores is for a story that turns on how rows are merged or staged.
+func inBothStores(t *testing.T, c rig.Config, test func(*testing.T, *world)) {
+	t.Parallel()
+	t.Run("runs", func(t *testing.T) { inWorld(t, c, test) })
+	t.Run("Pebble", func(t *testing.T) { inWorldOf(t, cells{inPebble: true}, c, test) })
+}
+
+func inWorldOf(t *testing.T, machine cells, c rig.Config, test func(*testing.T, *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c.Machine = cells{}
-		test(t, &world{rig.New(t, c), t, map[string]string{}})
+		c.Machine = machine
+		test(t, &world{rig.New(t, c), t, map[string]string{}, machine})
 	})
 }
 
@@ -60,10 +79,10 @@ var three = rig.Config{Nodes: 3, Replicas: 3}
 
 func (w *world) set(l *replication.Lead, s ident.Slice, value []byte) {
 	w.t.Helper()
-	_, err := l.Commit(w.t.Context(), append(cellKey(s), value...))
+	_, err := l.Commit(w.t.Context(), append(w.cells.key(s), value...))
 	w.Must(err)
-	if w.want[string(cellKey(s))] = string(value); len(value) == 0 {
-		delete(w.want, string(cellKey(s)))
+	if w.want[string(w.cells.key(s))] = string(value); len(value) == 0 {
+		delete(w.want, string(w.cells.key(s)))
 	}
 }
 
@@ -113,7 +132,7 @@ func snapshots(n *rig.Node) float64 {
 func TestCommittedWritesSurviveLossOfAllPower(t *testing.T) {
 	for name, n := range map[string]int{"one": 1, "three": 3, "five": 5} {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, rig.Config{Nodes: n, Replicas: n}, func(t *testing.T, w *world) {
+			inBothStores(t, rig.Config{Nodes: n, Replicas: n}, func(t *testing.T, w *world) {
 				for round := range 3 {
 					_, l := w.Leader(rig.Shard)
 					w.fill(l, 10+round, 10)
@@ -131,7 +150,7 @@ func TestCommittedWritesSurviveLossOfAllPower(t *testing.T) {
 }
 
 func TestChosenNodeThatLacksTheLastEntryLeadsOnlyAfterCatchingUp(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		a, b, c := w.Nodes[0], w.Nodes[1], w.Nodes[2]
 		l := w.Prefer(a, rig.Shard)
 		w.Isolate(b)
@@ -147,11 +166,11 @@ func TestChosenNodeThatLacksTheLastEntryLeadsOnlyAfterCatchingUp(t *testing.T) {
 }
 
 func TestCutOffLeaderNeitherCommitsNorReads(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		old := w.Prefer(w.Nodes[0], rig.Shard)
 		w.Isolate(w.Nodes[0])
 		outcomes := make(chan error, 2)
-		old.Propose(append(cellKey(1), "lost"...), func(_ any, err error) { outcomes <- err })
+		old.Propose(append(w.cells.key(1), "lost"...), func(_ any, err error) { outcomes <- err })
 		go func() { outcomes <- old.Barrier(t.Context()) }()
 
 		_, l := w.Leader(rig.Shard, w.Nodes[1:]...)
@@ -170,7 +189,7 @@ func TestCutOffLeaderNeitherCommitsNorReads(t *testing.T) {
 }
 
 func TestRestartCostsNoSnapshot(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		a := w.Nodes[0]
 		w.fill(w.Prefer(a, rig.Shard), 8, 64<<10)
 		a.Crash() // so the log must have been kept by one who was a follower
@@ -202,7 +221,7 @@ func TestSnapshotReplacesWhatALaggingReplicaHad(t *testing.T) {
 		for absence, begin := range absences {
 			t.Run(name+" after a "+absence, func(t *testing.T) {
 				config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 4 << 10 }}
-				inWorld(t, config, func(t *testing.T, w *world) {
+				inBothStores(t, config, func(t *testing.T, w *world) {
 					l, late := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 					w.set(l, 7, []byte("deleted meanwhile"))
 					w.converge(late)
@@ -229,7 +248,7 @@ func TestSnapshotReplacesWhatALaggingReplicaHad(t *testing.T) {
 }
 
 func TestShardMovesAwayAndBack(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 6, Replicas: 3}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 6, Replicas: 3}, func(t *testing.T, w *world) {
 		here, there := w.Nodes[:3], w.Nodes[3:]
 		w.fill(w.Prefer(here[0], rig.Shard), 16, 100)
 		w.reshape(there...)
@@ -248,7 +267,7 @@ func TestShardMovesAwayAndBack(t *testing.T) {
 }
 
 func TestDeadReplicaIsReplacedThoughTheLeaderChangesHalfway(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 4, Replicas: 3}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 4, Replicas: 3}, func(t *testing.T, w *world) {
 		a, b, dead, spare := w.Nodes[0], w.Nodes[1], w.Nodes[2], w.Nodes[3]
 		l := w.Prefer(a, rig.Shard)
 		w.fill(l, 16, 100)
@@ -269,7 +288,7 @@ func TestSplit(t *testing.T) {
 	for name, logBytes := range map[string]int{"replayed": 0, "missed": 1 << 10} {
 		t.Run(name, func(t *testing.T) {
 			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = logBytes }}
-			inWorld(t, config, func(t *testing.T, w *world) {
+			inBothStores(t, config, func(t *testing.T, w *world) {
 				whole, late := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 				w.fill(whole, 8, 1<<10)
 				w.converge(late)
@@ -295,7 +314,7 @@ func TestSplit(t *testing.T) {
 }
 
 func TestRecoverKeepsWhatTheSurvivorHas(t *testing.T) {
-	inWorld(t, rig.Config{Nodes: 5, Replicas: 3}, func(t *testing.T, w *world) {
+	inBothStores(t, rig.Config{Nodes: 5, Replicas: 3}, func(t *testing.T, w *world) {
 		survivor := w.Nodes[2]
 		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 8, 100)
 		w.converge(survivor)
@@ -313,16 +332,16 @@ func TestRecoverKeepsWhatTheSurvivorHas(t *testing.T) {
 
 // The survivor led when it was cut off, so its last entry is in its log and nowhere else.
 func TestRecoverFromARemnantKeepsTheUnappliedEntries(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		const middle, upper = ident.Slices / 2, rig.Shard + 1
 		survivor := w.Nodes[0]
 		l := w.Prefer(survivor, rig.Shard)
 		w.set(l, middle, []byte("applied"))
 		w.Isolate(survivor)
-		if _, err := l.Commit(t.Context(), append(cellKey(middle+1), "unapplied"...)); err == nil {
+		if _, err := l.Commit(t.Context(), append(w.cells.key(middle+1), "unapplied"...)); err == nil {
 			t.Fatal("a minority committed")
 		}
-		w.want[string(cellKey(middle+1))] = "unapplied"
+		w.want[string(w.cells.key(middle+1))] = "unapplied"
 
 		w.Must(survivor.Store.Drop(rig.Shard, ident.Range{End: middle}, 10))
 		survivor.Crash()
@@ -336,7 +355,7 @@ func TestRecoverFromARemnantKeepsTheUnappliedEntries(t *testing.T) {
 }
 
 func TestOldDiskIsCaughtByItsLeader(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		l, n := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 		old := memdisk.CrashClone(n.FS, vfs.CrashCloneCfg{})
 		w.fill(l, 4, 10)
@@ -349,7 +368,7 @@ func TestOldDiskIsCaughtByItsLeader(t *testing.T) {
 }
 
 func TestDivergedReplicaTakesItselfOut(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 80, 64<<10) // more than one check covers
 		time.Sleep(time.Minute)
 		if w.Nodes[0].Metric("keelhaul_replication_checksums_compared_total") == 0 {
@@ -357,7 +376,7 @@ func TestDivergedReplicaTakesItselfOut(t *testing.T) {
 		}
 		bad := w.Nodes[1]
 		b := bad.Disk.DB.NewBatch()
-		b.Set(cellKey(ident.Slices-1), []byte("stray"))
+		b.Set(w.cells.key(ident.Slices-1), []byte("stray"))
 		w.Must(errors.Join(bad.Disk.Sync(b), b.Close()))
 		w.Await("the disk to be condemned", func() bool { return errors.Is(bad.Disk.Err(), disk.ErrCorrupt) })
 		if slices.ContainsFunc(w.Nodes, func(n *rig.Node) bool { return n != bad && n.Disk.Err() != nil }) {
@@ -367,7 +386,7 @@ func TestDivergedReplicaTakesItselfOut(t *testing.T) {
 }
 
 func TestBarrierGivesUpWithItsCaller(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		l := w.Prefer(w.Nodes[0], rig.Shard)
 		w.Must(l.Barrier(t.Context()))
 		w.Isolate(w.Nodes[0])
@@ -382,7 +401,7 @@ func TestBarrierGivesUpWithItsCaller(t *testing.T) {
 // The sleeper is a voter of the upper half, but loses the lower half, from which it
 // would have made that replica. The two that are left must still elect a leader.
 func TestVoterThatMissedASplitCanStillVote(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	inBothStores(t, three, func(t *testing.T, w *world) {
 		const upper, middle = rig.Shard + 1, ident.Slices / 2
 		first, second, sleeper := w.Nodes[0], w.Nodes[1], w.Nodes[2]
 		l := w.Prefer(first, rig.Shard)

@@ -98,12 +98,7 @@ func (site Site) play(ctx context.Context, config Config, deck []scenario, repor
 	if err != nil {
 		return err
 	}
-	defer func() {
-		err = errors.Join(err, c.Close())
-		for _, n := range c.Nodes {
-			err = errors.Join(err, n.Crashed())
-		}
-	}()
+	defer func() { err = errors.Join(err, closeCluster(c)) }()
 
 	for _, sc := range deck {
 		first := max(0, slices.IndexFunc(c.Nodes, (*cluster.Node).Running))
@@ -179,4 +174,13 @@ func approach(ctx context.Context, url string, credentials api.Credentials, name
 	r := newRemote(url, nil, credentials)
 	m, err := r.survey(ctx)
 	return deck[0], r, m, err
+}
+
+// closeCluster also fails for each node that has crashed.
+func closeCluster(c *cluster.Cluster) error {
+	err := c.Close()
+	for _, n := range c.Nodes {
+		err = errors.Join(err, n.Crashed())
+	}
+	return err
 }

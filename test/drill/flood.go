@@ -118,12 +118,7 @@ func (f Flood) Play(ctx context.Context) (_ *Outcome, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		err = errors.Join(err, c.Close())
-		for _, n := range c.Nodes {
-			err = errors.Join(err, n.Crashed())
-		}
-	}()
+	defer func() { err = errors.Join(err, closeCluster(c)) }()
 	seen := &flooding{Flood: f, cluster: c}
 	if err := seen.play(ctx); err != nil {
 		return nil, err

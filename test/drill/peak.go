@@ -96,12 +96,7 @@ func (p Peak) Play(ctx context.Context) (_ *Outcome, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		err = errors.Join(err, c.Close())
-		for _, n := range c.Nodes {
-			err = errors.Join(err, n.Crashed())
-		}
-	}()
+	defer func() { err = errors.Join(err, closeCluster(c)) }()
 	load, err := p.prepare(ctx, c)
 	if err != nil {
 		return nil, err

@@ -26,5 +26,6 @@ if [ "$edges" ]; then
 	test/record/edges.py >$out/edges.txt 2>&1 || failed=1
 	cat $out/edges.txt
 	test/record/waiting_repeats/run.py || failed=1
+	test/record/kinds_of_mail/run.py || failed=1
 fi
 exit $failed

@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/test/memdisk"
 	"github.com/keelhaul/keelhaul/test/memnet"
@@ -225,10 +226,10 @@ func (n *Node) boot(trust func(*disk.Disk)) {
 // Pebble's, and virtual time stops for good. A test that writes megabytes must raise [Config.StoreMemory].
 func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 
-// DelayCompactions makes each table that a compaction writes take that long.
+// DelayCompactions makes each file that a compaction or a merge of runs writes take that long.
 func (n *Node) DelayCompactions(d time.Duration) { n.compactionDelay.Store(int64(d)) }
 
-// DelayStaging makes each table of a snapshot take that long.
+// DelayStaging makes each file of a snapshot take that long.
 func (n *Node) DelayStaging(d time.Duration) { n.stagingDelay.Store(int64(d)) }
 
 type slowTables struct {
@@ -237,9 +238,9 @@ type slowTables struct {
 }
 
 func (s slowTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" {
+	if category == "pebble-compaction" || category == runs.Rewriting {
 		time.Sleep(time.Duration(s.node.compactionDelay.Load()))
-	} else if category == vfs.WriteCategoryUnspecified && strings.HasSuffix(name, ".sst") {
+	} else if category == vfs.WriteCategoryUnspecified && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)) {
 		time.Sleep(time.Duration(s.node.stagingDelay.Load()))
 	}
 	return s.FS.Create(name, category)

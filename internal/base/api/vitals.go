@@ -38,7 +38,7 @@ type Report struct {
 	// Undialled lists the nodes that it cannot dial, and reaches by another path.
 	Undialled []string `json:"undialled,omitempty"`
 
-	Actors      int64 `json:"actors"` // in memory
+	Actors      int64 `json:"actors"` // in memory and not packed
 	Parked      int64 `json:"parked"`
 	StuckRoutes int64 `json:"stuck_routes"`
 	Divergences int64 `json:"divergences"`

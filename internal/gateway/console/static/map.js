@@ -41,7 +41,7 @@ export function clusterMap() {
       refill(tile,
         h('.line', h('b', label), h('span.rate', trouble[n.condition] ?? `${short(Math.round(report.load.turns))}/s`)),
         h('.pips', shards.slice(0, maxPips).map(s => h(`i.${s.condition}`))),
-        h('.facts', report ? `${count(report.hosting.length, 'shard')} · ${count(report.actors, 'actor')} in memory` : count(n.replicas, 'replica')),
+        h('.facts', report ? `${count(report.hosting.length, 'shard')} · ${count(report.actors, 'actor')} active` : count(n.replicas, 'replica')),
         meter(report?.load.turns / busiest));
     }
   }
