@@ -16,7 +16,7 @@ func TestNodeGetsNoShardBackWhileItCatchesUpOnAnother(t *testing.T) {
 		leads, back := w.divide(2), w.Nodes[2]
 		w.Isolate(back)
 		time.Sleep(5 * time.Second)
-		for range 160 {
+		for range 4 * 160 { // a slow disk takes up to eight pieces for each sync, and this must outlast a hand-back
 			w.set(leads[1], 1, make([]byte, 100<<10))
 		}
 		back.DelaySyncs(400 * time.Millisecond)
