@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,8 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
-	"github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -37,37 +34,8 @@ func TestOriginalRefusesTheSnapshotOfACopy(t *testing.T) {
 }
 
 func TestLogsThatForkedBeforeATruncationWaitForAMajority(t *testing.T) {
-	unstamp := func(w *replicationpb.Message) { w.StampSyncs, w.StampTime = 0, 0 }
-	for name, writes := range map[string][2]int{"the copy's is truncated": {0, 100}, "the original's is truncated": {100, 0}, "both are": {50, 100}} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, censored(withShortLogs(3), unstamp), func(t *testing.T, w *world) {
-				a := w.Nodes[0]
-				b, c := w.forkApart(writes[0], writes[1], 4<<10)
-				a.Restart()
-				rows := w.rows(a)
-				w.sync(a, 300) // or the copy's mark of it would convict it
-				a.Crash()
-
-				b.Restart()
-				c.Restart()
-				time.Sleep(20 * time.Second)
-				for _, n := range []*rig.Node{b, c} {
-					if n.Lead(rig.Shard) != nil || n.Disk.Err() != nil {
-						t.Fatalf("one against one, a replica leads or has lost its disk: %v", n.Disk.Err())
-					}
-				}
-
-				a.Restart()
-				time.Sleep(15 * time.Second)
-				if a.Lead(rig.Shard) == nil && b.Lead(rig.Shard) == nil || !maps.Equal(w.rows(a), rows) || !maps.Equal(w.rows(b), rows) {
-					t.Error("the originals do not go on with their own rows")
-				}
-				if !errors.Is(c.Disk.Err(), disk.ErrGivenUp) {
-					t.Errorf("the copy's disk is not set aside: %v", c.Disk.Err())
-				}
-			})
-		})
-	}
+	forksWaitForAMajority(t, withShortLogs(3), 4<<10,
+		map[string][2]int{"the copy's is truncated": {0, 100}, "the original's is truncated": {100, 0}, "both are": {50, 100}})
 }
 
 // The sender has no majority without the receiver. It has the lineage only from a snapshot, and has restarted since.
