@@ -79,6 +79,16 @@ With all of that day's work, [251](251-what-the-collector-did-to-the-tail.md) in
 Overloaded nodes in that sitting had rounds of only 4 ms. Behind a backlog turns come in larger writes, so the rate of writes falls. Since then slow commits lengthen rounds by themselves too.
 To go by commits alone cost closed loops of 8 and 32 callers 20 and 27%, and was dropped.
 
+Three more runs at 100,000 followed that change, on a noisy host. All were worse than the quiet one, so they cannot say what it gained. None had a wrong answer or an unsent event.
+
+| | Stolen, s | All up | Zone down | Back | Longest wait | µs an event |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it is | 176 | 75 / 102 | 128 / 326 | 143 / 403 | 3,768 | 167 |
+| Rounds always of 8 ms | 501 | 25 / 34 | 70 / 81 | 121 / 144 | 2,982 | 144 |
+| Likewise, and 64 shards | 348 | 19 / 47 | 55 / 70 | 885 / 2,376 | 3,277 | 140 |
+
+Rounds of 8 ms again took a seventh less CPU than the rule's. A node that could tell callers that wait for their answers from those that do not could have that gain. It is the next thing to try.
+
 A fresh `default.pgo` showed no gain: 155 µs against 151, in the one quiet pair.
 
 ## What it costs
