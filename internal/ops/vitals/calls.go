@@ -27,5 +27,5 @@ func (d *diagnosis) calls() {
 	}
 	since := time.Duration(max(d.TimeMs-c.FailingSinceMs, 0)) * time.Millisecond
 	d.add("calls", api.Warning, nodes, fmt.Sprintf("Failing: %s. That of %q to %s has failed for %v, last with %q.", how, c.Actor, c.Service, since.Round(time.Second), c.LastError),
-		"They are tried again under the same keys. See `keelhaul calls list --failing`; mend the service, or end one with `keelhaul calls answer` or `skip`.")
+		"They are tried again under the same keys, unless they are parked for doubt. See `keelhaul calls list --failing`; mend the service, or end one with `keelhaul calls answer` or `skip`.")
 }

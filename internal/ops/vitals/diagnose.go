@@ -204,8 +204,8 @@ func (d *diagnosis) work() {
 		parked += int(r.Parked)
 	}
 	if parked > 0 {
-		d.add("parked", api.Warning, nil, fmt.Sprintf("Parked after failing repeatedly: %s.", count(parked, "message")),
-			"Later mail from the same sender waits. See `keelhaul parked`; mend the handler and deploy, or skip the message. After a forced recovery, see `keelhaul mail` too.")
+		d.add("parked", api.Warning, nil, fmt.Sprintf("Parked, for failing repeatedly or for doubt after a loss: %s.", count(parked, "message")),
+			"Later mail from the same sender waits. `keelhaul parked` gives each reason. If a handler fails, mend it and deploy, or skip the message. After a forced recovery, see `keelhaul mail` too.")
 	}
 	d.crashes()
 	d.mailBacklogs()

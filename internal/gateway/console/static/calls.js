@@ -10,7 +10,7 @@ export function callsView() {
   let shown;
   return {
     element: h('.stack', notice,
-      panel('Failing calls', h('span.muted', 'They are tried again under the same keys.'), failing),
+      panel('Failing calls', h('span.muted', 'They are tried again under the same keys, unless they are parked for doubt.'), failing),
       panel('Pending calls', h('span.muted', 'All that have no answer yet.'), all)),
     // The lists are read again only when the picture changes, so that a button stays where it is.
     update({now}) {
