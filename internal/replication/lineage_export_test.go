@@ -5,10 +5,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// LineageRows counts those that a disk has of a shard.
-func LineageRows(r disk.Reader, shard ident.Shard) (rows int) {
-	if err := scan(r, []Span{lineageSpan(shard)}, nil, func(_, _ []byte) bool { rows++; return true }); err != nil {
+// LineageSize measures the lineage that a disk has of a shard.
+func LineageSize(r disk.Reader, shard ident.Shard) (rows, bytes int) {
+	if err := scan(r, []Span{lineageSpan(shard)}, nil, func(k, v []byte) bool { rows++; bytes += len(k) + len(v); return true }); err != nil {
 		panic(err)
 	}
-	return rows
+	return rows, bytes
 }

@@ -142,4 +142,7 @@ func TestBareMajoritiesTakeEachOthersSnapshots(t *testing.T) {
 	}
 }
 
-func lineageRows(n *rig.Node) int { return replication.LineageRows(n.Disk.DB, rig.Shard) }
+func lineageRows(n *rig.Node) int {
+	rows, _ := replication.LineageSize(n.Disk.DB, rig.Shard)
+	return rows
+}
