@@ -18,7 +18,8 @@ const replacedAfter = 10 * time.Second
 // The tie is for good. A cluster that was restored from a backup looks like any other
 // stranger, and it lacks turns that this Client has reported as saved.
 type identity struct {
-	seeds int
+	seeds   int
+	history string // see [Config.History]
 
 	mu        sync.Mutex
 	cluster   string
@@ -39,6 +40,9 @@ func (i *identity) id() string {
 func (i *identity) name(r *http.Request) {
 	if id := i.id(); id != "" {
 		r.Header.Set(api.HeaderCluster, id)
+	}
+	if i.history != "" {
+		r.Header.Set(api.HeaderHistory, i.history)
 	}
 }
 

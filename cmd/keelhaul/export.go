@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,11 +61,12 @@ only once it is whole, and the same command resumes an export that was cut short
 }
 
 func (j *exportJob) toFile(ctx context.Context, name string) error {
-	var cluster api.Standing
-	if err := j.get(ctx, "/v1/cluster?brief=true", &cluster); err != nil {
+	var cluster api.Cluster
+	if err := j.get(ctx, "/v1/cluster", &cluster); err != nil {
 		return err
 	}
-	j.place.Cluster = cluster.ID
+	// A recovery may have lost what is in the file, and another token may see other keys.
+	j.place.View = fmt.Sprintf("%x", sha256.Sum256([]byte(cluster.ID+cluster.History+j.credentials.Token)))
 	out, err := bulk.OpenOutput(name, &j.place)
 	if err != nil {
 		return err

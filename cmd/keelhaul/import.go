@@ -115,7 +115,7 @@ func (j *importJob) completeLayout(ctx context.Context, actorType, message strin
 	} else if err := j.get(ctx, api.WebhookPath(actorType, message), &declared); err != nil {
 		return err
 	}
-	l.Type, l.Message, l.Key = actorType, message, cmp.Or(l.Key, declared.KeyFrom)
+	l.Type, l.Message, l.Key, l.Declared = actorType, message, cmp.Or(l.Key, declared.KeyFrom), declared
 	if l.Key == "" {
 		return usagef("say which field has the actor's key, with --key-field")
 	} else if l.ID == "" && len(l.IDFields) == 0 {

@@ -1,6 +1,11 @@
 package gateway
 
-import "github.com/keelhaul/keelhaul/internal/base/api"
+import (
+	"strconv"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
 
 var errNoCluster = api.Errorf(api.CodeUnavailable, "this node has not joined a cluster yet; ask another node")
 
@@ -42,4 +47,15 @@ func (g *Gateway) checkCluster(x *exchange) error {
 			"if this cluster has replaced that one, as after a restore, make a new client", id[0], meant)
 	}
 	return nil
+}
+
+// historyOf reads [api.HeaderHistory]. It is for the host to judge, since a send may wait here through a recovery.
+func historyOf(x *exchange) (ident.History, *api.Error) {
+	text, err := optionalHeader(x.r.Header, api.HeaderHistory)
+	if text == "" || err != nil {
+		return 0, err
+	} else if history, err := strconv.ParseUint(text, 16, 64); err == nil && history != 0 {
+		return ident.History(history), nil
+	}
+	return 0, invalid("%s must be the history that /v1/cluster gives, and %.40q is none", api.HeaderHistory, text)
 }

@@ -50,7 +50,7 @@ const (
 	maxDropouts = 1 << 14
 )
 
-// dropouts are the ids that were lately told "not yet", or came after such a one. Their successors would wait
+// dropouts are the ids that were lately told "not yet" or "invalid", or came after such a one. Their successors would wait
 // out their time, and hold up the answers to their batches. It is only a hint: a wrong one costs a wait or a retry.
 type dropouts struct {
 	any   atomic.Bool

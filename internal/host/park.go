@@ -124,6 +124,7 @@ func (a *activation) turnAway(j *job, why error) {
 	} else if a.callOffTimeout(j, why) {
 		return
 	} else if ok && failure.Code == api.CodeInvalid && j.kind == sendJob {
+		a.dropOut(j)
 		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id
 		return
 	} else if ok && failure.ActorOnly && j.kind == sendJob && j.send.Attempt.Settle && sh.room() < ident.RoomSpent {

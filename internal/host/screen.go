@@ -47,6 +47,12 @@ func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error
 }
 
 func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
+	if j.send.History != 0 {
+		// A table that is older than the session may not know of the recovery that the session comes from.
+		if epoch, history := a.shard.Recovered(a.actor.Slice()); history != j.send.History || epoch < a.shard.session.Epoch() {
+			return false, errOtherHistory
+		}
+	}
 	if receipt, err := a.journal.Receipt(j.id); err != nil {
 		return false, err
 	} else if receipt != nil {
@@ -67,6 +73,9 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	}
 	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
 }
+
+// errOtherHistory is not final, since it may be this node's table that is behind.
+var errOtherHistory error = api.Errorf(api.CodeUnavailable, "the actor's host is not in the history that %s names, as after a forced recovery; see /v1/cluster", api.HeaderHistory)
 
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.
 var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than its sender's last, which failed; retry with the same id")

@@ -25,7 +25,7 @@ var setupFaults = []client.Code{client.CodeUnauthenticated, client.CodeForbidden
 // Session is a client of one history. A restore or a forced recovery founds another, which may lack what this one acknowledged.
 type Session struct {
 	*client.Client
-	// History was read before the client's first request, so no answer is from an earlier one.
+	// History was read before the client's first request, so no answer is from an earlier one. No send is applied in a later one.
 	History string
 
 	settings *config.Keelhaul
@@ -45,7 +45,8 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 	view, err := s.view(ctx)
 	if err == nil {
 		s.Client, err = client.New(client.Config{
-			URLs: settings.URLs, TLS: credentials.TLS, Token: credentials.Token, Cluster: view.ID, WaitOut: setupFaults, MaxPendingBytes: 16 << 20,
+			URLs: settings.URLs, TLS: credentials.TLS, Token: credentials.Token, Cluster: view.ID, History: view.History,
+			WaitOut: setupFaults, MaxPendingBytes: 16 << 20,
 		})
 	}
 	if err != nil {

@@ -22,6 +22,8 @@ type Layout struct {
 	// A message's id is made of ID and of its values of the IDFields. Either may be empty.
 	ID       string
 	IDFields []string
+	// Declared is where the message has its key and its id at other doors.
+	Declared api.Webhook
 
 	firstLines map[uint64]int // of each key, by its hash, if all messages have the same id
 }

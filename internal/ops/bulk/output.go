@@ -50,7 +50,7 @@ func OpenOutput(name string, place *Place) (_ *Output, err error) {
 func (o *Output) resume(place *Place) {
 	var last checkpoint
 	saved, _ := os.ReadFile(o.name + ".resume")
-	if json.Unmarshal(saved, &last) != nil || last.Cluster != place.Cluster || last.Type != place.Type {
+	if json.Unmarshal(saved, &last) != nil || last.View != place.View || last.Type != place.Type {
 		return
 	} else if _, err := io.CopyN(o.sum, o.file, last.Size); err != nil || o.sum.Sum32() != last.Sum {
 		o.sum.Reset()

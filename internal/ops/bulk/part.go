@@ -14,10 +14,10 @@ const partSlices = ident.Slices / Parts
 
 // Place is how far an export has come.
 type Place struct {
-	Cluster string        `json:"cluster"`
-	Type    string        `json:"type"`
-	After   [Parts]string `json:"after"` // the cursor of each part's next page, or empty once it has none
-	Actors  int64         `json:"actors"`
+	View   string        `json:"view"` // stands for all that decides which actors there are to see
+	Type   string        `json:"type"`
+	After  [Parts]string `json:"after"` // the cursor of each part's next page, or empty once it has none
+	Actors int64         `json:"actors"`
 }
 
 // Start is the place where an export begins.

@@ -42,6 +42,12 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 			t.sources = append(t.sources, column)
 		}
 	}
+	// A node checks this in a body, but a column that fills no field never gets there.
+	if column := d.find(header, l.Declared.KeyFrom); l.Declared.KeyFrom != "" && column >= 0 && column != t.sources[0] {
+		return nil, t.errPassedOver("key", column, "--key-field")
+	} else if column := d.find(header, l.Declared.IDFrom); l.Declared.IDFrom != "" && column >= 0 && (l.ID != "" || !slices.Equal(t.sources[1:], []int{column})) {
+		return nil, t.errPassedOver("id", column, "--id and --id-field")
+	}
 	for column, name := range header {
 		if name == "" || slices.ContainsFunc(d.Ignore, named(name)) && !slices.Contains(t.sources, column) {
 			continue
@@ -54,6 +60,11 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 		}
 	}
 	return t, nil
+}
+
+func (t *table) errPassedOver(what string, column int, flags string) error {
+	return fmt.Errorf("%s takes its %s from the column %q, and under another an event could count twice; leave out %s, or --rename the column if it holds something else",
+		t.Message, what, t.header[column], flags)
 }
 
 func named(name string) func(string) bool {
