@@ -34,6 +34,9 @@ type Config struct {
 
 	// Cluster is the id of the cluster to keep to. If it is empty, that is the first one that answers.
 	Cluster string
+	// History, if set, is the only one in which sends are applied, as "keelhaul status" shows it. After a forced recovery
+	// they are retried in vain, and so none passes a message that the recovery has lost. Watch for that, and make a new Client.
+	History string
 
 	// WaitOut has codes that would end a send, and are to be retried instead. The message then keeps
 	// its place in its actor's order, as through a change of tokens with [CodeUnauthenticated].
@@ -116,7 +119,7 @@ func New(config Config) (*Client, error) {
 		routing:   newRouting(),
 		nodes:     map[string]*node{},
 	}
-	c.requester.identity.cluster, c.waitOut = config.Cluster, config.WaitOut
+	c.requester.identity.cluster, c.requester.identity.history, c.waitOut = config.Cluster, config.History, config.WaitOut
 	c.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.requester.credentials.Store(&credentials)

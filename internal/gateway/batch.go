@@ -34,11 +34,9 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	order := g.chainsOf(sends)
 	held := requestCost
 	for i, s := range sends {
 		if results[i].Err != nil {
-			sends[i] = nil
 			continue
 		}
 		if g.webhooks.has(s) {
@@ -47,9 +45,15 @@ func (g *Gateway) batch(x *exchange) error {
 			s.Body, err = normalize(s.Body)
 		}
 		if err != nil {
-			sends[i], results[i].Err = nil, cmp.Or(s.Rejection, err)
+			results[i].Err = cmp.Or(s.Rejection, err)
 		} else {
 			held += len(s.Body)
+		}
+	}
+	order := g.chainsOf(sends) // only now, since an id or a key may have come from a body
+	for i := range sends {
+		if results[i].Err != nil {
+			sends[i] = nil
 		}
 	}
 	x.memory.setBulk(held) // the request's own bytes, which may be mostly padding, are garbage now

@@ -72,7 +72,9 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, results []api.Result) {
 	x.rejectForbidden(sends, results)
 	g.rejectOutlived(x, sends, results)
-	attempt, bad := attemptOf(x)
+	attempt, badAttempt := attemptOf(x)
+	history, badHistory := historyOf(x)
+	bad := cmp.Or(badAttempt, badHistory)
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
 	if order != nil {
 		f.again = make(chan int, len(sends))
@@ -81,7 +83,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		if s != nil && bad != nil {
 			results[i].Err = bad
 		} else if s != nil {
-			s.Attempt = attempt
+			s.Attempt, s.History = attempt, history
 			results[i].Err = errTimedOut // until we hear better
 			if s.Rejection != nil {
 				results[i].Err = errNotLookedUp

@@ -49,6 +49,9 @@ const HeaderHosts = "Keelhaul-Hosts"
 // which cluster is meant, and a node of any other answers [CodeWrongCluster].
 const HeaderCluster = "Keelhaul-Cluster"
 
+// HeaderHistory says in which of a cluster's histories a request's sends may be applied. See [Cluster.History].
+const HeaderHistory = "Keelhaul-History"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {
@@ -114,6 +117,8 @@ type Send struct {
 	Rejection *Error `json:"-"`
 	// OldDoubt is too. Unless zero, an earlier copy may have been applied so long ago, which is before the retention.
 	OldDoubt time.Duration `json:"-"`
+	// History is too. Unless zero, the send is applied in no other.
+	History ident.History `json:"-"`
 	// Attempt is too.
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.

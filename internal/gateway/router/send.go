@@ -80,7 +80,7 @@ func encodeSend(s *api.Send) *pb.Request {
 	send := &pb.Send{
 		Message: s.Message, Id: s.ID, Body: s.Body, Trace: s.Trace, Request: s.Request,
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
-		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
+		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle, History: uint64(s.History),
 		OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)),
 	}
 	return &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
@@ -89,7 +89,7 @@ func encodeSend(s *api.Send) *pb.Request {
 func decodeSend(request *pb.Request) *api.Send {
 	s := request.GetSend()
 	return &api.Send{
-		Type: request.Type, Key: request.Key, Caller: callerOf(request),
+		Type: request.Type, Key: request.Key, Caller: callerOf(request), History: ident.History(s.History),
 		Message: s.Message, ID: s.Id, Body: s.Body, Trace: s.Trace, Request: s.Request,
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Attempt:  api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle},
