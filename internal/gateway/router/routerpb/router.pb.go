@@ -551,6 +551,7 @@ type Send struct {
 	Attempt         uint64 `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Settle          bool   `protobuf:"varint,12,opt,name=settle,proto3" json:"settle,omitempty"`
 	OldDoubtSeconds uint32 `protobuf:"varint,13,opt,name=old_doubt_seconds,json=oldDoubtSeconds,proto3" json:"old_doubt_seconds,omitempty"` // api.Send.OldDoubt, which an earlier release passes over
+	History         uint64 `protobuf:"fixed64,275,opt,name=history,proto3" json:"history,omitempty"`                                        // api.Send.History
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -672,6 +673,13 @@ func (x *Send) GetSettle() bool {
 func (x *Send) GetOldDoubtSeconds() uint32 {
 	if x != nil {
 		return x.OldDoubtSeconds
+	}
+	return 0
+}
+
+func (x *Send) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -2393,7 +2401,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\bR\x05batch\x12\x19\n" +
 	"\avisible\x18\xff\x01 \x03(\tR\avisibleB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xeb\x02\n" +
+	"\x06_slice\"\x86\x03\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -2409,7 +2417,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\tR\x06sender\x12\x18\n" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
-	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xe0\x01\n" +
+	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\x12\x19\n" +
+	"\ahistory\x18\x93\x02 \x01(\x06R\ahistory\"\xe0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +

@@ -549,6 +549,14 @@ func (m *Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.OldDoubtSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldDoubtSeconds))
 		i--
@@ -2542,6 +2550,9 @@ func (m *Send) SizeVT() (n int) {
 	}
 	if m.OldDoubtSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldDoubtSeconds))
+	}
+	if m.History != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4589,6 +4600,16 @@ func (m *Send) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 275:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9827,6 +9848,16 @@ func (m *Send) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 275:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
