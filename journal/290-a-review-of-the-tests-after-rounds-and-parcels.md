@@ -20,6 +20,7 @@ A changed test must be as strict as before. So a reviewer who had written none o
 - `TestRowsAreThoseOfAPlainMap` no longer waits for the flusher whose part it plays. Its draws and checks are the same.
 - The drill's rolling deploy waits for `/readyz?caught_up=true`, as the Kubernetes manifest always did.
 
+The 34 other new safeguards are caught too. The scripts of `waiting_repeats_starve_other_tokens` and `clients_keep_to_the_first_address_of_a_name` held in one run each.
 Two scripts of fixed bugs are now in `make promises`, which CI does not run. Each has a smaller test that it does run.
 
 ## Besides
