@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -47,6 +48,7 @@ func (r *relay) courierOf(kind journal.Topic) *courier {
 }
 
 func (c *courier) run(quit context.Context) {
+	window := newMailWindow()
 	for {
 		select {
 		case <-c.wake:
@@ -54,7 +56,14 @@ func (c *courier) run(quit context.Context) {
 			return
 		}
 		batch, reads, full := c.fill()
-		c.dispatch(batch)
+		if c.kind.Chained() { // Other mail has a client or a timer to pace it, and must keep up with those.
+			for part := range slices.Chunk(batch, batchMail) {
+				window.enter(quit, part)
+				c.dispatch(part)
+			}
+		} else {
+			c.dispatch(batch)
+		}
 		if reads > 0 { // What the node has no time for stays on the disk.
 			_, _ = c.queue.Wait(quit, admission.Task{Flow: c.flow, Cost: reads})
 		}

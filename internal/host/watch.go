@@ -21,7 +21,7 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 		return 0, ErrNotHost
 	}
 	if want == 0 {
-		position, _, err := sh.session.Read(ctx, a)
+		position, err := sh.session.ReadPosition(ctx, a)
 		if err != nil {
 			return 0, readError(err)
 		}
@@ -29,12 +29,16 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 	}
 
 	// Listen first, so that a turn is either on the disk or rings the bell.
-	bell := sh.bells.listen(a, want)
+	bell, position, known := sh.bells.listen(a, want)
 	defer sh.bells.forget(a, bell)
-	position, err := sh.session.Reached(a)
-	if err != nil {
-		return 0, readError(err)
-	} else if position >= want {
+	if !known {
+		var err error
+		if position, err = sh.session.Reached(a); err != nil {
+			return 0, readError(err)
+		}
+		sh.bells.noteRead(a, position)
+	}
+	if position >= want {
 		return position, nil
 	}
 	select {
@@ -51,28 +55,47 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 type bells struct {
 	any     atomic.Bool // spares a turn the lock while there are none
 	mu      sync.Mutex
-	waiting map[ident.Actor]map[chan ident.Position]ident.Position // for this position
+	waiting map[ident.Actor]*watched
 }
 
-func (b *bells) listen(a ident.Actor, want ident.Position) chan ident.Position {
+// watched is an actor for as long as somebody waits for it. Watchers come back every few seconds,
+// and the position on the disk shares its row with the state. So only the first reads that.
+type watched struct {
+	bells   map[chan ident.Position]ident.Position // for this position
+	reached ident.Position                         // the latest that was read or rung
+	read    bool
+}
+
+// listen also returns the actor's position, if that is known.
+func (b *bells) listen(a ident.Actor, want ident.Position) (bell chan ident.Position, reached ident.Position, known bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting == nil {
-		b.waiting = map[ident.Actor]map[chan ident.Position]ident.Position{}
+		b.waiting = map[ident.Actor]*watched{}
 	}
-	if b.waiting[a] == nil {
-		b.waiting[a] = map[chan ident.Position]ident.Position{}
+	w := b.waiting[a]
+	if w == nil {
+		w = &watched{bells: map[chan ident.Position]ident.Position{}}
+		b.waiting[a] = w
 	}
-	bell := make(chan ident.Position, 1)
-	b.waiting[a][bell] = want
+	bell = make(chan ident.Position, 1)
+	w.bells[bell] = want
 	b.any.Store(true)
-	return bell
+	return bell, w.reached, w.read
+}
+
+// noteRead is for one who has listened since before the read.
+func (b *bells) noteRead(a ident.Actor, position ident.Position) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w := b.waiting[a]
+	w.reached, w.read = max(w.reached, position), true
 }
 
 func (b *bells) forget(a ident.Actor, bell chan ident.Position) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if delete(b.waiting[a], bell); len(b.waiting[a]) == 0 {
+	if delete(b.waiting[a].bells, bell); len(b.waiting[a].bells) == 0 {
 		delete(b.waiting, a)
 	}
 	b.any.Store(len(b.waiting) > 0)
@@ -85,10 +108,15 @@ func (b *bells) ring(a ident.Actor, position ident.Position) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for bell, want := range b.waiting[a] {
+	w := b.waiting[a]
+	if w == nil {
+		return
+	}
+	w.reached = max(w.reached, position)
+	for bell, want := range w.bells {
 		if position >= want {
 			bell <- position
-			delete(b.waiting[a], bell)
+			delete(w.bells, bell)
 		}
 	}
 }

@@ -19,13 +19,6 @@ const (
 	maxPending = 100 // timers, and pieces of mail
 )
 
-// Reached is a position that an actor's committed history has reached. Unlike a
-// read it asks no other replica, so there may be later turns that it has missed.
-func (s *Session) Reached(a ident.Actor) (ident.Position, error) {
-	head, err := s.head(ownerOf(a))
-	return ident.Position(head.Position), s.checked(err)
-}
-
 // Actors reads a page of the shard's actors that have state, and whose addresses begin like one, if they
 // are [api.Visible]. It says where the next begins.
 //

@@ -33,6 +33,9 @@ func TopicOf(receiverType, message string, chained bool) Topic {
 	return topic
 }
 
+// Chained is as in [TopicOf].
+func (t Topic) Chained() bool { return t&1 != 0 }
+
 func (t Topic) order() []byte { return be32(uint32(t)) }
 
 // Stretch is a part of the outboxes, within one slice and one topic.

@@ -34,15 +34,7 @@ func (s *Session) barrier(ctx context.Context) error {
 	return err
 }
 
-// Read returns an actor's latest committed state.
-func (s *Session) Read(ctx context.Context, a ident.Actor) (ident.Position, app.State, error) {
-	if err := s.barrier(ctx); err != nil {
-		return 0, app.State{}, err
-	}
-	return s.ReadApplied(a)
-}
-
-// ReadApplied is [Session.Read] for a reader who has just passed the log's barrier.
+// ReadApplied returns an actor's latest committed state, to a reader who has just passed the log's barrier.
 func (s *Session) ReadApplied(a ident.Actor) (ident.Position, app.State, error) {
 	o := ownerOf(a)
 	head, err := s.head(o)

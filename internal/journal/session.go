@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -89,6 +91,7 @@ type Session struct {
 	indexWork   indexWork
 	tail        feedTail
 	packed      packedActors
+	positions   singleflight.Group // see [Session.Reached]
 
 	mu          sync.Mutex
 	backupEpoch uint64

@@ -1,0 +1,38 @@
+package host_test
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+func TestWatchersLearnEachPositionWithoutReadingTheState(t *testing.T) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
+		const size, watchers = 512 << 10, 1000
+		h, a := w.host.Load(), ident.Actor{Type: "diary", Key: "a"}
+		wantPosition := func(awaited, want ident.Position) {
+			t.Helper()
+			if got, err := h.Await(t.Context(), a, awaited, 0); got != want || err != nil {
+				t.Fatalf("got position %d, %v; want %d", got, err, want)
+			}
+		}
+		w.Must((<-w.begin("a", "1", "", note{Line: strings.Repeat("x", size)})).err)
+		go func() { _, _ = h.Await(t.Context(), a, 100, time.Hour) }() // stays throughout
+		time.Sleep(time.Second)
+		wantPosition(1, 1)
+		w.Must(w.send("a", note{Line: "2"}).err)
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range watchers {
+			wantPosition(3, 2)
+		}
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > watchers*size/10 {
+			t.Errorf("each watcher took %d bytes", (after.TotalAlloc-before.TotalAlloc)/watchers)
+		}
+		wantPosition(0, 2)
+	})
+}
