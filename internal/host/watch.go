@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,7 +117,7 @@ func (b *bells) ring(a ident.Actor, position ident.Position) {
 	for bell, want := range w.bells {
 		if position >= want {
 			bell <- position
-			delete(w.bells, bell)
+			w.bells[bell] = math.MaxUint64 // it stays, since its owner may still be reading
 		}
 	}
 }

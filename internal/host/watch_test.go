@@ -3,6 +3,7 @@ package host_test
 import (
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +20,17 @@ func TestWatchersLearnEachPositionWithoutReadingTheState(t *testing.T) {
 				t.Fatalf("got position %d, %v; want %d", got, err, want)
 			}
 		}
+		var together sync.WaitGroup
+		for range 3 {
+			together.Go(func() {
+				if got, err := h.Await(t.Context(), a, 1, time.Hour); got != 1 || err != nil {
+					t.Errorf("woke at position %d, %v", got, err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
 		w.Must((<-w.begin("a", "1", "", note{Line: strings.Repeat("x", size)})).err)
+		together.Wait()
 		go func() { _, _ = h.Await(t.Context(), a, 100, time.Hour) }() // stays throughout
 		time.Sleep(time.Second)
 		wantPosition(1, 1)
