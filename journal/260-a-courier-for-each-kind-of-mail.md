@@ -62,3 +62,4 @@ Mail that multiplies now fills its whole credit, and that queue stands before th
 | Each takes all four for its own, so admission sees idle processors | 68 | 236 |
 
 Pacing a courier by its deliveries' delay would shorten that. But it would also hold back charges when it is clients that fill the queue, so we did not build it. Admission should see the commits' backlog instead.
+[A window](291-a-window-for-mail-and-watchers-that-read-nothing.md) has since been given to the mail that can multiply.
