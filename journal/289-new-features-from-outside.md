@@ -37,5 +37,5 @@ The client then needs no new outcome: it retries until the connector notices. A 
 
 ## Left
 
-An export still resumes if the same token's prefixes have been edited in `tokens.json` meanwhile.
+An export still resumed if the same token's prefixes had been edited in `tokens.json` meanwhile. That and `-0` [were fixed later](bug-cursor-outlives-its-key-prefixes.md).
 Not tried: several brokers, the connector or the console under a limited token, limits that change during a watch, and `IgnoreUnknown` with `Convert`.

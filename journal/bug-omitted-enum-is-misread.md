@@ -11,4 +11,13 @@ No reader can tell whether the name has moved, but it can see the danger: the va
 | **Ask when such a value is met** | Chosen. It waits, and the sweep lists it, until the program declares the enum unchanged or converts from it. |
 
 The price is that an unchanged program with values so old must add a line, and may learn that only after the upgrade. The check is `internal/values/frozen/unnamed_zeros.go`.
-Its first form refused a sound pair at version 10, so it now asks only where the writer could have omitted that enum. It knows an enum as the stamps do, so it passes over one whose zero has a digit in its name today.
+Its first form refused a sound pair at version 10, so it now asks only where the writer could have omitted that enum.
+
+## Names that no stamp has
+
+The check first knew an enum as the stamps do, and those have no name with a digit in it. So an omitted `20ft` was read as `10ft`, at versions 6 to 10.
+It also passed any value whose stamp named some zero, even another field's: `20ft` was then read as `none`.
+
+It now asks about each omitted number or string with marshalers whose zero the stamp does not name. That takes in cents that are written as `0.00`, and an enum that refuses to write its zero.
+To spare those by the look of today's zero would be a guess, since an enum that began at `1` may have gained a `0`, or an *unset*.
+Pair 278 showed a false refusal: a struct that was written only for its empty list is read as a zero. So the check also looks at whether the JSON lacks the field.

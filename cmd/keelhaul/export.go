@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,7 +51,11 @@ only once it is whole, and the same command resumes an export that was cut short
 	j := &exportJob{bulkJob: c.newBulkJob(cmd, "actors")}
 	cmd.Flags().StringVarP(&output, "output", "o", "", "the `file` to write (default: standard output)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if j.place, j.lines = bulk.Start(args[0]), c.out; output != "" && output != "-" {
+		first, err := j.listPage(cmd.Context(), args[0], "", "", 1)
+		if err != nil {
+			return err
+		}
+		if j.place, j.lines = bulk.Start(args[0], first.Scope), c.out; output != "" && output != "-" {
 			return j.toFile(cmd.Context(), output)
 		}
 		return j.copy(cmd.Context())
@@ -65,8 +68,7 @@ func (j *exportJob) toFile(ctx context.Context, name string) error {
 	if err := j.get(ctx, "/v1/cluster", &cluster); err != nil {
 		return err
 	}
-	// A recovery may have lost what is in the file, and another token may see other keys.
-	j.place.View = fmt.Sprintf("%x", sha256.Sum256([]byte(cluster.ID+cluster.History+j.credentials.Token)))
+	j.place.View += "/" + cluster.ID + "/" + cluster.History // a recovery may have lost what is in the file
 	out, err := bulk.OpenOutput(name, &j.place)
 	if err != nil {
 		return err

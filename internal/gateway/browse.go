@@ -29,7 +29,8 @@ func (g *Gateway) listActors(x *exchange) error {
 	if _, err := g.checkType(x.actor.Type); err != nil {
 		return err
 	}
-	after, limit, err := pageQuery(x.r.URL.RawQuery)
+	scope := x.grant.KeyPrefixes.Scope()
+	after, limit, err := scopedPageQuery(x.r.URL.RawQuery, scope)
 	if err != nil {
 		return err
 	}
@@ -40,14 +41,17 @@ func (g *Gateway) listActors(x *exchange) error {
 		return x.needKey(prefix)
 	}
 	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
-		return g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)
+		list, err := g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)
+		list.Next, list.Scope = scope.Bind(list.Next), scope
+		return list, err
 	})
 }
 
 // listStates serves GET /v1/states/{type}.
 func (g *Gateway) listStates(x *exchange) error {
 	_, unknown := g.checkType(x.actor.Type)
-	after, limit, bad := pageQuery(x.r.URL.RawQuery)
+	scope := x.grant.KeyPrefixes.Scope()
+	after, limit, bad := scopedPageQuery(x.r.URL.RawQuery, scope)
 	if err := cmp.Or(unknown, bad, x.memory.grow(requestCost)); err != nil {
 		return err
 	}
@@ -62,7 +66,7 @@ func (g *Gateway) listStates(x *exchange) error {
 		body.addJSON(actors.JSON)
 	}
 	if next != "" {
-		next = `,"next":"` + next + `"`
+		next = `,"next":"` + scope.Bind(next) + `"`
 	}
 	x.respondInParts(body, "]"+next+"}\n")
 	return nil
@@ -92,6 +96,14 @@ func (g *Gateway) items(x *exchange) error {
 	return respondWith(x, func(ctx context.Context) (api.Items, error) {
 		return g.Browser.Items(ctx, x.actor, x.collection, after, limit)
 	})
+}
+
+// scopedPageQuery is [pageQuery] for a list that has only a token's keys.
+func scopedPageQuery(raw string, scope api.Scope) (after string, limit int, err *api.Error) {
+	if after, limit, err = pageQuery(raw); err == nil {
+		after, err = scope.Unbind(after)
+	}
+	return after, limit, err
 }
 
 func pageQuery(raw string) (after string, limit int, err *api.Error) {

@@ -101,8 +101,15 @@ func (rs *indexRoutes) serveQuery(x *exchange) error {
 	} else if err := x.memory.growBulk(limit * foundCost); err != nil {
 		return err
 	}
+	scope := x.grant.KeyPrefixes.Scope()
+	after, bad := scope.Unbind(cursor)
+	if bad != nil {
+		return bad
+	}
 	return respondWith(x, func(ctx context.Context) (api.IndexPage, error) {
-		return rs.Indexes.QueryIndex(ctx, index, values, cursor, limit)
+		page, err := rs.Indexes.QueryIndex(ctx, index, values, after, limit)
+		page.Cursor = scope.Bind(page.Cursor)
+		return page, err
 	})
 }
 

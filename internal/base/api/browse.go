@@ -26,6 +26,8 @@ type ActorList struct {
 	Actors []ListedActor `json:"actors"`
 	// Next is the "after" of the next page. It is empty on the last.
 	Next string `json:"next,omitempty"`
+	// Scope is that of its cursors. An export binds to it the places where its readers begin.
+	Scope Scope `json:"scope,omitempty"`
 }
 
 // StateList is an [ActorList] whose entries are each a [FeedActor], with its state.

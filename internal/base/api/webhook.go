@@ -120,7 +120,7 @@ func (s *seeker) readString() error {
 	return err
 }
 
-// scalar refuses 7.0 and 7e0, by which one number would be several ids.
+// scalar refuses 7.0, 7e0 and -0, by which one number would be several ids.
 func (s *seeker) scalar() (string, error) {
 	if s.dec.PeekKind() == '"' {
 		err := s.readString()
@@ -131,6 +131,8 @@ func (s *seeker) scalar() (string, error) {
 		return "", err
 	} else if value.Kind() != '0' || bytes.ContainsAny(value, ".eE") {
 		return "", errors.New("that must be a string or an integer")
+	} else if string(value) == "-0" {
+		return "", errors.New("that must be 0, and not -0")
 	}
 	return string(value), nil
 }

@@ -3,7 +3,6 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -36,8 +35,8 @@ var errCursor = api.Errorf(api.CodeInvalid, `"cursor" must be that of an earlier
 // digest stands for what a reader gets. Its cursor has passed over all else, so it is no place for a reader of anything else.
 func digest(types []string, keys api.KeyPrefixes) uint64 {
 	names := slices.Clone(types)
-	for _, prefix := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		names = append(names, "", hex.EncodeToString([]byte(prefix))) // no type's name is empty
+	if scope := keys.Scope(); scope != "" {
+		names = append(names, "", string(scope)) // no type's name is empty
 	}
 	return xxhash.Sum64String(strings.Join(names, "/"))
 }

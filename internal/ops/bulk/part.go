@@ -3,6 +3,7 @@ package bulk
 import (
 	"encoding/base64"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
@@ -20,11 +21,11 @@ type Place struct {
 	Actors int64         `json:"actors"`
 }
 
-// Start is the place where an export begins.
-func Start(actorType string) Place {
-	p := Place{Type: actorType}
+// Start is the place where an export begins. All parts have one scope, even those that have yet to read a page.
+func Start(actorType string, scope api.Scope) Place {
+	p := Place{View: string(scope), Type: actorType}
 	for part := range p.After {
-		p.After[part] = base64.RawURLEncoding.EncodeToString(journal.CursorAt(ident.Slice(part * partSlices)))
+		p.After[part] = scope.Bind(base64.RawURLEncoding.EncodeToString(journal.CursorAt(ident.Slice(part * partSlices))))
 	}
 	return p
 }
@@ -45,6 +46,6 @@ func PartOf(a ident.Actor) int { return int(a.Slice()) / partSlices }
 func PartAt(after string) int { return int(sliceOf(after)) / partSlices }
 
 func sliceOf(after string) ident.Slice {
-	cursor, _ := base64.RawURLEncoding.DecodeString(after) // a node has given it
+	cursor, _ := base64.RawURLEncoding.DecodeString(api.PlaceOf(after)) // a node has given it
 	return journal.Cursor(cursor).Slice()
 }

@@ -46,7 +46,7 @@ func CheckState(data []byte, state any) error {
 // If there are no earlier forms, read may point to what has been read already.
 func (fs Forms) Check(data []byte, read any) (err error) {
 	value, st := cutStamp(data)
-	if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitNamedZeros() {
+	if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitEnums() {
 		return nil
 	}
 	readings := []fit{{value: read}}

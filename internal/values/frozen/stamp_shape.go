@@ -70,6 +70,7 @@ type slot struct {
 	// Nor are these: see stamp_zeronames.go.
 	zeroName    func() string
 	zerosWithin func() map[*slot]bool
+	enumsWithin func() map[*slot]bool // see unnamed_zeros.go
 }
 
 // described is the shape of one of this program's types, with its stored form.
@@ -203,6 +204,7 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, index 
 				field.tryZero()
 			}
 			field.zeroName, field.zerosWithin = sync.OnceValue(field.nameOfZero), sync.OnceValue(field.omittedZeros)
+			field.enumsWithin = sync.OnceValue(field.omittedEnums)
 			s.fields = append(s.fields, field)
 		}
 	}

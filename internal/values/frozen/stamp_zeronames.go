@@ -72,44 +72,55 @@ func (f *slot) onlyReadsZeroAs(name string) bool {
 	return json.Unmarshal([]byte(name[:len(name)-1]+`x"`), unknown.Interface()) != nil || !unknown.Elem().IsZero()
 }
 
-// namedZeros adds the enums that a field's zero is or holds.
-func (f *slot) namedZeros(to map[*slot]bool) {
+// findInZero adds the sought fields that a field's zero is or holds.
+func (f *slot) findInZero(sought func(*slot) bool, to map[*slot]bool) {
 	if _, seen := to[f]; seen || f.cache || f.hidden && !f.code {
 		return
 	}
-	if to[f] = f.hasNamedZero(); !to[f] {
+	if to[f] = sought(f); !to[f] {
 		for _, inner := range f.inArrays().fields {
-			inner.namedZeros(to)
+			inner.findInZero(sought, to)
 		}
 	}
 }
 
-// omittedZeros returns the enums that are not written when the field is zero.
-func (f *slot) omittedZeros() map[*slot]bool {
+// omittedZeros returns the enums with a named zero that are not written when the field is zero.
+func (f *slot) omittedZeros() map[*slot]bool { return f.findOmitted((*slot).hasNamedZero) }
+
+func (f *slot) findOmitted(sought func(*slot) bool) map[*slot]bool {
 	_, options, _ := strings.Cut(f.tag.Get("json"), ",")
-	named := map[*slot]bool{}
+	found := map[*slot]bool{}
 	if strings.Contains(options, "omitzero") || strings.Contains(options, "omitempty") && f.kind < kindPointer {
-		f.namedZeros(named)
+		f.findInZero(sought, found)
 	}
-	maps.DeleteFunc(named, func(_ *slot, is bool) bool { return !is })
-	return named
+	maps.DeleteFunc(found, func(_ *slot, is bool) bool { return !is })
+	return found
 }
 
 func (f *slot) omitsNamedZero() bool { return f.omits && len(f.zerosWithin()) > 0 }
 
-// checkZeroNames reports an omitted zero for which the reader has another name, or none.
-func checkZeroNames(list []byte, writer, reader *shape) (err error) {
+// parseZeroNames returns the names by the writer's fields.
+func parseZeroNames(list []byte, writer *shape) (map[*slot]string, error) {
 	if len(list) == 0 {
-		return nil
+		return nil, nil
 	}
 	fields, names := writer.slots(map[*shape]bool{}), map[*slot]string{}
 	for rest := bytes.NewBuffer(list); rest.Len() > 0; {
 		i, failed := binary.ReadUvarint(rest)
 		size, ended := rest.ReadByte()
 		if failed != nil || ended != nil || i >= uint64(len(fields)) {
-			return errBadStamp
+			return nil, errBadStamp
 		}
 		names[fields[i]] = string(rest.Next(int(size)))
+	}
+	return names, nil
+}
+
+// checkZeroNames reports an omitted zero for which the reader has another name, or none.
+func checkZeroNames(list []byte, writer, reader *shape) error {
+	names, err := parseZeroNames(list, writer)
+	if len(names) == 0 {
+		return err
 	}
 	eachPair(writer, reader, func(p pair) {
 		if name := names[p.was]; name != "" && p.is != nil && p.is == namesake(p.was, p.writer, p.reader) && p.is.renamesZero(name) {
