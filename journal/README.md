@@ -279,6 +279,12 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [263](263-a-calls-answer-goes-to-its-sequel.md) A call's answer goes straight to its sequel.
 - [265](265-heads-in-the-sorted-runs.md) Heads in the sorted runs.
 - [266](266-finding-a-place-in-the-memtable.md) Finding a row's place in the memtable.
+- [267](267-the-deep-store-measured.md) The deep store, measured.
+- [268](268-the-speed-of-copies.md) The speed of rebuilds, backups and restores.
+- [269](269-entries-that-are-never-rewritten.md) Entries for an absent replica are never rewritten.
+- [270](270-a-zones-return.md) A zone's return.
+- [271](271-the-longest-wait.md) The longest wait when a zone falls silent.
+- [272](272-repair-within-capacity.md) Repair within capacity.
 - [275](275-grey-nodes.md) A grey node sheds its shards in seconds.
 - [276](276-a-backlog-of-chains.md) Why a backlog of chains never ended.
 - [277](277-a-light-caller-beside-large-turns.md) A light caller beside a flood of large turns.
@@ -289,7 +295,12 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [282](282-bulk-commands.md) Bulk commands.
 - [283](283-rehearsal-on-nine-machines.md) A rehearsal on nine machines.
 - [285](285-finer-tokens.md) Finer tokens.
+- [286](286-a-lone-reader-of-states.md) A lone reader of states.
 - [287](287-three-fixes-of-wrong-answers-checked.md) 287. Three fixes of wrong answers, checked.
+- [289](289-new-features-from-outside.md) Tokens, webhooks, bulk commands and the connector, tried from outside.
+- [290](290-a-review-of-the-tests-after-rounds-and-parcels.md) A review of the tests after rounds and parcels.
+- [291](291-a-window-for-mail-and-watchers-that-read-nothing.md) A window for mail, and watchers that read nothing.
+- [292](292-the-lineage-measured-and-three-paths-on-real-nodes.md) 292. The lineage measured, and three paths on real nodes.
 
 ## Bugs
 
@@ -402,6 +413,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`crowd_keeps_a_watch_on_a_full_node`](bug-crowd-keeps-a-watch-on-a-full-node.md) A crowd keeps a watch on a full node.
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
+- [`cursor_outlives_its_key_prefixes`](bug-cursor-outlives-its-key-prefixes.md) A cursor outlives its key prefixes.
 - [`cut_link_starves_a_replica`](bug-cut-link-starves-a-replica.md) A replica behind a cut link got no entries.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
 - [`cut_of_gossip_alone_passes_the_check`](bug-cut-of-gossip-alone-passes-the-check.md) A link that dropped only gossip passed the check.
