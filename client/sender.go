@@ -52,7 +52,7 @@ const (
 // has no clock and no lock, and does not care by which node a batch travels.
 //
 // Shards take turns, and so do the lines of each, so that a backlog keeps nobody else
-// waiting. Retries have batches of their own: they may well hang again, and a batch is
+// waiting. Most retries have batches of their own: they may well hang again, and a batch is
 // answered only when its slowest message is.
 type sender struct {
 	window window.Window
@@ -188,7 +188,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
 	if s.retryRequests < maxRetryRequests {
-		s.takeRetries(&b, max(room, trialActors))
+		s.takeRetries(&b, max(room, trialActors), func(*line) bool { return true })
 	}
 	if b.retry = len(b.calls) > 0; b.retry {
 		s.retryRequests++
@@ -254,8 +254,22 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	return s.lingering.Add(linger)
 }
 
-func (s *sender) takeRetries(b *batch, limit int) {
-	for len(s.retries) > 0 && len(b.calls) < limit && !b.full() {
+// turnedAway reports whether a retry last failed only because the host was busy. It is no likelier to hang than
+// a first attempt, so it may travel with those. Otherwise it would wait until all newer messages had gone: those
+// keep the window full, so each small request of retries frees room for only another as small.
+func (s *sender) turnedAway(l *line) bool {
+	k := l.sendable()
+	if k == nil {
+		return true // it only has to leave the queue
+	}
+	last, _ := k.lastErr.(*api.Error)
+	return last != nil && (last.Code == api.CodeOverloaded || last.Code == api.CodePredecessorMissing) && !last.ActorOnly &&
+		l.shard.sender == s && !l.shard.breaker.open
+}
+
+// takeRetries takes them in order, up to the first that does not fit.
+func (s *sender) takeRetries(b *batch, limit int, fits func(*line) bool) {
+	for len(s.retries) > 0 && len(b.calls) < limit && !b.full() && fits(s.retries[0]) {
 		l := pop(&s.retries)
 		before := len(b.calls)
 		b.add(l, limit) // if that leaves some, the answer queues it again
@@ -270,6 +284,7 @@ func (s *sender) takeRetries(b *batch, limit int) {
 func (s *sender) takeInTurn(b *batch, limit int) {
 	share := max(roundWindows*s.window.Size()/s.queued, 1)
 	b.calls = make([]*call, 0, min(s.queued, limit, batchSends))
+	s.takeRetries(b, limit, s.turnedAway)
 	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
 		sh := pop(&s.shards)
 		l := s.popLine(sh)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/keelhaul/keelhaul/internal/admission/window"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -97,6 +98,30 @@ func TestBatchKeepsAShardsMessagesTogether(t *testing.T) {
 	}
 }
 
+// The requests for retries are all out, and first attempts would take the rest of the window.
+func TestRefusedMessagesGoAheadOfNewerOnes(t *testing.T) {
+	for _, c := range []struct {
+		last api.Error
+		want string
+	}{
+		{api.Error{Code: api.CodeOverloaded}, "100 for old, 10 for new"},
+		{api.Error{Code: api.CodePredecessorMissing}, "100 for old, 10 for new"},
+		{api.Error{Code: api.CodeOverloaded, ActorOnly: true}, "10 for new"},
+		{api.Error{Code: api.CodeUnavailable}, "10 for new"}, // those may hang again
+	} {
+		p := newPlayer()
+		p.retryRequests = maxRetryRequests
+		p.queue("old", 100, 1, true)
+		for _, l := range p.retries {
+			l.head.lastErr = &c.last
+		}
+		p.queue("new", 10, 1, false)
+		if b, _ := p.next(time.Unix(0, 0)); describe(b) != c.want {
+			t.Errorf("after %+v the batch has %s, want %s", c.last, describe(b), c.want)
+		}
+	}
+}
+
 // player does a Client's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender
@@ -108,7 +133,7 @@ func newPlayer() *player { return &player{newSender(), map[string]*shard{}, map[
 
 func (p *player) queue(name string, actors, each int, retry bool) {
 	if p.byName[name] == nil {
-		p.byName[name] = new(shard)
+		p.byName[name] = &shard{sender: p.sender}
 	}
 	for range actors {
 		l := &line{shard: p.byName[name], queued: true}

@@ -8,6 +8,12 @@ var _ = guard([]safeguard{
 		test: "TestRefusedMessagesPassTheSuccessorsThatWaitForThem", unseen: clientManners,
 	},
 	{
+		name: "client: refused messages go ahead of newer ones",
+		file: "client/sender.go",
+		find: "return last != nil && (last.Code", put: "return !BROKEN && last != nil && (last.Code",
+		test: "TestRefusedMessagesGoAheadOfNewerOnes", unseen: clientManners,
+	},
+	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
 		find: "if c.mu.Lock(); c.emptyInbox() {", put: "if c.mu.Lock(); !BROKEN && c.emptyInbox() {",
