@@ -36,10 +36,10 @@ Each watcher comes back every few seconds, and read a state of 1 MiB to learn a 
 | Only the position is decoded, and those who wait for the disk share a read | Three more | 248, 258, 265 |
 | And the position is kept while anybody watches | Three other clusters | 248, 241, 237 |
 
-The margin is thin. The other nodes peak at 190, and on this one the collector still reaches its limit. We did not find out why. A large value that is read from a run still gets a new buffer each time, which was a fifth of all allocation.
+Seven other tests of memory ran afterwards, and peaked at 201. Here the margin is thin. The other nodes peak at 190, and on this one the collector still reaches its limit. We did not find out why. A large value that is read from a run still gets a new buffer each time, which was a fifth of all allocation.
 
 Our first version forgot a watched actor once its bells had rung, while their owners still needed it, and the node panicked. The packages' tests passed; each seed of the simulator failed.
 
 ## Old faults, played again
 
-We ran 24 scripts of earlier bugs in mail, timers, recovery and replication on real processes, once each. All held, two of them once their restores had `--release-calls`.
+We ran 32 scripts of earlier bugs in mail, timers, recovery and replication on real processes, once each. All held, two of them once their restores had `--release-calls`.
