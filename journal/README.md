@@ -297,10 +297,12 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [285](285-finer-tokens.md) Finer tokens.
 - [286](286-a-lone-reader-of-states.md) A lone reader of states.
 - [287](287-three-fixes-of-wrong-answers-checked.md) 287. Three fixes of wrong answers, checked.
+- [288](288-the-faster-engine-under-faults.md) The faster engine under faults.
 - [289](289-new-features-from-outside.md) Tokens, webhooks, bulk commands and the connector, tried from outside.
 - [290](290-a-review-of-the-tests-after-rounds-and-parcels.md) A review of the tests after rounds and parcels.
 - [291](291-a-window-for-mail-and-watchers-that-read-nothing.md) A window for mail, and watchers that read nothing.
 - [292](292-the-lineage-measured-and-three-paths-on-real-nodes.md) 292. The lineage measured, and three paths on real nodes.
+- [294](294-what-held-up-the-backlog.md) What held up the backlog.
 
 ## Bugs
 
