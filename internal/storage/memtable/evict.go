@@ -27,7 +27,7 @@ func (t *Table) Evict(write func(rows iter.Seq2[[]byte, []byte]) (File, error)) 
 		views := slices.Clone(w.views)
 		t.mu.Unlock()
 
-		file, err := write(w.versions(views))
+		file, err := write(t.whileViewed(w, w.versions(views)))
 		if err != nil {
 			return err
 		}
@@ -39,6 +39,34 @@ func (t *Table) Evict(write func(rows iter.Seq2[[]byte, []byte]) (File, error)) 
 		}
 		if t.mu.Unlock(); !needed {
 			file.Remove()
+		}
+	}
+}
+
+// evictionStep is how many bytes are written between two looks at whether anybody still needs them.
+const evictionStep = 64 << 10
+
+// whileViewed cuts a retired window's rows short once its last view has closed. Mostly that is a brief read which
+// was open as a flush ended, and the next flush must not wait seconds for a file that nobody will read.
+//
+// A retired window gets new views only as clones of open ones. So it has none ever again, and [Table.Evict] removes the partial file.
+func (t *Table) whileViewed(w *Window, rows iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	viewed := func() bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return len(w.views) > 0
+	}
+	return func(yield func(key, versions []byte) bool) {
+		written := 0
+		for key, versions := range rows {
+			if written >= evictionStep {
+				if written = 0; !viewed() {
+					return
+				}
+			}
+			if written += len(key) + len(versions); !yield(key, versions) {
+				return
+			}
 		}
 	}
 }
