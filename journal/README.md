@@ -302,6 +302,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [290](290-a-review-of-the-tests-after-rounds-and-parcels.md) A review of the tests after rounds and parcels.
 - [291](291-a-window-for-mail-and-watchers-that-read-nothing.md) A window for mail, and watchers that read nothing.
 - [292](292-the-lineage-measured-and-three-paths-on-real-nodes.md) 292. The lineage measured, and three paths on real nodes.
+- [293](293-the-faster-engine-measured.md) The faster engine, measured.
 - [294](294-what-held-up-the-backlog.md) What held up the backlog.
 - [295](295-an-eviction-for-nobody.md) An eviction for nobody.
 
