@@ -225,10 +225,14 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 
 			s, _ = w.feedingHost(w.Nodes[1], sevenEras)
 			if !<-acknowledged {
-				if _, state, err := s.Read(t.Context(), box); err != nil || state.Data == nil {
-					t.Fatalf("after %d steps the state is gone before the rest: %v", steps, err)
+				// The cut can fall between the commit and its answer. Then all the rest must be gone too, with no second erasure.
+				_, state, err := s.Read(t.Context(), box)
+				w.Must(err)
+				if state.Data != nil {
+					w.Must(<-w.begin(w.activate(s, box), erasing()))
+				} else if steps == 0 {
+					t.Fatal("the state is gone, though nothing was proposed")
 				}
-				w.Must(<-w.begin(w.activate(s, box), erasing()))
 			}
 			w.wantErased(s)
 			go s.Maintain()
