@@ -63,7 +63,18 @@ Nine nodes of three cores, with TLS; one zone of three is frozen for 22 s of 50.
 
 Every event was sent, where 247 left 1.6 million unsent at 100,000. The tails follow the stolen time, but the quiet run at 100,000 misses too.
 The noisiest run reported no CPU figure, and took 219 s with its set-up and clean-up, where the others took 90. We kept no logs, and do not know why.
-These runs are from before the fix of 295, and were not repeated.
+These runs are from before the fix of 295. A fourth sitting repeated 100,000 a second with it, in turn with 88c08e8f; it is not in the file of results. **All missed,** with nothing wrong or unsent.
+
+| Commit | Before | Zone down | Back | Longest wait, ms | CPU an event, µs |
+| --- | --- | --- | --- | --- | --- |
+| 88c08e8f | 66 / 102 | 114 / 210 | 116 / 430 | 3,490 | 160 |
+| 88c08e8f | 18 / 27 | 44 / 58 | 420 / 1,278 | 1,950 | 137 |
+| 88c08e8f | 20 / 25 | 45 / 51 | 190 / 1,851 | 3,670 | 138 |
+| 8bafa7f8 | 20 / 24 | 45 / 70 | 73 / 1,311 | 2,851 | 146 |
+| 8bafa7f8 | 19 / 23 | 46 / 71 | 65 / 782 | 1,933 | 151 |
+| 8bafa7f8 | 19 / 24 | 42 / 46 | 313 / 991 | 2,015 | 134 |
+
+The host was quiet, so the return's waits of a second are ours. We have not traced them.
 
 ## Against PostgreSQL
 

@@ -230,8 +230,8 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 				w.Must(err)
 				if state.Data != nil {
 					w.Must(<-w.begin(w.activate(s, box), erasing()))
-				} else if steps == 0 {
-					t.Fatal("the state is gone, though nothing was proposed")
+				} else if steps == 0 || finished {
+					t.Fatalf("after %d steps the state is gone, by an erasure that was never proposed, or had time to be answered", steps)
 				}
 			}
 			w.wantErased(s)
