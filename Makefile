@@ -26,12 +26,23 @@ race: ## Run the tests of the core under the race detector, which needs a C comp
 bench: build ## Run the standard benchmark on a fresh local cluster
 	@bin/keelhaul bench local
 
+.PHONY: release release-check
+release: ## Build the last commit's release into out/release, and publish nothing; needs git, Python and Node.js
+	go run -C tools ./release
+
+release-check: release out/bin/helm ## Install each of its files elsewhere, and try it; needs root, skopeo, umoci and qemu-user-static
+	PATH="$(CURDIR)/out/bin:$$PATH" go test -tags release -count 1 -skip "TestNew|TestANew" $(if $(JOBS),-parallel $(JOBS)) ./test/install
+
+out/bin/helm:
+	GOBIN="$(CURDIR)/out/bin" CGO_ENABLED=0 go install -trimpath helm.sh/helm/v4/cmd/helm@v4.3.2
+
 lint: ## Check formatting, go vet and staticcheck
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt on:"; gofmt -l .; exit 1; }
-	go vet -tags openbugs,life ./...
+	go vet -tags openbugs,life,release ./...
 	go vet -C bench/peers ./...
 	go vet -C test/monitoring/collector ./...
 	go vet -C connect ./...
+	go vet -C tools ./...
 	$(TOOL) staticcheck ./...
 	staticcheck=$$($(TOOL) -n staticcheck) && cd connect && "$$staticcheck" ./...
 
@@ -82,7 +93,7 @@ audit: build ## Check the documents' promises from the outside; needs root, nft,
 	bin/audit $(if $(JOBS),-jobs $(JOBS)) $(if $(SEED),-seed $(SEED)) $(PLANS)
 
 .PHONY: promises
-promises: ## Check docs/promises.md on real nodes under faults; needs root, nft, strace and Python, and most of an hour
+promises: ## Check test/record/PROMISES.md on real nodes under faults; needs root, nft, strace and Python, and most of an hour
 	@JOBS=$(JOBS) test/record/all.sh $(RUNS)
 
 SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 8000001-8000008 9000001-9000008 9000011 9000079 failed

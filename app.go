@@ -54,14 +54,12 @@ func (a App) Main() {
 	root := &cobra.Command{
 		Use:           filepath.Base(os.Args[0]),
 		Short:         "A program with the Keelhaul runtime inside",
+		Version:       program.ThisBuild().String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			// The nodes of "dev" are none of the cluster that the environment describes.
-			if cmd.Name() == "serve" && !dev.IsChild() {
-				if err := program.Settle(cmd.Flags()); err != nil {
-					return err
-				}
+			if err := settle(cmd); err != nil {
+				return err
 			}
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			parsed = err == nil
@@ -69,6 +67,7 @@ func (a App) Main() {
 		},
 	}
 	root.AddCommand(a.devCommand(), a.serveCommand(), a.schemaCommand(), program.VersionCommand())
+	program.ReadAsTyped(root, os.Args[1:])
 	cmd, err := root.ExecuteContextC(ctx)
 	code := 0
 	if err != nil {
@@ -83,13 +82,31 @@ func (a App) Main() {
 	os.Exit(code)
 }
 
+// settle completes a command's flags from the environment and the file of settings.
+func settle(cmd *cobra.Command) error {
+	switch flags := cmd.Flags(); {
+	case cmd.Name() == "dev":
+		return program.NotEmpty(flags, "data") // without which the cluster is deleted at the end
+	case cmd.Name() == "check":
+		return program.FromEnvironment(flags, "ca", "token-file")
+	case cmd.Name() == "serve" && !dev.IsChild(): // the nodes of "dev" are none of the cluster that the environment describes
+		return program.Settle(flags)
+	}
+	return nil
+}
+
+// notForNodes names the variables of the command keelhaul, and those that mark a child process.
+var notForNodes = []string{"url", "ca", "token", "token-file", "json", "timeout", "dev-child", "sandbox"}
+
 // logFlags are how a node logs.
 type logFlags struct {
 	level slog.Level
 	json  bool
+	cmd   *cobra.Command
 }
 
 func (l *logFlags) addTo(cmd *cobra.Command) {
+	l.cmd = cmd
 	cmd.Flags().TextVar(&l.level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	cmd.Flags().BoolVar(&l.json, "log-json", false, "log JSON instead of text")
 }
@@ -103,5 +120,8 @@ func (l *logFlags) logger() *slog.Logger {
 	stderr.onResume(func(dropped int) {
 		log.Warn("standard error was not read for a while, and lines were dropped", "lines", dropped)
 	})
+	if strays := program.Strays(l.cmd.Flags(), notForNodes...); len(strays) > 0 && !Sandboxed() {
+		log.Warn("these variables name no setting, and are ignored; --help lists the settings", "variables", strays)
+	}
 	return log
 }

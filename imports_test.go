@@ -16,10 +16,11 @@ const module = "github.com/keelhaul/keelhaul"
 // layers is the design, top to bottom. A package may import those in later
 // rows, and its own subpackages. Tests may import anything.
 var layers = [][]string{
-	{"connect"},
+	{"connect", "tools"},
 	{"examples", "cmd"},
 	{"test", "bench"},
-	{"internal/ops/bench", "internal/ops/bulk"},
+	{"internal/ops/drill"},
+	{"internal/ops/bench", "internal/ops/bulk", "internal/ops/chaos", "internal/ops/starter"},
 	{"."},
 	{"internal/node", "internal/node/program", "internal/ops/dev", "internal/ops/backup", "client", "actortest"},
 	{"actor"},
@@ -39,7 +40,7 @@ var layers = [][]string{
 	{"internal/values/clientjson", "internal/values/frozen"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},
-	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake"},
+	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake", "internal/base/setting"},
 	{"internal/base/limits"},
 }
 
@@ -84,7 +85,9 @@ func TestImportsPointDown(t *testing.T) {
 			}
 			switch to, toRow := layerOf(path.Clean("." + rest)); {
 			case to == from:
-			case to == "examples" && (from == "cmd" || from == "test" || from == "bench"): // for Parcelwise's message types
+			case (to == "test" || to == "bench") && !strings.HasPrefix(file, "connect/test/"):
+				t.Errorf("%s imports %s, which is no part of a release", file, imported)
+			case to == "examples" && (from == "cmd" || from == "test" || from == "bench" || from == "internal/ops/chaos"): // for Parcelwise's message types
 			case toRow <= fromRow:
 				t.Errorf("%s imports %s, which is not below it", file, to)
 			case from == "examples" && strings.HasPrefix(to, "internal/"):

@@ -86,13 +86,18 @@ type Node struct {
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration
+	// StopDelay is how long a stopping node, having handed its actors over, fails /readyz and
+	// still passes requests on. Behind a load balancer, set it a second or two above the time
+	// that this takes to drop a node, and no caller is refused. It is zero by default, since
+	// our clients need none and it lengthens every stop. See journal/300.
+	StopDelay time.Duration
 	// ClusterVersion keeps the cluster from rising above that version, and so from
 	// writing what an earlier release of Keelhaul could not read. Zero lets it rise.
 	ClusterVersion uint32
 
 	// OTLP, if set, is the URL of an OpenTelemetry collector's OTLP/HTTP receiver. It
 	// gets the traces of sends that come with a sampled traceparent, and of the share
-	// TraceSample of those that come with none.
+	// TraceSample of those that come with none. Where these are zero, OpenTelemetry's variables count.
 	OTLP        string
 	TraceSample float64
 
@@ -133,7 +138,7 @@ func (n Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	services, err := actor.Services(n.Services...)
+	services, err := actor.ServicesOf(types, n.Services...)
 	if err != nil {
 		return err
 	}
@@ -182,8 +187,8 @@ func (n Node) Run(ctx context.Context) error {
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
-		OTLP: n.OTLP, TraceSample: n.TraceSample, Version: program.ThisBuild().Version,
+		OTLP: n.OTLP, TraceSample: n.TraceSample, Getenv: os.Getenv, Version: program.ThisBuild().Version,
 		Memory: n.Memory, Resting: n.resting,
-		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, ClusterVersion: n.ClusterVersion,
+		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, StopDelay: n.StopDelay, ClusterVersion: n.ClusterVersion,
 	})
 }

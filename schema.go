@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
@@ -107,7 +108,7 @@ func schemaForgetCommand() *cobra.Command {
 type schemaFile string
 
 func (f schemaFile) read() (gate.Record, error) {
-	text, err := os.ReadFile(string(f))
+	text, err := setting.ReadFile(string(f))
 	if err != nil {
 		return gate.Record{}, err
 	}

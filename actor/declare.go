@@ -11,6 +11,7 @@ import (
 // Call it from an init function. One call holds for all instances of a generic type.
 //
 // Within T, a field that is unexported or tagged `json:"-"` must be tagged `store:"name"` or `store:"-"`, and an interface needs [Kinds].
+// A plain any may have `store:",json"` instead, and then holds only what encoding/json makes. A sync.Mutex needs no tag.
 //
 // A stored T does not pass through its unmarshaler. To fill in what is not stored, give *T a method Loaded(). It is called
 // on each T that a handler or a reader is given, also within the zero state. It may be called twice, and must change no stored field.
@@ -22,6 +23,9 @@ func ByFields[T any]() { values.ByFields(reflect.TypeFor[T]()) }
 // or to one that lists that form as earlier. Whenever the fields change, or what the methods write or how they read it, choose a new name:
 //
 //	actor.ByMethods[Card]("card-2", "card-1") // Card's unmarshaler still reads card-1
+//
+// Each save reads the bytes back, and fails unless the value is equal: by its method Equal if it has one, and otherwise field by field.
+// Tag a cache `store:"-"` to leave it out of that. A type with JSON methods may not hold a json.RawMessage, which they would respell.
 //
 // A state's binary methods come before its JSON methods. Of any other type's, those for JSON come first.
 func ByMethods[T any](form string, earlier ...string) {

@@ -31,6 +31,7 @@ func (t *Turn[S]) End() { t.ends = true }
 // After a restore or a recovery, the actor's later calls may wait for an operator: see [Independent].
 //
 // Like any effect, it is dropped if the turn refuses its message.
+// It fails for an actor with over some 100,000 timers, or 8 MiB of parked mail and pending requests. Erase such a one from a client.
 func (t *Turn[S]) Erase() { t.ends, t.erases = true, true }
 
 // ending is the output of a turn that has ended its actor.

@@ -27,6 +27,9 @@ type Indexable interface {
 // The function must depend on the state's stored fields alone, and change nothing. If it panics, the turn fails.
 // Raise the version whenever it would give some state another value. A new index, a new version and
 // a new [Migrate] each have the index built in the background, and queries fail until that is done.
+//
+// A named type counts as the type beneath it, whatever its marshalers write. A type may have 16 indexes.
+// There is no falling order: for that, index the negated number.
 func Index[S any, V Indexable](name string, version uint32, value func(S) (V, bool)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
 		err := checkName(name)

@@ -43,7 +43,7 @@ func newPlace(t reflect.Type, given conversions, what, where string) (*place, er
 
 var placesForAnyReader sync.Map // of *place, by reflect.Type
 
-// placeForAnyReader is for the writer of a service's request or reply, which does not know its reader's conversions.
+// placeForAnyReader is for the writer of a service's request or reply whose reader is not in its program, so that it does not know the conversions.
 func placeForAnyReader(t reflect.Type) (*place, error) {
 	if p, known := placesForAnyReader.Load(t); known {
 		return p.(*place), nil
@@ -93,7 +93,7 @@ func (p *place) encodeMessage(m any) ([]byte, error) {
 	return data, err
 }
 
-// encodeForAnyReader takes a pointer to a service's request or reply.
+// encodeForAnyReader takes a pointer to a service's request.
 func encodeForAnyReader(pointer any) ([]byte, error) {
 	p, err := placeForAnyReader(reflect.TypeOf(pointer).Elem())
 	if err != nil {

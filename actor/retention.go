@@ -9,8 +9,9 @@ import (
 //
 //	var Customers = actor.Define("customer", actor.ShortenRetention[Customer](24*time.Hour), ...)
 //
-// They go a seventh of the cluster's retention at a time, so by default up to a day late. The turns then look
+// They go a seventh of the cluster's retention at a time, so by default up to 30 hours late. The turns then look
 // as after [Turn.Erase], in the feed too. The state stays, and so do ids with their replies.
+// It reaches the turns from before this line was added too, and counts only the time for which the actor's shard is served.
 // No type can keep its history for longer than the cluster does.
 func ShortenRetention[S any](d time.Duration) Part[S] {
 	return Part[S]{func(k *kind[S]) error { return setPeriod(&k.keeping.Bodies, d, "ShortenRetention") }}
@@ -21,6 +22,9 @@ func ShortenRetention[S any](d time.Duration) Part[S] {
 //
 // A message that is repeated after that time is applied again, to the zero state. So choose
 // a time that no redelivery or replay can outlast.
+//
+// Mail, named calls and erasures still count once. A restore starts the time again.
+// It does not reach actors that ended before this line was added.
 func KeepIDsAfterEnd[S any](d time.Duration) Part[S] {
 	return Part[S]{func(k *kind[S]) error { return setPeriod(&k.keeping.IDsAfterEnd, d, "KeepIDsAfterEnd") }}
 }

@@ -13,6 +13,7 @@ import (
 // value is a string or an integer, and the Go type need have no field for it.
 //
 // A sender may then leave the id out. One that gives another id than the body's gets an error, since the event could count twice.
+// If the body has none, the given one counts. The pointer's names must match in case.
 func IDFrom(pointer string) Option { return idFrom(pointer) }
 
 // KeyFrom is [IDFrom] for the key of the actor, as in "/data/object/id".

@@ -2,7 +2,7 @@ package client_test
 
 // A 503 that concerns one actor, such as "its state is newer than this host's program", may open
 // the breaker of its whole shard. A message to a healthy actor there must not then wait behind
-// all the stuck ones: docs/upgrading.md promises that "other actors carry on".
+// all the stuck ones: docs/stored-values.md promises that other actors carry on.
 
 import (
 	"context"

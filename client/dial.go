@@ -24,7 +24,9 @@ func (e dialError) Unwrap() error { return e.error }
 type dialer struct {
 	life context.Context // the Client's: net/http lets a dial outlive its request
 	dial func(ctx context.Context, address string) (net.Conn, error)
-	tls  *tls.Config
+	// dialSecure opens what TLS is to run on.
+	dialSecure func(ctx context.Context, address string) (net.Conn, error)
+	tls        *tls.Config
 
 	// Each step is given more than a request is, since the next request can use what comes too late for this one.
 	within time.Duration
@@ -34,9 +36,10 @@ type dialer struct {
 // newTransports returns one that keeps connections, and one that opens a connection for each request. That is only for
 // retries, of which few are under way, so its handshakes need not take turns.
 func (q *requester) newTransports(config Config) (shared, unshared *http.Transport) {
-	d := &dialer{life: q.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: q.mostPatience(), far: q.attemptTimeout}
+	d := &dialer{life: q.ctx, dial: config.Dial, dialSecure: config.Dial, tls: config.TLS.Clone(), within: q.mostPatience(), far: q.attemptTimeout}
 	if d.dial == nil {
 		d.dial = api.AnyAddress{Lookup: net.DefaultResolver.LookupHost, Dial: new(net.Dialer).DialContext, Within: q.attemptTimeout}.Connect
+		d.dialSecure = throughProxy(d.dial)
 	}
 	if d.tls == nil {
 		d.tls = new(tls.Config)
@@ -168,10 +171,14 @@ func forTransport(open func(address string, to *node) (net.Conn, error)) dialFun
 }
 
 func (d *dialer) plain(address string, to *node) (net.Conn, error) {
+	return d.open(d.dial, address, to)
+}
+
+func (d *dialer) open(dial func(context.Context, string) (net.Conn, error), address string, to *node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.within)
 	defer cancel()
 	began := time.Now()
-	conn, err := d.dial(context.WithValue(ctx, api.FirstAddressKey{}, to.firstAddress()), address)
+	conn, err := dial(context.WithValue(ctx, api.FirstAddressKey{}, to.firstAddress()), address)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +223,7 @@ func linkOf(conn net.Conn) *link {
 }
 
 func (d *dialer) secure(address string, to *node) (net.Conn, error) {
-	raw, err := d.plain(address, to)
+	raw, err := d.open(d.dialSecure, address, to)
 	if err != nil {
 		return nil, err
 	}

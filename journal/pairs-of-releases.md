@@ -10,7 +10,7 @@ Each pair keeps its values in one place: a state, an item, mail, a timer, a sequ
 A value is read by its writer, then by the other release, which saves it, and then by its writer again. Each of those readings is a *passage*. An item is also deleted, and its actor ended, unread.
 
 The oracle, in `test/pairs/play`, knows from a tag which field became which, and never asks the runtime.
-A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/actors.md#changing-a-type) promise to read. Any other refusal is allowed.
+A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/stored-values.md#changing-a-type) promise to read. Any other refusal is allowed.
 
 | Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) | Allowed refusals |
 | --- | --- | --- | --- | --- | --- |

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // errUnprinted must not exit as a refusal does.
@@ -39,6 +40,17 @@ func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context,
 	return c.withClient(ctx, actor, f)
 }
 
+// checkKey refuses a key that still has the line end or the byte-order mark of the file that a script read it from,
+// unless there is such an actor. Otherwise a fee would go to a new actor, and an erasure would erase nothing.
+func checkKey(ctx context.Context, cluster *client.Client, a ident.Actor) error {
+	if strings.HasSuffix(a.Key, "\r") || strings.HasPrefix(a.Key, "\ufeff") {
+		if state, err := cluster.Read(ctx, a.Type, a.Key); err != nil || state.Position == 0 {
+			return errors.Join(usagef("the key %q has a file's line end or byte-order mark, and no such actor is known; take that out", a.Key), err)
+		}
+	}
+	return nil
+}
+
 // withClient is withActor without the health check.
 func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.Context, *client.Client, ident.Actor) error) error {
 	cluster, err := c.newClient()
@@ -48,6 +60,9 @@ func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.
 	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	if err := checkKey(ctx, cluster, actor); err != nil {
+		return err
+	}
 	return f(ctx, cluster, actor)
 }
 
@@ -64,9 +79,6 @@ Standard input may be gzipped.`,
 		Example: `  keelhaul send shipment/box-1 customs_fee '{"account": "acme", "cents": 900}' --id customs/812`,
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if id == "" && cmd.Flags().Changed("id") { // as from --id "$ID", with that variable unset
-				return usagef("--id is empty; give the message's id, or leave the flag out for a random one")
-			}
 			body, err := c.readBody(cmd.Context(), args[2:])
 			if err != nil {
 				return err
@@ -154,7 +166,7 @@ func (c *cli) readBody(ctx context.Context, args []string) ([]byte, error) {
 	if len(body) > api.MaxBodyBytes {
 		return nil, usagef("the body has more than %d bytes", api.MaxBodyBytes)
 	}
-	body, unfit := api.Unwrap(body)
+	body, unfit := api.Unwrap(setting.Decode(body))
 	if unfit != nil {
 		return nil, usagef("%s", unfit.Detail)
 	}
@@ -177,6 +189,9 @@ func (c *cli) getCommand() *cobra.Command {
 					return err
 				}
 				return c.print(state, func(w io.Writer) {
+					if state.Position == 0 {
+						fmt.Fprintf(c.log, "Nothing has been sent to %q, so this is the state that every %s starts with.\n", of.String(), of.Type)
+					}
 					fmt.Fprintf(w, "%v after %s:\n", of, count(int(state.Position), "turn"))
 					writeFields(w, state.State)
 				})
@@ -251,12 +266,12 @@ func writeHistory(w io.Writer, turns []api.Turn) {
 		} else if turn.SentBy != "" {
 			source = turn.SentBy + ": " + source
 		}
-		outcome := string(turn.Outcome)
+		reason := ""
 		if turn.Reason != "" {
-			outcome += ": " + turn.Reason
+			reason = fmt.Sprintf("  %s: %s", turn.Outcome, printable(turn.Reason)) // in the last cell, so that it widens no other row
 		}
 		when := time.UnixMilli(turn.TimeMs).UTC().Format("2006-01-02 15:04:05.000")
-		row(w, turn.Position, when, turn.Node, turn.Token, printable(source), turn.Message, printable(outcome), clip(string(turn.Body)))
+		row(w, turn.Position, when, turn.Node, turn.Token, printable(source), turn.Message, turn.Outcome, clip(string(turn.Body))+reason)
 	}
 }
 

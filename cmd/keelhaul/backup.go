@@ -14,7 +14,9 @@ import (
 )
 
 const placeHelp = `PLACE is a folder, or s3://BUCKET/PREFIX. For S3 the usual AWS variables and files
-give the credentials, and $AWS_ENDPOINT_URL names a store other than Amazon's.`
+give the credentials, and $AWS_ENDPOINT_URL names a store other than Amazon's.
+It needs s3:GetObject, and s3:PutObject to write. If a policy demands encryption, end
+PLACE with ?sse=AES256, ?sse=aws:kms or ?sse=aws:kms&sse-kms-key-id=KEY.`
 
 func (c *cli) backupCommand() *cobra.Command {
 	var o backup.Options

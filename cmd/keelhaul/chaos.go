@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/test/chaos"
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 func (c *cli) chaosCommand() *cobra.Command {

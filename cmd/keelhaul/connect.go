@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
-	"strings"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -17,8 +15,6 @@ import (
 
 const (
 	defaultAddress = "127.0.0.1:7700"
-	// tokenVariable has no flag, since other users can read a command line.
-	tokenVariable = "KEELHAUL_TOKEN"
 	// offline annotates a command that calls no node, and so needs no credentials.
 	offline = "offline"
 )
@@ -28,17 +24,10 @@ var errUnreachable = errors.New("no answer")
 // connect turns the global settings into credentials and a client, and puts each
 // address in the form scheme://host:port.
 func (c *cli) connect() (err error) {
-	c.credentials = api.Credentials{Token: strings.TrimSpace(os.Getenv(tokenVariable))}
-	if c.tokenFile != "" {
-		if c.credentials.Token, err = keys.ReadToken(c.tokenFile); err != nil {
-			return fmt.Errorf("--token-file: %w", err)
-		}
-	}
-	if c.caFile != "" {
-		var err error
-		if c.credentials.TLS, err = api.Trusting(c.caFile); err != nil {
-			return fmt.Errorf("--ca: %w", err)
-		}
+	if c.timeout == 0 {
+		return errors.New("--timeout 0 would give up at once; to keep trying, write a long time such as 24h")
+	} else if c.credentials, err = keys.ReadCredentials(c.caFile, c.tokenFile); err != nil {
+		return err
 	}
 	if len(c.urls) == 0 {
 		c.urls = []string{defaultAddress}
@@ -59,7 +48,7 @@ func (c *cli) use(credentials api.Credentials) {
 
 func (c *cli) newClient() (*client.Client, error) {
 	config := client.Config{URLs: c.urls, TLS: c.credentials.TLS, Token: c.credentials.Token}
-	if slices.ContainsFunc(c.urls, c.proxied) { // the client's own transport knows no proxy
+	if slices.ContainsFunc(c.urls, c.proxied) { // the client's own transport knows only plain proxies for HTTPS
 		config.Transport = &http.Transport{Proxy: c.proxy, TLSClientConfig: c.credentials.TLS}
 	}
 	return client.New(config)

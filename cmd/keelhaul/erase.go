@@ -29,8 +29,6 @@ With --id the command is safe to repeat: it does not erase turns that came since
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if _, err := parseActor(args[0]); err != nil {
 				return err
-			} else if id == "" && cmd.Flags().Changed("id") {
-				return usagef("--id is empty; give the erasure's id, or leave the flag out for a random one")
 			} else if id == "" {
 				id = rand.Text()
 			}

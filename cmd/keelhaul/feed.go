@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/files"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 func (c *cli) feedCommand() *cobra.Command {
@@ -35,11 +36,9 @@ that it has printed, so if it is killed it may print that page again, and never 
 		RunE: func(cmd *cobra.Command, types []string) error {
 			if o.Limit < 1 {
 				return usagef("--limit must be at least 1")
-			} else if cursorFile == "" && cmd.Flags().Changed("cursor-file") { // as from "$FILE", with that variable unset
-				return usagef("--cursor-file is empty")
 			}
 			if cursorFile != "" {
-				saved, err := os.ReadFile(cursorFile)
+				saved, err := setting.ReadFile(cursorFile)
 				if errors.Is(err, fs.ErrNotExist) {
 					err = files.Replace(cursorFile, nil, 0o644) // so that a bad path fails before anything is printed
 				}

@@ -68,8 +68,8 @@ func (j *importJob) run(cmd *cobra.Command, args []string) error {
 	case !slices.Contains([]string{"", "point", "comma"}, d.Decimal), !slices.Contains([]string{"", "trim", "keep"}, d.Spaces), d.Skip < 0,
 		slices.ContainsFunc(slices.Collect(maps.Values(d.As)), func(as string) bool { return as != "text" && as != "json" }):
 		return usagef("--decimal takes point or comma, --spaces trim or keep, --as COLUMN=text or COLUMN=json, and --skip a count")
-	case given("id") && j.layout.ID == "", given("id-field") && len(j.layout.IDFields) == 0, slices.Contains(j.layout.IDFields, ""):
-		return usagef("--id or --id-field is empty") // as from an unset variable, which would give every message another id
+	case slices.Contains(j.layout.IDFields, ""):
+		return usagef("one field of --id-field is empty") // as from an unset variable, which would give every message another id
 	case bodies:
 		err = j.completeLayout(ctx, args[0], args[1])
 	case slices.ContainsFunc(layoutFlags, given):

@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/node/program"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
 // Exit codes.
@@ -31,6 +32,16 @@ const (
 	exitFailed      = 1 // the cluster said no, or a check failed
 	exitUsage       = 2 // the command line is wrong
 	exitUnavailable = 3 // no answer in time; the same command may work later
+)
+
+// Flags by their names, in whichever command has them.
+var (
+	// These hold users' own keys, values and columns.
+	verbatim = []string{"id", "prefix", "key-prefix", "after", "cursor", "eq", "gt", "gte", "lt", "lte", "reply", "refuse",
+		"key-field", "id-field", "ignore", "rename", "as", "node-arg", "machines", "variant"}
+	// Without one of these a command acts elsewhere, on more, or under another id.
+	neverEmpty = []string{"url", "id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
+	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part"}
 )
 
 // cli is what all commands share: the global flags and the standard streams.
@@ -61,6 +72,7 @@ func main() {
 
 func (c *cli) commands() []*cobra.Command {
 	return []*cobra.Command{
+		c.newCommand(),
 		c.initCommand(),
 		c.statusCommand(),
 		c.doctorCommand(),
@@ -106,10 +118,12 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	root := &cobra.Command{
 		Use:           "keelhaul",
 		Short:         "Operate a Keelhaul cluster",
+		Version:       program.ThisBuild().String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()))
+			err = errors.Join(err, program.NotEmpty(cmd.Flags(), neverEmpty...), program.NotTwice(cmd.Flags(), neverTwice...))
 			if cmd.Annotations[offline] == "" {
 				err = errors.Join(err, c.connect())
 			}
@@ -120,7 +134,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&c.urls, "url", nil, "a node's HTTP address, or several (default "+defaultAddress+")")
 	flags.StringVar(&c.caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
-	flags.StringVar(&c.tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+tokenVariable+")")
+	flags.StringVar(&c.tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+keys.TokenVariable+")")
 	flags.BoolVar(&c.json, "json", false, "print JSON, for scripts")
 	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying a request")
 	program.AddConfigFlag(flags)
@@ -131,6 +145,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 		}
 		root.AddCommand(cmd)
 	}
+	program.ReadAsTyped(root, args, verbatim...)
 	root.SetArgs(args)
 	root.SetOut(c.out)
 	root.SetErr(c.log)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/test/chaos"
-	"github.com/keelhaul/keelhaul/test/workload"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 )
 
 const faultsHelp = `A faults file has a line for each fault, with times in Unix milliseconds:

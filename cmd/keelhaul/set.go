@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 const neverRestoredUsage = "no data folder is ever put back from a copy or a snapshot, so a rebooted node need not wait for absent peers"
@@ -27,7 +27,7 @@ If a folder is put back all the same, while the peers that know better are down,
 acknowledged messages may be lost. Set it to false before you put one back.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			never, err := strconv.ParseBool(args[0])
+			never, err := setting.Bool(args[0])
 			if err != nil {
 				return usagef("disks-never-restored is true or false, not %q", args[0])
 			}

@@ -39,19 +39,12 @@ func (c *cli) addTokenCommand() *cobra.Command {
 		Example: "  keelhaul token add keys carrier --role send --type shipment --message carrier_event --key-prefix MAEU > carrier.token",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if cmd.Flags().Changed("type") && len(types) == 0 {
-				return usagef("--type is empty; name an actor type, or leave the flag out to grant all")
-			} else if cmd.Flags().Changed("message") && len(messages) == 0 {
-				return usagef("--message is empty; name a message, or leave the flag out to grant all")
-			}
 			grant := api.Grant{Name: args[1], Types: types, Messages: messages, KeyPrefixes: prefixes}
 			for _, role := range roles {
 				grant.Roles = append(grant.Roles, api.Role(role))
 			}
 			var expires time.Time
-			if life < 0 {
-				return usagef("--expires-in cannot be negative")
-			} else if life > 0 {
+			if life > 0 {
 				expires = time.Now().Add(life)
 			}
 			token, err := keys.Folder(args[0]).AddToken(grant, expires)

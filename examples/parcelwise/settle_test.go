@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/checker"
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 // Real nodes are killed, one by one and then together, while they collect from a

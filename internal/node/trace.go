@@ -8,6 +8,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 )
 
+// traceSettings does not stop a node for a bad variable: a platform may set these for all its programs at once.
+func (c *Config) traceSettings() tracing.Settings {
+	getenv := c.Getenv
+	if getenv == nil {
+		getenv = func(string) string { return "" }
+	}
+	settings, err := tracing.ReadSettings(c.OTLP, c.TraceSample, getenv)
+	if err != nil {
+		c.Env.Log.Error("this node exports no traces", "because", err)
+	}
+	return settings
+}
+
 // actors is the router, with a span around each send if the node traces.
 func (l *life) actors() gateway.Actors {
 	if l.tracer == nil {

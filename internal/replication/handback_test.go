@@ -119,6 +119,7 @@ func TestBusyLeaderIsMissedSoonerThanAQuietOne(t *testing.T) {
 				}
 				time.Sleep(2 * time.Second)
 				w.set(l, 1, []byte("its last word"))
+				time.Sleep(10 * time.Millisecond) // for both followers to get it: a first candidate that lacked it would lose
 				w.Isolate(w.Nodes[0])
 				cut := time.Now()
 				w.Leader(rig.Shard, w.Nodes[1:]...)

@@ -16,13 +16,17 @@ import (
 func TestAuditStaysOutside(t *testing.T) {
 	top, _ := filepath.Glob("*.go")
 	below, _ := filepath.Glob("*/*.go")
-	for _, file := range slices.Concat(top, below) {
+	forgery, _ := filepath.Glob("../../internal/ops/chaos/forgery/*.go")
+	for _, file := range slices.Concat(top, below, forgery) {
 		source, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.ImportsOnly)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, spec := range source.Imports {
 			path, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "github.com/keelhaul/keelhaul/")
+			if path == "internal/ops/chaos/forgery" { // it makes bodies to send, and judges nothing
+				continue
+			}
 			if ours && (strings.HasPrefix(path, "internal/") || strings.HasPrefix(path, "test/") && !strings.HasPrefix(path, "test/audit/")) {
 				t.Errorf("%s imports %s; the audit may use only what a user could", file, path)
 			}
@@ -31,7 +35,7 @@ func TestAuditStaysOutside(t *testing.T) {
 }
 
 func TestEveryCheckAndPlanIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/audit.md")
+	page, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +48,7 @@ func TestEveryCheckAndPlanIsDocumented(t *testing.T) {
 	}
 	for _, name := range names {
 		if !strings.Contains(string(page), "`"+name+"`") {
-			t.Errorf("docs/audit.md does not mention %s", name)
+			t.Errorf("test/audit/README.md does not mention %s", name)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/released"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// One of three nodes is down, and two nodes are added, as the runbook advises for shards that stay
+// One of three nodes is down, and two nodes are added, as the manual advises for shards that stay
 // under-replicated. The first comes back with its own, current disk. The new nodes can have no record
 // of it, so it must not wait for one.
 func TestBugNodeThatMissedGrowthWaitsForEver(t *testing.T) {

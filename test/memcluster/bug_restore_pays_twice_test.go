@@ -20,7 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// docs/backup.md tells clients to "send again all that they sent since the backup began". A message that is sent again
+// docs/backup.md tells clients to send again all that they sent since the backup began. A message that is sent again
 // under its old id must make its call under the old key, or Parcelwise's customer is debited twice.
 func TestBugRestorePaysTwice(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {

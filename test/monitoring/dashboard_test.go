@@ -14,11 +14,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/test/checker"
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 // startPrometheus has a real server scrape the cluster as docs/monitoring.md says, and returns its URL.

@@ -18,7 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 

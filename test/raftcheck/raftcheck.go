@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 	"github.com/keelhaul/keelhaul/internal/replication"
-	"github.com/keelhaul/keelhaul/test/checker"
 )
 
 // The checks.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/test/checker"
 )
 
 // state is a replica in a term, whose log has entries of those terms from index 1 on.

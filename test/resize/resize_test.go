@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/test/checker"
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 // patience is generous, because a busy machine must not fail a test.

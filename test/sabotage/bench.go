@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 const (

@@ -259,7 +259,7 @@ var _ = guard([]safeguard{
 	{
 		name: "memory: large writes wait for compaction",
 		file: "internal/storage/disk",
-		find: "for d.Debt() > memory/size &&", put: "for !BROKEN && d.Debt() > memory/size &&",
+		find: "; d.Debt() > memory/size &&", put: "; !BROKEN && d.Debt() > memory/size &&",
 		pkg: "internal/replication", test: "TestBugCompactionDebtOutgrowsMemory",
 		unseen: "it does not measure memory",
 	},

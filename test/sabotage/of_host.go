@@ -189,7 +189,7 @@ var _ = guard([]safeguard{
 		name: "a turn wakes its watchers",
 		file: "internal/host",
 		find: "bell <- position", put: "if !BROKEN { bell <- position }",
-		pkg: "test/ledger", test: "TestOneStreamOutlastsItsActorsHost", seed: 2,
+		pkg: "internal/ops/chaos/ledger", test: "TestOneStreamOutlastsItsActorsHost", seed: 2,
 	},
 	{
 		name: "strikes outlast a long wait",

@@ -107,6 +107,20 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "hosting: a node that is slower for its load keeps most of its shards",
+		file: "internal/cluster/placement/hosting.go",
+		find: "return b.latest()[s.Replicas[0]].hardAtWork()", put: "return !BROKEN && b.latest()[s.Replicas[0]].hardAtWork()",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: an outage gives no shards back to a starved node",
+		file: "internal/cluster/placement/outage.go",
+		find: "!latest[first].starvedBeside(latest[host], narrow.slowness)", put: "(BROKEN || !latest[first].starvedBeside(latest[host], narrow.slowness))",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a fault is no probation",
 		file: "internal/cluster/placement",
 		find: "h.steady && b.reported(1, s.Replicas...)", put: "h.steady && (BROKEN || b.reported(1, s.Replicas...))",

@@ -64,7 +64,7 @@ var _ = guard([]safeguard{
 	{
 		name: "log: a bound on what waits for the disk",
 		file: "internal/storage/wal",
-		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		find: "return int64(len(l.frame)) >", put: "return !BROKEN && int64(len(l.frame)) >",
 		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
 		unseen: "it does not count memory",
 	},

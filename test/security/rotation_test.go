@@ -8,10 +8,10 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 	"github.com/keelhaul/keelhaul/internal/transport/sealed"
-	"github.com/keelhaul/keelhaul/test/checker"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 func (w *world) rotate(want keys.Step) {

@@ -21,13 +21,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
-	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// These tests condemn every disk of a cluster at once, and follow the runbook.
+// These tests condemn every disk of a cluster at once, and follow docs/recovery.md.
 
 // operator runs the keelhaul command.
 type operator struct {

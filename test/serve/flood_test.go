@@ -14,7 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
-	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
 )
 
 // Each of a node's ports is offered more connections than it may have files. Meanwhile

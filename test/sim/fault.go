@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 // Kind is a kind of fault, with what the promises expect under it.

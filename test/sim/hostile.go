@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/hostile"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/rogue"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/fatal"
-	"github.com/keelhaul/keelhaul/test/hostile"
-	"github.com/keelhaul/keelhaul/test/rogue"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 // hostileStream is apart from the scenario's own, so that a seed's rounds of faults

@@ -6,7 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/env"
-	"github.com/keelhaul/keelhaul/test/ledger"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/ledger"
 )
 
 // ledgerStream is apart from the random streams of the machines.

@@ -15,8 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 	store "github.com/keelhaul/keelhaul/internal/storage/disk"
-	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/memmap"
 )
 

@@ -9,13 +9,13 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/ledger"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/rogue"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/dossier"
 	"github.com/keelhaul/keelhaul/test/early"
 	"github.com/keelhaul/keelhaul/test/fatal"
-	"github.com/keelhaul/keelhaul/test/ledger"
-	"github.com/keelhaul/keelhaul/test/rogue"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 const providerIP = "10.0.1.9"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 // Three nodes have no peer to spare for the check of a restarted disk. Chance rarely

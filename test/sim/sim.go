@@ -34,11 +34,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/checker"
-	"github.com/keelhaul/keelhaul/test/hostile"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/hostile"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/raftcheck"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 // Outcome is what a run leaves behind.

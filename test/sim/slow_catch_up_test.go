@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 // This seed is late, by the open bug slow_catch_up_outlasts_a_failover. That excuses no lost turn and no wrong answer.

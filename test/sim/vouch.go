@@ -9,7 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 // A replica whose machine has rebooted cannot tell its disk from an old copy without the other

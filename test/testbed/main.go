@@ -12,10 +12,10 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/ledger"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/rogue"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/workload"
 	"github.com/keelhaul/keelhaul/test/desk"
-	"github.com/keelhaul/keelhaul/test/ledger"
-	"github.com/keelhaul/keelhaul/test/rogue"
-	"github.com/keelhaul/keelhaul/test/workload"
 )
 
 func main() {

@@ -7,6 +7,7 @@ import { parse, stringify } from "./json.js";
 import { checkSizes } from "./limits.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
+import { deadlineAfter } from "./settings.js";
 import { lastTokenHeader, peek, recoveriesHeader, type Stream } from "./stream.js";
 
 export interface CallOptions {
@@ -188,7 +189,7 @@ export class Actor<T extends ActorType = ActorType> {
   }
 
   #limit({ timeoutMs = this.timeoutMs, signal }: CallOptions): Limit {
-    return { deadline: performance.now() + timeoutMs, signal };
+    return { deadline: deadlineAfter(timeoutMs), signal };
   }
 }
 

@@ -2,6 +2,7 @@
 
 import type { CallOptions } from "./actor.js";
 import type { Nodes } from "./nodes.js";
+import { deadlineAfter } from "./settings.js";
 
 /** An actor's key, and the position of its latest turn. */
 export interface Listed {
@@ -57,7 +58,7 @@ export async function* entries<T>(
 ): AsyncGenerator<T, void> {
   do {
     const request = { path: `${path}after=${encodeURIComponent(after)}`, members: [member], slice };
-    const limit = { deadline: performance.now() + timeoutMs, signal };
+    const limit = { deadline: deadlineAfter(timeoutMs), signal };
     const page = await nodes.document<Record<typeof member, T[]> & { next?: string }>(request, limit);
     yield* page[member];
     after = page.next ?? "";

@@ -3,6 +3,7 @@
 import type { CallOptions } from "./actor.js";
 import type { Turn } from "./documents.js";
 import type { Nodes } from "./nodes.js";
+import { deadlineAfter } from "./settings.js";
 
 const longestWaitMs = 4000; // for which a node may hold a request back. One that has died is noticed only after that.
 const workMs = 2000; // that a page gets beyond an attempt's usual time
@@ -61,7 +62,7 @@ export async function* pages<State>(
   for (let waitMs = 0; ; waitMs = untilCaughtUp ? 0 : longestWaitMs) {
     const body = JSON.stringify({ types, cursor, start, part, states, limit, wait_ms: waitMs });
     const request = { path: "/v1/feed", body, headers, members: ["turns", "cursor"], slice };
-    const deadline = performance.now() + waitMs + timeoutMs;
+    const deadline = deadlineAfter(timeoutMs) + waitMs;
     const answer = await nodes.poll<Answer<State>>(request, waitMs + workMs, { deadline, signal });
     const changes = answer.actors ?? [];
     for (const { type, key, state, state_position, ended, ...turn } of answer.turns) {

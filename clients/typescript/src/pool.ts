@@ -4,16 +4,20 @@ import https, { type RequestOptions } from "node:https";
 import type { LookupFunction } from "node:net";
 import type { Duplex } from "node:stream";
 import { type Fetch, Silence } from "./exchange.js";
+import { proxyFor, tunnel } from "./proxy.js";
 
 const maxHandshakes = 8;
 const handshakeMs = 200; // after which one no longer counts: its node is far, or paused
+
+/** Node keeps a request's `signal` from its agent, so that goes under another name too. */
+type Dial = RequestOptions & { attempt: AbortSignal };
 
 /** Returns a `fetch` on connections of our own. With no text for `ca` it trusts the system's authorities. `lost` says that each name has failed already. */
 export function pooled(ca: () => string, lost: boolean): Fetch {
   const pools = new Map<string, Pool>();
   return async (url, { body, redirect: _neverFollowed, heard = () => {}, ...init }) => {
     const { origin } = new URL(url);
-    const pool = pools.get(origin) ?? new Pool(origin.startsWith("https:") ? https : http, ca, lost);
+    const pool = pools.get(origin) ?? new Pool(origin.startsWith("https:") ? https : http, new URL(origin), ca, lost);
     pools.set(origin, pool);
     const answer = await new Promise<IncomingMessage>((resolve, reject) => {
       pool.request(url, init, reject, (sent) => {
@@ -45,6 +49,7 @@ class Pool {
 
   constructor(
     private readonly protocol: typeof http | typeof https,
+    origin: URL,
     ca: () => string,
     lost: boolean,
   ) {
@@ -56,11 +61,16 @@ class Pool {
     });
     const connect = agent.createConnection.bind(agent);
     let latest = ca();
-    agent.createConnection = (options, ...rest) => {
+    const proxy = proxyFor(origin);
+    agent.createConnection = (options, done) => {
       try {
         latest = ca() || latest; // with no text, Node would trust the system's authorities
       } catch {} // the file may be missing for a moment
-      return connect({ ...options, ca: latest, lookup: this.#lookup } as RequestOptions, ...rest);
+      if (!proxy) return connect({ ...options, ca: latest, lookup: this.#lookup } as RequestOptions, done);
+      tunnel(proxy, origin, (options as Dial).attempt)
+        .then((socket) => connect({ ...options, ca: latest, socket } as RequestOptions)!)
+        .then((secure) => done!(null, secure), done as (error: Error) => void);
+      return undefined as never; // Node then waits for `done`, though its types do not say so
     };
   }
 
@@ -88,7 +98,8 @@ class Pool {
     };
     const start = () => {
       try {
-        const sent = this.protocol.request(url, { ...options, agent: this.#agent }).on("error", fail);
+        const dial: Dial = { ...options, agent: this.#agent, attempt: signal };
+        const sent = this.protocol.request(url, dial).on("error", fail);
         sent.once("response", ({ statusCode }) => (this.#everLost ||= statusCode === 503));
         if (!sent.reusedSocket) {
           this.#countHandshake(sent);

@@ -2,6 +2,7 @@
 
 import type { CallOptions } from "./actor.js";
 import type { Nodes } from "./nodes.js";
+import { deadlineAfter } from "./settings.js";
 
 const workMs = 8000; // that a query gets beyond an attempt's usual time. A count may have to read every entry.
 
@@ -55,7 +56,7 @@ export class Query implements AsyncIterable<Found> {
     const slice = Math.floor(Math.random() * 2 ** 14); // any node will do
     const { timeoutMs, signal } = this.#options;
     const request = { path: `${this.#path}&${what}`, members: [member], slice };
-    return this.#nodes.poll<T>(request, workMs, { deadline: performance.now() + timeoutMs, signal });
+    return this.#nodes.poll<T>(request, workMs, { deadline: deadlineAfter(timeoutMs), signal });
   }
 }
 

@@ -6,6 +6,7 @@ import { Problem } from "./errors.js";
 import { parse, stringify, Verbatim } from "./json.js";
 import { maxBody } from "./limits.js";
 import type { Limit, Nodes } from "./nodes.js";
+import { deadlineAfter } from "./settings.js";
 
 export interface WebhookOptions extends SendOptions {
   /** The actor's, if the message does not take it from its body. */
@@ -36,7 +37,7 @@ export class Webhook {
    * Bytes are sent as the JSON that they are, with every digit. They may be gzipped, or have a byte-order mark.
    */
   async send(body: unknown, { key, id, timeoutMs = this.timeoutMs, signal }: WebhookOptions = {}): Promise<Ack> {
-    const limit = { deadline: performance.now() + timeoutMs, signal };
+    const limit = { deadline: deadlineAfter(timeoutMs), signal };
     const given = body instanceof Uint8Array || body instanceof ArrayBuffer ? new Blob([new Uint8Array(body)]) : stringify(body);
     const queued = this.#queued.then(async () => {
       const [text, tree] = await read(given);

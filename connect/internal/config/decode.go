@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // decoder fills settings from YAML. The library's own decoding would take a setting with nothing after
@@ -37,6 +40,8 @@ func (d decoder) decode(n *yaml.Node, name string, into reflect.Value) (err erro
 		return d.decode(n.Alias, name, into)
 	case n.Kind == yaml.ScalarNode && (n.ShortTag() == "!!null" || n.Value == ""), n.Kind == yaml.SequenceNode && len(n.Content) == 0:
 		return d.errorf(n, "%s is empty; give it a value, indent its settings under it, or take the line out", name)
+	case !strings.HasPrefix(n.ShortTag(), "!!"):
+		return d.errorf(n, "%s begins with a tag, which nothing here fills in; put a text that begins with ! in quotes", name)
 	case into.Kind() == reflect.Pointer:
 		into.Set(reflect.New(into.Type().Elem()))
 		return d.decode(n, name, into.Elem())
@@ -129,20 +134,30 @@ func (d decoder) list(n *yaml.Node, name string, into reflect.Value) error {
 	return nil
 }
 
-func (d decoder) scalar(n *yaml.Node, name string, into reflect.Value) error {
-	fits, want := n.Kind == yaml.ScalarNode && n.Decode(into.Addr().Interface()) == nil, "one value"
-	switch value := into.Interface().(type) {
-	case time.Duration:
-		fits, want = fits && value >= 0, "a time with its unit, such as 90s or 5m"
-	case int:
-		fits, want = fits && n.ShortTag() == "!!int" && value > 0, "a whole number above 0"
-	case Path:
-		if !filepath.IsAbs(string(value)) {
-			into.SetString(filepath.Join(filepath.Dir(d.file), string(value)))
-		}
+func (d decoder) scalar(n *yaml.Node, name string, into reflect.Value) (err error) {
+	if n.Kind != yaml.ScalarNode {
+		return d.errorf(n, "%s must be one value", name)
 	}
-	if !fits {
-		return d.errorf(n, "%s must be %s", name, want)
+	switch to := into.Addr().Interface().(type) {
+	case *time.Duration:
+		*to, err = setting.Duration(n.Value)
+	case *int:
+		number, _ := setting.Int(n.Value)
+		if *to = int(number); number < 1 {
+			err = errors.New("must be a whole number above 0")
+		}
+	case *Path:
+		if *to, err = Path(n.Value), setting.CheckLiteral(n.Value); !filepath.IsAbs(n.Value) {
+			*to = Path(filepath.Join(filepath.Dir(d.file), n.Value))
+		}
+	case *Field: // "/$type" is a field's name, and no variable
+		*to = Field(n.Value)
+	default:
+		into.SetString(n.Value)
+		err = setting.CheckLiteral(n.Value)
+	}
+	if err != nil {
+		return d.errorf(n, "%s %w", name, err)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // Keelhaul says how to reach the cluster.
@@ -25,6 +26,9 @@ type Keelhaul struct {
 }
 
 func (k *Keelhaul) check() error {
+	if k.URLs = setting.List(k.URLs...); len(k.URLs) == 0 {
+		return errors.New("needs urls")
+	}
 	credentials, err := k.Credentials()
 	for i := 0; err == nil && i < len(k.URLs); i++ {
 		k.URLs[i], err = credentials.BaseURL(k.URLs[i])
@@ -37,7 +41,10 @@ func (k *Keelhaul) check() error {
 
 // Credentials reads the token and the authority.
 func (k *Keelhaul) Credentials() (c api.Credentials, err error) {
-	if c.Token, err = k.Token.Read(); err == nil && k.CA != "" {
+	if c.Token, err = k.Token.Read(); err == nil {
+		c.Token, err = api.ParseToken(c.Token)
+	}
+	if err == nil && k.CA != "" {
 		c.TLS, err = api.Trusting(string(k.CA))
 	}
 	return c, err

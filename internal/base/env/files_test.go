@@ -11,9 +11,9 @@ func TestSharesOfTheFileLimitLeaveAnEighth(t *testing.T) {
 			t.Errorf("with a limit of %d, a lobby of %d could crowd out the %d clients", limit, limit.Lobby(), limit.Clients())
 		}
 	}
-	for limit, documented := range map[FileLimit]int{1024: 192, 65536: 36888} {
-		if limit.Clients() != documented {
-			t.Errorf("clients get %d of %d, but the runbook says %d", limit.Clients(), limit, documented)
+	for limit, want := range map[FileLimit]int{1024: 192, 65536: 36888} {
+		if limit.Clients() != want {
+			t.Errorf("clients get %d of %d, want %d", limit.Clients(), limit, want)
 		}
 	}
 }

@@ -261,7 +261,6 @@ func (g *governor) announce(old, next *placement.Table) {
 	for _, m := range rows.Members {
 		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
 	}
-	g.logStandIns(old, next, rows.Shards)
 	var concerned []ident.Node
 	begun := 0
 	for _, s := range rows.Shards {

@@ -29,11 +29,15 @@ type sharedBalancer struct {
 func (g *governor) rehost(ctx context.Context, b *sharedBalancer, decide func(*placement.Table) placement.StandIns) {
 	b.turn <- struct{}{}
 	defer func() { <-b.turn }()
-	if changes := decide(g.Table()); len(changes) > 0 {
+	table := g.Table()
+	if changes := decide(table); len(changes) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		// If this fails, the next reading leads to the same changes.
-		_ = g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
+		err := g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
+		if err == nil {
+			logDecisions(g.Env.Log, table, b.Decisions())
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"maps"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -104,22 +104,14 @@ func (d *Directory) counters() *pb.Counters {
 	return c
 }
 
-// logStandIns says which nodes a version of the table has relieved of shards, or given some back.
-func (g *governor) logStandIns(old, next *placement.Table, changed []placement.Shard) {
-	relieved, restored := make(map[string]int), make(map[string]int)
-	for _, s := range changed {
-		switch was, first := old.Shard(s.ID), next.Member(s.Replicas[0]).Name; {
-		case was == nil || was.StandIn == s.StandIn:
-		case s.StandIn != 0:
-			relieved[first]++
-		case s.Target == nil:
-			restored[first]++
+// logDecisions says which shards have changed hosts, and on what figures.
+func logDecisions(log *slog.Logger, t *placement.Table, decisions map[placement.Decision][]ident.Shard) {
+	for d, shards := range decisions {
+		message := "moving hosting off a node that is slower or busier than its fellow replicas"
+		if d.Rule == placement.RuleProbation || d.Rule == placement.RuleOutage {
+			message = "giving a node its shards back"
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(relieved)) {
-		g.Env.Log.Info("moving hosting off a node that is slower or busier than its fellow replicas", "name", name, "shards", relieved[name])
-	}
-	for _, name := range slices.Sorted(maps.Keys(restored)) {
-		g.Env.Log.Info("giving a node its shards back", "name", name, "shards", restored[name])
+		log.Info(message, "rule", d.Rule, "from", t.Member(d.From).Name, "to", t.Member(d.To).Name, "shards", len(shards),
+			"from_health", d.FromHealth.String(), "to_health", d.ToHealth.String())
 	}
 }

@@ -44,7 +44,7 @@ func (m *Membership) swimConfig() *memberlist.Config {
 	c.TCPTimeout = 5 * time.Second
 	c.DisableTcpPings = true    // a node that UDP cannot reach has no lease either
 	c.EnableCompression = false // it allocates 64 kB for every packet, however small
-	c.HandoffQueueDepth = 4096  // lease packets share this queue with every rumour
+	c.HandoffQueueDepth = 4096  // of each of two queues: "alive" rumours go first, then beats and the rest, newest first
 
 	d := delegate{m}
 	c.Delegate, c.Events, c.Alive, c.Merge = d, d, d, d

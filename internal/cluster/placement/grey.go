@@ -104,6 +104,7 @@ func (gs glances) sound(n ident.Node) bool {
 // Glance takes the nodes' health over the last [GlanceEvery], and returns what takes the shards off those that are grey.
 func (b *HostBalancer) Glance(t *Table, of map[ident.Node]Health) StandIns {
 	b.glances = append(b.glances[max(0, len(b.glances)+1-slowDiskGlances):], glanceOf(of))
+	b.decisions = make(decisions)
 	if len(b.samples) == 0 || !slices.ContainsFunc(t.Members, func(m Member) bool { return b.glances.grey(m.ID) }) {
 		return nil
 	}
@@ -111,7 +112,7 @@ func (b *HostBalancer) Glance(t *Table, of map[ident.Node]Health) StandIns {
 	for i := range t.Shards {
 		s := &t.Shards[i]
 		if from := Host(s, func(n ident.Node) bool { _, there := of[n]; return there }); b.glances.grey(from) {
-			b.evacuate(s, from, h, changes, func(to ident.Node) bool {
+			b.evacuate(s, from, RuleGrey, of, h, changes, func(to ident.Node) bool {
 				return b.glances.sound(to) && (of[from].Overloaded || !of[to].Overloaded)
 			})
 		}
@@ -120,7 +121,7 @@ func (b *HostBalancer) Glance(t *Table, of map[ident.Node]Health) StandIns {
 }
 
 // evacuate moves a shard from its host to the least busy replica that can take it, which may be its first.
-func (b *HostBalancer) evacuate(s *Shard, from ident.Node, h hosting, changes StandIns, takes func(ident.Node) bool) {
+func (b *HostBalancer) evacuate(s *Shard, from ident.Node, rule Rule, of healths, h hosting, changes StandIns, takes func(ident.Node) bool) {
 	takers := slices.DeleteFunc(slices.Clone(s.Replicas), func(to ident.Node) bool { return to == from || !slices.Contains(s.Goal(), to) || !takes(to) })
 	past := b.evacuated[s.ID]
 	if len(takers) == 0 || past.resting(b.now) {
@@ -130,6 +131,7 @@ func (b *HostBalancer) evacuate(s *Shard, from ident.Node, h hosting, changes St
 	if changes[s.ID] = to; to == s.Replicas[0] {
 		changes[s.ID] = 0
 	}
+	b.decisions.add(s, rule, from, to, of)
 	h.move(s, from, to)
 	b.evacuated[s.ID], b.slow[from] = evacuations{past.count + 1, b.now}, true
 	delete(b.calm, s.ID)
@@ -145,7 +147,7 @@ func (b *HostBalancer) relieveStandIns(t *Table, h hosting, changes StandIns) {
 		if _, dismissed := changes[s.ID]; s.StandIn == 0 || dismissed || busy(s) {
 			continue
 		}
-		b.evacuate(s, s.StandIn, h, changes, func(to ident.Node) bool {
+		b.evacuate(s, s.StandIn, RuleMachine, b.latest(), h, changes, func(to ident.Node) bool {
 			return b.mayTake(s.StandIn, to) && b.machineSlower(s, s.StandIn, to)
 		})
 	}

@@ -32,6 +32,16 @@ func (h Health) starvedBeside(other Health, factor float64) bool {
 	return h.slowdown() > factor*other.slowdown() && h.Running <= wide.load*other.Running
 }
 
+// hardAtWork reports whether a node's own work may be why it has little to spare.
+func (h Health) hardAtWork() bool { return h.Running > 1 }
+
+// scale is by how much the differences that do no harm grow with a node's work. The same waiting delays each
+// of several running threads less, and a busy node's commits wait some milliseconds for their round anyway.
+func (h Health) scale() float64 { return max(1, h.Running) }
+
+// maxSyncScale bounds that for syncs, since rounds grow only so long.
+const maxSyncScale = 4
+
 // fewTurns is a difference, in turns a second, that is not worth a move however light the load.
 const fewTurns = 100
 
@@ -74,10 +84,12 @@ func (m margin) worse(a, b Health) bool {
 }
 
 func (m margin) slowDisk(a, b Health) bool {
-	return b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+m.sync
+	return b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+time.Duration(float64(m.sync)*min(a.scale(), maxSyncScale))
 }
 
-func (m margin) crowded(a, b Health) bool { return a.Waiting > m.slowness*b.Waiting+m.waiting }
+func (m margin) crowded(a, b Health) bool {
+	return a.Waiting > m.slowness*b.Waiting+m.waiting*a.scale()
+}
 
 // busier reports whether a load stands out from the mean of its fellows', itself included.
 func (m margin) busier(load, mean float64) bool { return load > m.load*mean && load > mean+fewTurns }

@@ -22,6 +22,10 @@ const (
 	// show the excess only after it had taken them, and where machines differ the fastest would get nearly all.
 	maxTaken = 1.5
 
+	// A node that may be slower only for its load sheds one in gentleStep of its shards at a time. Unless it is overloaded,
+	// it keeps minKept of its usual load. A fault adds half to what each survivor has, so none should begin with much more.
+	gentleStep, minKept = 8, 0.75
+
 	// A node that hosts nothing may look well for that reason alone. So the wait before it gets
 	// its shards back is four times longer for each time that it has lost them again.
 	probation     = int(2 * time.Minute / SampleEvery)
@@ -47,6 +51,7 @@ type Sample struct {
 // Nodes are only ever compared with each other, so an evenly overloaded cluster moves nothing. And
 // a stand-in is replaced only for a fault of its machine: see grey.go. Otherwise it is dismissed, after a probation
 // in which no node was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
+// Only an outage cuts the probation short: see outage.go.
 //
 // Both rules rest on the table. What a balancer remembers only makes it wait, so a new
 // leader of the directory can start with the zero value.
@@ -54,6 +59,7 @@ type HostBalancer struct {
 	now     int                 // counts samples
 	samples []Sample            // the last rateSamples, oldest first
 	calm    map[ident.Shard]int // how much of the probation each shard with a stand-in has served
+	fit     map[ident.Shard]int // for how many samples in a row its first replica has been well, in an outage
 	slow    map[ident.Node]bool // those that have lost shards for that, and not for their load
 	records map[ident.Node]record
 	back    map[ident.Shard]homecoming // those that were given back, for as long as nothing has changed
@@ -61,6 +67,8 @@ type HostBalancer struct {
 
 	glances   glances
 	evacuated map[ident.Shard]evacuations
+
+	decisions decisions
 }
 
 // A homecoming keeps a shard from leaving again for a load that it was given back to. The
@@ -117,7 +125,9 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 		b.backTo = h.usual
 	}
 	changes := make(StandIns)
+	b.decisions = make(decisions)
 	b.dismiss(t, h, changes)
+	b.recall(t, h, changes)
 	b.relieveStandIns(t, h, changes)
 	for _, m := range t.Members {
 		b.relieve(m.ID, h, changes)
@@ -203,24 +213,43 @@ func (b *HostBalancer) survey(t *Table) hosting {
 func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
 	own := h.own[from]
 	slices.SortStableFunc(own, func(x, y *Shard) int { return cmp.Compare(h.rate[y.ID], h.rate[x.ID]) })
-	left := (len(own) + 1) / 2
+	moved := 0
 	for _, s := range own {
-		takers := slices.DeleteFunc(slices.Clone(s.Replicas[1:]), func(to ident.Node) bool { return !b.hostsBetter(s, to, h) })
+		takers := slices.DeleteFunc(slices.Clone(s.Replicas[1:]), func(to ident.Node) bool {
+			return !b.hostsBetter(s, to, h) || moved*gentleStep >= len(own) && b.slowerForLoad(s, to)
+		})
 		if len(takers) == 0 {
 			continue
 		}
 		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
 		changes[s.ID] = to
+		b.decisions.add(s, b.ruleFor(s, to), from, to, b.latest())
 		h.move(s, from, to)
 		if !b.slow[from] && b.slower(from, to) {
 			b.slow[from] = true
 			clear(b.back)
 		}
 		b.noteLoss(from)
-		if left--; left == 0 {
+		if moved++; 2*moved >= len(own) {
 			return
 		}
 	}
+}
+
+// ruleFor says why a replica should stand in for a shard's first, given that it should.
+func (b *HostBalancer) ruleFor(s *Shard, to ident.Node) Rule {
+	switch from := s.Replicas[0]; {
+	case b.machineSlower(s, from, to):
+		return RuleMachine
+	case b.slower(from, to):
+		return RuleSlower
+	}
+	return RuleBusier
+}
+
+// slowerForLoad reports whether a shard's first replica is slower than another, and its own work may be why.
+func (b *HostBalancer) slowerForLoad(s *Shard, than ident.Node) bool {
+	return b.latest()[s.Replicas[0]].hardAtWork() && b.ruleFor(s, than) == RuleSlower
 }
 
 // noteLoss sets the probation of a node that loses a shard. One that is overloaded would
@@ -253,6 +282,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 		usual := meanOf(h.usual, s.Replicas)
 		if b.overloaded(slowSamples, from) {
 			usual = max(usual, h.usual[to]) // the overload holds down its shards' rates, and so the mean
+		} else if b.slowerForLoad(s, to) {
+			return h.load[from]-h.rate[s.ID] >= minKept*h.usual[from] && h.load[to]+h.rate[s.ID] <= wide.load*usual
 		}
 		return h.load[to] <= maxTaken*usual
 	case b.back[s.ID].first == from:
@@ -286,6 +317,9 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 		switch served := b.calm[s.ID]; {
 		case s.StandIn == 0:
 			continue
+		case b.wellInOutage(s):
+			calm[s.ID] = served
+			continue
 		case !b.needless(s, h):
 			// On noisy machines a clean record might never come, so a bad sample is only a setback.
 			calm[s.ID] = max(0, served-setback)
@@ -296,14 +330,21 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 			calm[s.ID] = served
 			continue
 		}
-		if r := b.records[s.Replicas[0]]; calm[s.ID] >= r.probation() {
-			changes[s.ID] = 0
-			h.move(s, s.StandIn, s.Replicas[0])
-			b.records[s.Replicas[0]] = record{r.relapses, b.now}
-			b.back[s.ID] = homecoming{b.now, s.Replicas[0]}
+		if calm[s.ID] >= b.records[s.Replicas[0]].probation() {
+			b.giveBack(s, s.StandIn, RuleProbation, h, changes)
 		}
 	}
 	b.calm = calm
+}
+
+// giveBack dismisses a shard's stand-in, which is its host unless it is away.
+func (b *HostBalancer) giveBack(s *Shard, host ident.Node, rule Rule, h hosting, changes StandIns) {
+	first := s.Replicas[0]
+	changes[s.ID] = 0
+	b.decisions.add(s, rule, host, first, b.latest())
+	h.move(s, s.StandIn, first)
+	b.records[first] = record{b.records[first].relapses, b.now}
+	b.back[s.ID] = homecoming{b.now, first}
 }
 
 // needless reports whether, by the latest sample, a shard could do without its stand-in. Its

@@ -144,6 +144,7 @@ func (p *hostingPlayer) run(t *testing.T, duration time.Duration) string {
 		if moves == nil {
 			return
 		}
+		p.checkExplained(t, rows)
 		fmt.Fprintf(&out, "%v: %s\n", at, strings.Join(moves, ", "))
 		p.table = p.table.With(p.table.Version+1, rows)
 		if !Plan(p.table, Outlook{Moves: testMoves}).Empty() {
@@ -157,6 +158,21 @@ func (p *hostingPlayer) run(t *testing.T, duration time.Duration) string {
 		}
 	}
 	return out.String()
+}
+
+// checkExplained requires a decision for each change, with the figures of the shard's new host.
+func (p *hostingPlayer) checkExplained(t *testing.T, rows Rows) {
+	why := make(map[ident.Shard]Decision)
+	for d, shards := range p.balancer.Decisions() {
+		for _, id := range shards {
+			why[id] = d
+		}
+	}
+	for _, s := range rows.Shards {
+		if d, to := why[s.ID], s.Preference()[0]; d.Rule == "" || d.To != to || d.ToHealth.Waiting != p.machines[to].Waiting {
+			t.Errorf("shard %d goes to %s, and the decision is %+v", s.ID, letter(to), d)
+		}
+	}
 }
 
 func (p *hostingPlayer) hosts() string {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/big"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,5 +105,11 @@ func TestSchemasFitTheJSON(t *testing.T) {
 		if err := schemas[c.schema].Value.VisitJSON(value, openapi3.EnableJSONSchema2020()); (err == nil) != c.fits {
 			t.Errorf("%s against %s: got %v, want fit = %v", data, c.schema, err, c.fits)
 		}
+	}
+}
+
+func TestATypeThatWritesItsOwnJSONIsNamed(t *testing.T) {
+	if huge := load(t).Components.Schemas["awkward.State"].Value.Properties["Huge"].Value; !strings.Contains(huge.Description, "big.Int") {
+		t.Errorf("it is described as %q", huge.Description)
 	}
 }

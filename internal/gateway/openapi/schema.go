@@ -53,8 +53,12 @@ func (d describer) describe(t reflect.Type) *jsonschema.Schema {
 		return &jsonschema.Schema{Type: "string", Format: "date-time"}
 	case t == reflect.TypeFor[json.Number]():
 		return &jsonschema.Schema{Type: "number"}
-	case kind == reflect.Interface || t == reflect.TypeFor[values.Dropped]() || has[json.Marshaler](t):
+	case kind == reflect.Interface || t == reflect.TypeFor[values.Dropped]() || t == reflect.TypeFor[json.RawMessage]():
 		return anyJSON()
+	case t.PkgPath() == "github.com/shopspring/decimal" && t.Name() == "Decimal": // it reads both, and a switch says which it writes
+		return &jsonschema.Schema{Types: []string{"number", "string"}, Format: "decimal", Description: `A decimal number, such as "75.50".`}
+	case has[json.Marshaler](t):
+		return &jsonschema.Schema{Description: "The JSON of Go's " + t.String() + ", which has a marshaler of its own."}
 	case has[encoding.TextMarshaler](t):
 		return &jsonschema.Schema{Type: "string"}
 	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
@@ -88,6 +92,8 @@ func has[Method any](t reflect.Type) bool {
 func orNull(s *jsonschema.Schema) *jsonschema.Schema {
 	if s.Type != "" {
 		s.Type, s.Types = "", []string{"null", s.Type}
+	} else if s.Types != nil && !slices.Contains(s.Types, "null") {
+		s.Types = append(s.Types, "null")
 	}
 	return s
 }

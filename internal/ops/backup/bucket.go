@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -26,14 +26,19 @@ import (
 type bucket struct {
 	client       minio.Core
 	name, prefix string
+	encryption   encrypt.ServerSide // nil for the bucket's default
 }
 
 func openBucket(location string) (Store, error) {
+	location, encryption, err := cutEncryption(location)
+	if err != nil {
+		return nil, err
+	}
 	name, prefix, _ := strings.Cut(location, "/")
 	raw := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(raw)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, not %q", raw)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, without a path, not %q", raw)
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
@@ -48,8 +53,25 @@ func openBucket(location string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bucket{minio.Core{Client: client}, name, prefix}, nil
+	return bucket{minio.Core{Client: client}, name, prefix, encryption}, nil
 }
+
+// cutEncryption takes the options of "aws s3 cp" off a place, for a policy that refuses a write without them.
+func cutEncryption(location string) (place string, _ encrypt.ServerSide, _ error) {
+	place, options, found := strings.Cut(location, "?sse")
+	switch kind, key, _ := strings.Cut(options, "&sse-kms-key-id="); {
+	case !found:
+		return place, nil, nil
+	case options == "=AES256":
+		return place, encrypt.NewSSE(), nil
+	case kind == "=aws:kms":
+		encryption, err := encrypt.NewSSEKMS(key, nil)
+		return place, encryption, err
+	}
+	return "", nil, fmt.Errorf("a place may end with ?sse=AES256, ?sse=aws:kms or ?sse=aws:kms&sse-kms-key-id=KEY, not %q", "?sse"+options)
+}
+
+func denied(err error) bool { return minio.ToErrorResponse(err).Code == minio.AccessDenied }
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})
@@ -57,9 +79,7 @@ func (b bucket) Put(ctx context.Context, name string, data []byte) error {
 
 // Create makes a conditional write. It also looks first, since some stores ignore the condition, or refuse it.
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
-	if _, err := get(ctx, b, name, 0); err == nil {
-		return fs.ErrExist
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := vacant(ctx, b, name); err != nil {
 		return err
 	}
 	var ifAbsent minio.PutObjectOptions
@@ -85,13 +105,18 @@ func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 func (b bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	// One request, checked by the store: an upload in pieces that is cut short
 	// would leave them behind, unseen and paid for.
-	options.DisableMultipart, options.SendContentMd5 = true, true
+	options.DisableMultipart, options.SendContentMd5, options.ServerSideEncryption = true, true, b.encryption
 	stored, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
-	if err != nil {
+	if denied(err) {
+		return fmt.Errorf("that needs the right s3:PutObject, and ?sse= in the place if a policy demands encryption: %w", err)
+	} else if err != nil {
 		return err
 	}
 	// The library takes any 200 for the store's, although a proxy may have sent a page of its own.
 	found, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if denied(err) {
+		err = errHidden
+	}
 	if err != nil {
 		return fmt.Errorf("%s was sent, but the store does not show it: %w", name, err)
 	}
@@ -105,6 +130,8 @@ func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	object, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
+	} else if denied(err) {
+		return nil, fmt.Errorf("%w; the store says: %w", errHidden, err)
 	}
 	return object, err
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // cells reads the values in a CSV file. It refuses whatever could mean two things.
@@ -62,7 +64,7 @@ func (c cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	case m.kind == "number":
 		return c.appendNumber(out, cell)
 	case m.kind == "boolean":
-		value, err := strconv.ParseBool(cell)
+		value, err := setting.Bool(cell)
 		if err != nil {
 			return nil, fmt.Errorf("%.40q is neither true nor false", cell)
 		}

@@ -2,13 +2,13 @@ package tracing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +30,7 @@ const (
 // Config is what a [Tracer] needs.
 type Config struct {
 	Env env.Env
-	// Collector is the base URL of an OTLP/HTTP receiver.
-	Collector string
-	// Sample is the share of sends without a traceparent that begin a trace.
-	Sample        float64
+	Settings
 	Node, Version string
 }
 
@@ -41,7 +38,6 @@ type Config struct {
 // is dropped and counted: no turn ever waits for a trace.
 type Tracer struct {
 	Config
-	endpoint          string
 	client            http.Client
 	queue             chan *wireSpan
 	exported, dropped atomic.Int64
@@ -53,14 +49,14 @@ type Tracer struct {
 
 // New starts a tracer, or returns nil if there is no collector.
 func New(c Config) *Tracer {
-	if c.Collector == "" {
+	if c.Endpoint == "" {
 		return nil
 	}
-	t := &Tracer{Config: c, endpoint: strings.TrimSuffix(c.Collector, "/") + "/v1/traces", queue: make(chan *wireSpan, maxQueued)}
+	t := &Tracer{Config: c, queue: make(chan *wireSpan, maxQueued)}
 	t.closing, t.closed = make(chan struct{}), make(chan struct{})
 	t.complaint.Interval = time.Minute
-	t.client.Timeout = exportTimeout
-	t.client.Transport = &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return c.Env.Net.Dial(ctx, addr) }}
+	t.client.Timeout = cmp.Or(c.Timeout, exportTimeout)
+	t.client.Transport = &http.Transport{TLSClientConfig: c.TLS, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return c.Env.Net.Dial(ctx, addr) }}
 	for outcome, n := range map[string]*atomic.Int64{"exported": &t.exported, "dropped": &t.dropped} {
 		promauto.With(c.Env.Metrics).NewCounterFunc(prometheus.CounterOpts{
 			Name: "keelhaul_tracing_spans_total", Help: "Spans that the collector took, or that were dropped.", ConstLabels: prometheus.Labels{"outcome": outcome},
@@ -114,7 +110,9 @@ func (t *Tracer) export(ctx context.Context, spans []*wireSpan) {
 	t.exported.Add(taken)
 	t.dropped.Add(int64(len(spans)) - taken)
 	if err != nil {
-		t.complaint.Do(func() { t.Env.Log.Warn("dropping spans that the collector did not take; check --otlp-url", "err", err) })
+		t.complaint.Do(func() {
+			t.Env.Log.Warn("dropping spans that the collector did not take; check --otlp-url or $OTEL_*", "err", err)
+		})
 	}
 }
 
@@ -124,9 +122,12 @@ func (t *Tracer) post(ctx context.Context, spans []*wireSpan) (taken int64, err 
 	if err != nil {
 		return 0, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, t.endpoint, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, t.Endpoint, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
+	}
+	for name, value := range t.Headers {
+		req.Header.Set(name, value)
 	}
 	req.Header.Set("Content-Type", "application/json")
 	resp, err := t.client.Do(req)

@@ -1,5 +1,7 @@
 package tracing
 
+import "maps"
+
 // The part of OTLP's JSON encoding that is in use. It is a stable standard, and
 // these few types spare every user's program the SDK and gRPC; see journal/76.
 
@@ -34,12 +36,14 @@ const statusError = 2
 
 func (t *Tracer) envelope(spans []*wireSpan) any {
 	type object = map[string]any
+	values := map[string]string{"service.name": "keelhaul", "service.instance.id": t.Node, "service.version": t.Version}
+	maps.Copy(values, t.Resource)
+	var resource []attribute
+	for key, value := range values {
+		resource = append(resource, attribute{key, anyValue{Text: value}})
+	}
 	return object{"resourceSpans": []object{{
-		"resource": object{"attributes": []attribute{
-			{"service.name", anyValue{Text: "keelhaul"}},
-			{"service.instance.id", anyValue{Text: t.Node}},
-			{"service.version", anyValue{Text: t.Version}},
-		}},
+		"resource":   object{"attributes": resource},
 		"scopeSpans": []object{{"scope": object{"name": "keelhaul"}, "spans": spans}},
 	}}}
 }

@@ -20,7 +20,7 @@ import (
 const parent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
 
 func offline(sample float64) *Tracer {
-	return &Tracer{Config: Config{Env: env.Env{Now: time.Now, Rand: env.Seeded(1, 1)}, Sample: sample}}
+	return &Tracer{Config: Config{Env: env.Env{Now: time.Now, Rand: env.Seeded(1, 1)}, Settings: Settings{Sample: sample}}}
 }
 
 func TestUnusedTracingAllocatesNothing(t *testing.T) {
@@ -75,7 +75,7 @@ func TestAHungCollectorCostsOnlySpans(t *testing.T) {
 		go func() { _ = server.Serve(listener) }()
 		e := env.System(slog.New(slog.DiscardHandler))
 		e.Net = net.Host("10.0.0.1")
-		tracer := New(Config{Env: e, Collector: "http://10.0.0.2:4318"})
+		tracer := New(Config{Env: e, Settings: Settings{Endpoint: "http://10.0.0.2:4318"}})
 
 		began := time.Now()
 		for range 3 * maxQueued {
@@ -95,7 +95,7 @@ func TestRejectedSpansCountAsDropped(t *testing.T) {
 		``: 0, `{"partialSuccess":{}}`: 0, `{"partialSuccess":{"rejectedSpans":"2"}}`: 2, `{"partialSuccess":{"rejectedSpans":9}}`: 3,
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, answer) }))
-		tracer := New(Config{Env: env.System(slog.New(slog.DiscardHandler)), Collector: server.URL})
+		tracer := New(Config{Env: env.System(slog.New(slog.DiscardHandler)), Settings: Settings{Endpoint: server.URL}})
 		tracer.export(t.Context(), make([]*wireSpan, 3))
 		tracer.Close()
 		server.Close()

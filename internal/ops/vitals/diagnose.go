@@ -26,6 +26,8 @@ func Diagnose(v *api.Vitals) []api.Finding {
 	switch c := v.Cluster; {
 	case len(c.MetHistories) > 0: // whatever else it sees follows from that
 		d.add("two_histories", api.Critical, nil, fmt.Sprintf("Node %s has met another history of the cluster, and does not serve.", c.Node), "It says: "+c.Waiting+".")
+	case slices.Contains(c.Removed, c.Node): // likewise
+		d.add("removed", api.Critical, []string{c.Node}, fmt.Sprintf("Node %s was removed from the cluster, and does not serve.", c.Node), "It says: "+c.Waiting+".")
 	case c.Initialized:
 		d.reboots()
 		d.shards()
@@ -191,7 +193,9 @@ func (d *diagnosis) nodes() {
 	d.about("disk_slow", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.SyncDuration.P50Ms > maxSyncMs }),
 		"Most syncs take over 100 ms on %s.", "Every turn waits for a sync. Look for other users of the disk, or a cap on its operations; or `keelhaul node drain NAME`.")
 	d.about("clock", api.Warning, d.reporting(func(r *api.Report) bool { return max(r.ClockMs, -r.ClockMs) > maxClockSkew.Milliseconds() }),
-		"The clock is over a second from "+d.Cluster.Node+"'s on %s.", "Run NTP. No data is at risk, but timers fire by their host's clock.")
+		"The clock is over a second from "+d.Cluster.Node+"'s on %s.", "Run NTP. No data is at risk, but timers fire at the wrong time if most clocks are wrong.")
+	d.about("removed", api.Warning, d.Cluster.Removed, "Running, although removed from the cluster: %s.",
+		"Stop each. To add one again, start it with an empty data folder: on Kubernetes, delete its volume claim and its pod. After a forced recovery, first read what its /readyz says.")
 	d.about("joining", api.Note, in(api.NodeJoining),
 		"Not admitted yet: %s.", "That takes seconds. If it lasts, the node's /readyz says why.")
 	d.about("draining", api.Note, in(api.NodeDraining),

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
@@ -62,7 +63,8 @@ type checkpointer struct {
 	start   replayStart   // as last written, and perhaps not yet flushed
 	hurried wal.Position  // the last start for which it has asked for a flush
 
-	released atomic.Pointer[chan struct{}] // closed at the next release
+	released  atomic.Pointer[chan struct{}] // closed at the next release
+	lastSpill atomic.Int64                  // ms
 }
 
 func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
@@ -92,10 +94,13 @@ func (c *checkpointer) pace(q *admission.Queue) func() {
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
 // their segment is released, and a follower has no other way to slow those that outrun that.
 func (c *checkpointer) brake() {
-	for d := c.disk; ; {
+	for d, first := c.disk, true; ; first = false {
 		released := *c.released.Load()
 		if c.length() < brakeSegments {
 			return
+		}
+		if first {
+			defer d.waits.checkpoint.begin()()
 		}
 		select {
 		case <-released:
@@ -173,6 +178,7 @@ func (c *checkpointer) advance(to wal.Position, pace func()) error {
 		return nil
 	}
 	s := c.disk.DB
+	defer timeInto(&c.lastSpill, time.Now())
 	s.commits.await()
 	if err := s.spill(to, pace); err != nil {
 		return err

@@ -33,6 +33,7 @@ func flushesGathered(memory int64) int {
 // debt knows how far compaction is behind.
 type debt struct {
 	failure   *failure
+	held      *waitMeter
 	tolerated int           // flushes on top of each other
 	reshaped  chan struct{} // a flush or a compaction has ended
 	depth     atomic.Int32
@@ -53,7 +54,10 @@ func (d *debt) Debt() int { return int(d.depth.Load()) }
 // for ever. It also returns once ctx has ended, or the disk has failed.
 func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 	defer raise(&d.flushes.largest, uint64(size))
-	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.tolerated*size) && d.failure.Err() == nil {
+	for first := true; d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.tolerated*size) && d.failure.Err() == nil; first = false {
+		if first {
+			defer d.held.begin()()
+		}
 		wake.Up(d.reshaped) // tables can also go without a compaction
 		select {
 		case <-time.After(debtPoll):

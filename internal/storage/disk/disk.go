@@ -78,6 +78,7 @@ type Disk struct {
 	compactions *scheduler
 	manifest    atomic.Uint64 // the number of the latest that is in force
 	flusher     flusher
+	waits       *writeWaits
 	scrubs      scrubber
 
 	name    string
@@ -146,7 +147,8 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	}
 	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
 	d.space = space{env: e, dir: folder.dir, failure: &d.failure, flush: d.flusher.begin, short: make(chan struct{}, 1)}
-	d.debt = debt{failure: &d.failure, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
+	d.waits = newWriteWaits(e.Log, func() []any { return lagFigures(&d.flusher, &d.checkpoints) })
+	d.debt = debt{failure: &d.failure, held: &d.waits.compaction, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
 	files := &retainer{FS: e.FS}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -37,6 +38,9 @@ type flusher struct {
 	large    chan struct{} // held for a large write
 	hasLarge atomic.Bool   // there was one since the last flush
 	giveWay  func()        // to the compactions that are under way
+
+	waits                   *waitMeter
+	lastFlush, lastEviction atomic.Int64 // ms
 }
 
 // crowded reports whether windows that are only kept for snapshots should go.
@@ -63,10 +67,13 @@ func (f *flusher) admitLarge() (done func()) {
 
 // await waits while the memtable's size is too much, which must imply that it is crowded.
 func (f *flusher) await(tooMuch func(total int64) bool) {
-	for f.failure.Err() == nil {
+	for first := true; f.failure.Err() == nil; first = false {
 		freed := *f.freed.Load()
 		if !tooMuch(f.measure()) {
 			return
+		}
+		if first {
+			defer f.waits.begin()()
 		}
 		select {
 		case <-freed:
@@ -101,7 +108,7 @@ func (f *flusher) run() {
 		f.alone(func() error {
 			active, total := f.store.recent.Sizes()
 			if f.crowded(total) {
-				if err := f.store.recent.Evict(f.scratch.keep); err != nil {
+				if err := f.evict(); err != nil {
 					return err
 				}
 			}
@@ -111,6 +118,11 @@ func (f *flusher) run() {
 			return f.flushWindow()
 		})
 	}
+}
+
+func (f *flusher) evict() error {
+	defer timeInto(&f.lastEviction, time.Now())
+	return f.store.recent.Evict(f.scratch.keep)
 }
 
 // flush returns once the tree has all that was committed before the call.
@@ -133,6 +145,7 @@ func (f *flusher) alone(work func() error) {
 }
 
 func (f *flusher) flushWindow() error {
+	defer timeInto(&f.lastFlush, time.Now())
 	if f.hasLarge.Swap(false) {
 		f.giveWay()
 	}

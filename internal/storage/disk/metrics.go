@@ -58,6 +58,7 @@ func (m *metrics) close() {
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.syncs.Describe(out)
+	m.disk.waits.seconds.Describe(out)
 	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, stalledDesc} {
 		out <- desc
 	}
@@ -68,6 +69,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value))
 	}
 	m.syncs.Collect(out)
+	m.disk.waits.seconds.Collect(out)
 	if m.disk.Stalled() {
 		gauge(stalledDesc, 1)
 		return // the rest might wait for the disk

@@ -83,7 +83,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
-		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) },
+		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) }, waits: &d.waits.flush,
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher
@@ -103,7 +103,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		return err
 	}
 	log, err := wal.Open(d.DB.segments, wal.Options{
-		SegmentBytes: segmentBytes, Segments: maxSegments, Rolled: d.checkpoints.wake,
+		SegmentBytes: segmentBytes, Segments: maxSegments, Rolled: d.checkpoints.wake, Waiting: d.waits.log.begin,
 	}, d.checkpoints.start.from.Segment)
 	if err != nil {
 		return err

@@ -108,3 +108,22 @@ func (a authority) issue(template *x509.Certificate) (tls.Certificate, error) {
 	leaf, err := x509.ParseCertificate(der)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private, Leaf: leaf}, err
 }
+
+// apiCertificates are the one that the node has issued, and the one that it prefers: the operator's, if there is one.
+type apiCertificates struct{ issued, preferred tls.Certificate }
+
+func newAPICertificates(a authority, hosts []string, now time.Time, givenCert, givenKey string) (c apiCertificates, err error) {
+	c.issued, err = a.issueAPI(hosts, now)
+	if c.preferred = c.issued; err == nil && givenCert+givenKey != "" {
+		c.preferred, err = tls.X509KeyPair([]byte(givenCert), []byte(givenKey))
+	}
+	return c, err
+}
+
+// choose keeps the names working that no public authority would sign, such as localhost and a Service's.
+func (c *apiCertificates) choose(hello *tls.ClientHelloInfo) *tls.Certificate {
+	if c.issued.Leaf.VerifyHostname(hello.ServerName) == nil && c.preferred.Leaf.VerifyHostname(hello.ServerName) != nil {
+		return &c.issued
+	}
+	return &c.preferred
+}

@@ -24,7 +24,9 @@ func create(t testing.TB) (Folder, *Ring) {
 	return f, must.Get(Open(env.System(slog.New(slog.DiscardHandler)), f, []string{"n1.example", "10.0.0.1"}))
 }
 
-func served(r *Ring) *tls.Certificate { return must.Get(r.APIConfig().GetCertificate(nil)) }
+func served(r *Ring) *tls.Certificate {
+	return must.Get(r.APIConfig().GetCertificate(new(tls.ClientHelloInfo)))
+}
 
 func TestANewFolder(t *testing.T) {
 	f, ring := create(t)
@@ -61,7 +63,7 @@ func TestTheAPICertificateRenewsItself(t *testing.T) {
 func TestAnAPICertificateOfOnesOwn(t *testing.T) {
 	f, ring := create(t)
 	_, elsewhere := create(t)
-	own := served(elsewhere)
+	own := must.Get(elsewhere.state.Load().authorities[0].issueAPI([]string{"api.example"}, time.Now()))
 	write := func(file, kind string, der []byte) error {
 		if err := f.write(file, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600); err != nil {
 			t.Fatal(err)
@@ -73,6 +75,12 @@ func TestAnAPICertificateOfOnesOwn(t *testing.T) {
 	}
 	if err := write(APIKeyFile, "PRIVATE KEY", must.Get(x509.MarshalPKCS8PrivateKey(own.PrivateKey))); err != nil || !served(ring).Leaf.Equal(own.Leaf) {
 		t.Errorf("the certificate is not served: %v", err)
+	}
+	for name, given := range map[string]bool{"api.example": true, "unknown.example": true, "n1.example": false} {
+		leaf := must.Get(ring.APIConfig().GetCertificate(&tls.ClientHelloInfo{ServerName: name})).Leaf
+		if leaf.Equal(own.Leaf) != given {
+			t.Errorf("a call to %s gets the certificate of %v", name, leaf.DNSNames)
+		}
 	}
 }
 

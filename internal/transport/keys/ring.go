@@ -21,6 +21,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // rereadEvery is how often the files are read again. That needs no signal, and
@@ -41,7 +42,7 @@ type state struct {
 	loaded      time.Time
 	authorities []authority // the one in use is first
 	peer        *tls.Config
-	api         tls.Certificate
+	api         apiCertificates
 	byDigest    map[digest]*Token
 }
 
@@ -104,6 +105,7 @@ func (r *Ring) readCertificate(old *state) (cert, key string, err error) {
 		if texts[i], err = r.readFile(r.folder.Path(file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", "", err
 		}
+		texts[i] = setting.Decode(texts[i])
 	}
 	cert, key = string(texts[0]), string(texts[1])
 	if cert == "" && key == "" || old != nil && cert == old.apiCert && key == old.apiKey {
@@ -178,12 +180,7 @@ func (s *state) load(hosts []string) error {
 	}
 	s.peer.SetSessionTicketKeys([][32]byte{[32]byte(tickets)})
 
-	if s.apiCert == "" && s.apiKey == "" {
-		s.api, err = s.authorities[0].issueAPI(hosts, s.loaded)
-	} else {
-		s.api, err = tls.X509KeyPair([]byte(s.apiCert), []byte(s.apiKey))
-	}
-	if err != nil {
+	if s.api, err = newAPICertificates(s.authorities[0], hosts, s.loaded, s.apiCert, s.apiKey); err != nil {
 		return fmt.Errorf("the API's certificate: %w", err)
 	}
 
@@ -214,7 +211,7 @@ func (r *Ring) APIConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS12,
 		NextProtos:                  []string{"http/1.1"}, // the gateway's limits count on one request a connection
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &r.state.Load().api, nil },
+		GetCertificate:              func(h *tls.ClientHelloInfo) (*tls.Certificate, error) { return r.state.Load().api.choose(h), nil },
 		DynamicRecordSizingDisabled: true,
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // secret is the content of cluster.key. A node accepts all of its generations,
@@ -37,7 +39,7 @@ func newGeneration(number int) (g generation, err error) {
 var errDamaged = errors.New(ClusterFile + " is damaged, or was not made by 'keelhaul keys'; copy it again")
 
 func parseSecret(text []byte) (s secret, _ error) {
-	if json.Unmarshal(text, &s) != nil || len(s.Generations) > 2 ||
+	if json.Unmarshal(setting.Decode(text), &s) != nil || len(s.Generations) > 2 ||
 		!slices.ContainsFunc(s.Generations, func(g generation) bool { return g.Number == s.Use }) {
 		return secret{}, errDamaged
 	}

@@ -15,8 +15,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // tokenPrefix lets a scanner for leaked secrets know a token.
@@ -47,6 +50,8 @@ func (t Token) check() error {
 		return fmt.Errorf("token %s needs roles, from read, send, erase, metrics and admin", t.Name)
 	case t.Has(api.RoleMetrics) && t.Limited():
 		return fmt.Errorf("token %s cannot both be limited and have the role admin or metrics, since those span all actors", t.Name)
+	case t.Types != nil && len(t.Types) == 0:
+		return fmt.Errorf("token %s has an empty list of types; name each that it may reach, or give no list at all for every type", t.Name)
 	case t.Messages != nil && !t.Has(api.RoleSend):
 		return fmt.Errorf("token %s is limited to messages, but lacks the role send, which is all that this limits", t.Name)
 	case badLimit(t.Messages, badName):
@@ -70,6 +75,7 @@ func badName(name string) bool { return strings.TrimSpace(name) == "" || strings
 // parseTokens is strict, or a misspelt "types" would grant them all. Every release is, so one that
 // does not know a limit refuses the file. A new limit must therefore be a new field or a new role.
 func parseTokens(text []byte) (tokens []Token, _ error) {
+	text = setting.Decode(text)
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&tokens); err != nil {
@@ -77,6 +83,9 @@ func parseTokens(text []byte) (tokens []Token, _ error) {
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, fmt.Errorf("%s is damaged: something follows its list", TokensFile)
+	}
+	if _, err := jsontext.NewDecoder(bytes.NewReader(text)).ReadValue(); err != nil { // such as a field that is there twice
+		return nil, fmt.Errorf("%s is damaged: %w", TokensFile, err)
 	}
 	for _, t := range tokens {
 		if err := t.check(); err != nil {
@@ -132,21 +141,9 @@ func (f Folder) RevokeToken(name string) error {
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
-	if i < 0 {
+	rest := slices.DeleteFunc(tokens, func(t Token) bool { return t.Name == name }) // a merged file may have several
+	if len(rest) == len(tokens) {
 		return fmt.Errorf("%s has no token named %q", f, name)
 	}
-	return f.writeJSON(TokensFile, slices.Delete(tokens, i, i+1))
-}
-
-// ReadToken reads a file that holds one token.
-func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if words := strings.Fields(string(text)); len(words) == 1 {
-		return words[0], nil
-	}
-	if err == nil {
-		err = fmt.Errorf("%s should hold one token and nothing else", path)
-	}
-	return "", err
+	return f.writeJSON(TokensFile, rest)
 }

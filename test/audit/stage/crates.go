@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/audit/forgery"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/forgery"
 	"github.com/keelhaul/keelhaul/test/audit/record"
 )
 

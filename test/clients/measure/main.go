@@ -18,8 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
-	"github.com/keelhaul/keelhaul/test/cluster"
 )
 
 var (

@@ -27,7 +27,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/internal/ops/chaos/checker"
 )
 
 var (

@@ -12,6 +12,7 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
@@ -20,6 +21,7 @@ from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, Identity
+from ._proxy import proxy_for, tunnel
 
 ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
 LONGEST_RETRY_AFTER = 60  # seconds
@@ -283,7 +285,9 @@ class Node:
         else:
             connection = HTTPConnection(self.url.netloc, timeout=patience)
         connection.response_class = _FinalResponse
-        if self.ever_lost:
+        if self.url.scheme == "https" and (proxy := proxy_for(connection.host.lower(), connection.port)):
+            connection._create_connection = partial(tunnel, proxy)  # type: ignore[attr-defined]
+        elif self.ever_lost:
             connection._create_connection = self._dial_next  # type: ignore[attr-defined]
         connection.connect()
         return connection

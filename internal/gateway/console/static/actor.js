@@ -1,31 +1,34 @@
 // One actor, followed live.
 
 import {actorPath, call, every} from './api.js';
-import {actorLink, count, duration, empty, fill, h, json, moment, number, panel, plain, refill, table} from './dom.js';
+import {actorLink, actorsHref, count, duration, empty, fill, h, json, moment, number, panel, pauses, plain, refill, table} from './dom.js';
+import {parkedNotice} from './parked.js';
 
 const pageSize = 25;
 
-export function actorView(actor, signal) {
+export function actorView(signal, actor = '') {
   const path = actorPath(actor);
   const facts = h('.detail'), problem = h('p.bad'), state = h('.body'), timers = h('.body'), outbox = h('.body');
   const history = h('.body.history'), pager = h('span.pager'), held = h('.stack.held');
+  const unborn = h('p.notice.first'), parked = parkedNotice(actor);
   let collections = [];
   let position = 0, pinned; // pinned is the last turn to show, unless that is the latest
   let shown;
 
   async function showHistory() {
     const last = pinned ?? position, first = Math.max(1, last - pageSize + 1);
-    // An open turn holds the page still, or a busy actor's could never be read.
-    if (last === shown || (pinned === undefined && history.querySelector('details[open]'))) return;
+    if (last === shown || pauses(history)) return;
     const turns = [];
     for (let from = first; from <= last;) { // a page may be cut short for its size
       const page = (await call(`${path}/history?from=${from}&limit=${last - from + 1}`)).turns.filter(t => t.position <= last);
       turns.push(...page);
       from = (page.at(-1)?.position ?? last) + 1;
     }
+    if (pauses(history)) return; // a click may have begun meanwhile
     shown = last;
-    const go = (label, to) => h('button', {click: () => { pinned = to; shown = undefined; fill(history); refresh(); }}, label);
-    fill(pager, pinned !== undefined && go('Latest'), pinned + pageSize < position && go('Newer', pinned + pageSize), first > 1 && go('Older', first - 1));
+    // A button outlives the page that it was made for, so it moves from whichever is shown.
+    const go = (label, by) => h('button', {click: () => { pinned = by && shown + by; shown = undefined; fill(history); fill(pager); refresh(); }}, label);
+    refill(pager, pinned !== undefined && go('Latest'), pinned + pageSize < position && go('Newer', pageSize), first > 1 && go('Older', -pageSize));
     fill(history, turns.length
       ? table(['#Turn', '#Token', 'Node', 'Time', 'Message', 'Source', 'Body'], turns.map((t, i) => turnRow(t, turns[i - 1])).reverse())
       : empty(position ? 'These turns are older than the cluster keeps.' : 'This actor has had no turn.'));
@@ -37,6 +40,7 @@ export function actorView(actor, signal) {
       const fact = (label, value) => h('span', h('span.muted', label), ' ', value);
       position = read.position;
       refill(facts, fact('turns', number(position)), fact('shard', place.shard), fact('host', place.host), fact('replicas', place.replicas.join(', ')));
+      refill(unborn, position === 0 && drawUnborn(actor));
       refill(state, json(read.state));
       refill(timers, drawTimers(pending));
       refill(outbox, drawOutbox(pending));
@@ -52,11 +56,19 @@ export function actorView(actor, signal) {
   every(refresh, signal);
   return {
     element: h('.actor',
-      h('.title', h('h1.mono', plain(actor)), facts, problem),
+      h('.title', h('h1.mono', plain(actor)), facts, problem, unborn, parked.element),
       h('.stack', panel('State', '', state), panel('Timers and calls', '', timers), panel('Outbox', '', outbox), held),
       panel('History', pager, history)),
-    update({now: {types}}) { collections = new Map(Object.entries(types)).get(actor.split('/')[0]) ?? []; },
+    update: parked.update,
+    setTypes(types) { collections = new Map(Object.entries(types)).get(actor.split('/')[0]) ?? []; },
   };
+}
+
+// Every key can be read, so a mistyped one would look like a real actor whose figures are all zero.
+function drawUnborn(actor) {
+  const slash = actor.indexOf('/'), type = actor.slice(0, slash), key = actor.slice(slash + 1), prefix = key.trim();
+  return ['No such actor yet: nothing has been sent to it. ', prefix !== key && 'This key begins or ends with a space. ',
+    h('a', {href: actorsHref(type, new URLSearchParams({prefix}))}, `Find keys that begin with “${plain(prefix)}”`)];
 }
 
 // A turn under a new token is the first after a failover, and is marked so.
@@ -67,7 +79,7 @@ function turnRow(t, before) {
   const whole = body.appendChild(h('div'));
   return h(fenced ? 'tr.fenced' : 'tr',
     h('td.num', t.position), h('td.num', h('span.token', {title: fenced ? 'A new host took over here' : ''}, t.token)), h('td', t.node), h('td.muted', moment(t.time_ms)),
-    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome)), h('td.clip.mono.muted', source),
+    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome), t.erased && h('span.tag', 'erased')), h('td.clip.mono.muted', source),
     h('td.grow', body, t.reason && h('p.bad.clip', {title: plain(t.reason)}, plain(t.reason))));
 }
 

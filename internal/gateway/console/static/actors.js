@@ -1,11 +1,26 @@
 // The list that leads to an actor: by the start of its key, or by its value in an index.
 
 import {call, pages} from './api.js';
-import {actorLink, count, fill, h, json, panel, plain} from './dom.js';
+import {actorLink, actorsHref, count, empty, fill, h, json, panel, plain} from './dom.js';
 
 const pageSize = 120;
 
-export function actorsView(type) {
+// readableTypes gives what the vitals' types would, to a token that may not have those.
+export async function readableTypes() {
+  const names = Object.keys((await call('/openapi.json')).components.schemas);
+  const readable = {};
+  for (const type of names.flatMap(name => name.match(/^([a-z].*)\.State$/)?.[1] ?? [])) {
+    try {
+      await call(`/v1/actors/${type}?limit=1`);
+    } catch (error) {
+      if (error.status === 403) continue;
+    }
+    readable[type] = names.filter(name => name.startsWith(`${type}.Value.`)).map(name => name.split('.Value.')[1]);
+  }
+  return readable;
+}
+
+export function actorsView(signal, type, firstQuery = '', firstIndex = '') {
   const tabs = h('span.tabs'), searches = h('.searches'), results = h('div');
   let begun;
 
@@ -37,11 +52,29 @@ export function actorsView(type) {
     }, async () => (await call(`${path}&count=true`)).count);
   }
 
+  // The address has the search, so that going back from an actor returns to it.
+  function find(index, query) {
+    history.replaceState(null, '', actorsHref(type, query, index));
+    if (index) byIndex(index, query);
+    else byKey(query);
+  }
+
+  // search is a form of conditions. Those that are left empty do not count.
+  function search(index, conditions, note) {
+    const title = index || 'Key', first = new URLSearchParams(index === firstIndex ? firstQuery : '');
+    const submit = event => {
+      event.preventDefault();
+      find(index, new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value)));
+    };
+    const field = ([name, words]) => h('input', {name, value: first.get(name) ?? '', placeholder: words, 'aria-label': `${title} ${words}`, autocomplete: 'off', spellcheck: 'false'});
+    return h('form', {submit}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'), note);
+  }
+
   async function offerIndexes() {
     try {
       const {indexes} = await call(`/v1/indexes/${encodeURIComponent(type)}`);
       searches.append(...indexes.map(x => search(x.name, {eq: 'is', ...x.kind === 'text' && {prefix: 'begins with'}, gte: 'at least', lt: 'below'},
-        query => byIndex(x.name, query), x.ready ? h('span.muted', `${x.kind}, version ${x.version}`) : h('span.bad', plain(x.detail)))));
+        x.ready ? h('span.muted', `${x.kind}, version ${x.version}`) : h('span.bad', plain(x.detail)))));
     } catch (error) {
       searches.append(h('p.bad', plain(error.message)));
     }
@@ -49,24 +82,15 @@ export function actorsView(type) {
 
   return {
     element: panel('Actors with state', tabs, searches, results),
-    update({now: {types}}) {
+    setTypes(types) {
       if (begun) return;
       begun = true;
       type ||= Object.keys(types)[0];
-      fill(tabs, Object.keys(types).map(t => h(t === type ? 'a.current' : 'a', {href: `#/actors/${encodeURIComponent(t)}`}, t)));
-      fill(searches, search('Key', {prefix: 'begins with'}, byKey));
-      byKey('');
+      if (!type) return fill(results, empty('This token may read no actor.'));
+      fill(tabs, Object.keys(types).map(t => h(t === type ? 'a.current' : 'a', {href: actorsHref(t)}, t)));
+      fill(searches, search('', {prefix: 'begins with'}));
+      find(firstIndex, firstQuery);
       offerIndexes();
     },
   };
-}
-
-// search is a form of conditions. Those that are left empty do not count.
-function search(title, conditions, run, note) {
-  const submit = event => {
-    event.preventDefault();
-    run(new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value)));
-  };
-  const field = ([name, words]) => h('input', {name, placeholder: words, 'aria-label': `${title} ${words}`, autocomplete: 'off', spellcheck: 'false'});
-  return h('form', {submit}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'), note);
 }

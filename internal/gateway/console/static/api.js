@@ -8,12 +8,13 @@ export class Problem extends Error {
 }
 
 const patienceMs = 8000;
+const tokenKey = `token ${location.pathname}`; // other prefixes of one origin may be other clusters
 
 // call makes a GET, or with a body a POST. It asks for a token when one is needed.
 export async function call(path, body) {
   for (;;) {
-    const token = sessionStorage.getItem('token');
-    const response = await fetch(path, {
+    const token = sessionStorage.getItem(tokenKey);
+    const response = await fetch(`.${path}`, { // relative, since a proxy may serve the page under a prefix
       method: body ? 'POST' : 'GET',
       body: body && JSON.stringify(body),
       headers: {
@@ -27,7 +28,7 @@ export async function call(path, body) {
     const answer = parse(await response.text());
     if (response.ok) return answer;
     if (response.status !== 401) throw new Problem(answer);
-    if (token === sessionStorage.getItem('token')) await signIn(token && 'That token is unknown or has expired.');
+    if (token === sessionStorage.getItem(tokenKey)) await signIn(token && 'That token is unknown or has expired.');
   }
 }
 
@@ -46,7 +47,7 @@ export function signIn(why) {
     document.getElementById('sign-in-problem').textContent = why;
     form.onsubmit = event => {
       event.preventDefault();
-      sessionStorage.setItem('token', form.token.value.trim());
+      sessionStorage.setItem(tokenKey, form.token.value.trim());
       form.reset();
       dialog.close();
     };

@@ -5,14 +5,15 @@ import {clusterMap} from './map.js';
 import {plot} from './plot.js';
 
 export function clusterView() {
-  const timed = (spread, field) => spread[field] || undefined;
+  const served = l => Math.max(0, Math.round(100 * (l.sends - l.unserved - l.shed)) / 100);
+  const timed = (l, field) => served(l) && l.send_duration[field] || undefined; // refusals alone are quick, and no good news
   const plots = [
     plot('Throughput', 'a second', [
-      {label: 'sends', tone: 'first', value: l => l.sends},
+      {label: 'sends', tone: 'first', value: served},
       {label: 'turns', tone: 'second', value: l => l.turns}]),
     plot('Time to answer a send', 'ms', [
-      {label: 'median', tone: 'first', value: l => timed(l.send_duration, 'p50_ms')},
-      {label: 'p99', tone: 'second', value: l => timed(l.send_duration, 'p99_ms')}]),
+      {label: 'median', tone: 'first', value: l => timed(l, 'p50_ms')},
+      {label: 'p99', tone: 'second', value: l => timed(l, 'p99_ms')}]),
     plot('Errors', 'a second', [
       {label: 'unavailable', tone: 'critical', value: l => l.unserved},
       {label: 'shed', tone: 'warning', value: l => l.shed},
@@ -52,7 +53,7 @@ function drawFindings({now: v}) {
 }
 
 function drawEvents({events}) {
-  return ['since this page was opened', events.length
+  return ['seen in this tab', events.length
     ? events.map(e => h(`.event.${e.tone}`, h('time', clock(e.time)), h('span', e.text)))
     : empty('Failures, failovers and splits appear here.')];
 }

@@ -26,12 +26,18 @@ export function fill(element, ...children) {
   return element;
 }
 
-// refill is fill for what is redrawn every second. It leaves an element alone if
-// nothing has changed, or if that would take away text that somebody has selected.
+// refill is fill for what is redrawn every second. It leaves an element alone if nothing has changed, or if it is in use.
 export function refill(element, ...children) {
-  const next = fill(element.cloneNode(), ...children), selection = getSelection();
-  if (next.isEqualNode(element) || (!selection.isCollapsed && element.contains(selection.anchorNode))) return;
-  element.replaceChildren(...next.childNodes);
+  const next = fill(element.cloneNode(), ...children);
+  if (next.isEqualNode(element)) element.classList.toggle('paused', false);
+  else if (!pauses(element)) element.replaceChildren(...next.childNodes);
+}
+
+// pauses reports whether a redraw would take something from the user: a selection, a click that has begun,
+// the keyboard's focus, or an opened row. The element's panel then says that it is paused.
+export function pauses(element) {
+  const selection = getSelection(), selected = !selection.isCollapsed && element.contains(selection.anchorNode);
+  return element.classList.toggle('paused', selected || !!element.querySelector(':active, :focus-visible, details[open]'));
 }
 
 export const panel = (title, aside, ...body) => h('section.panel', h('.head', h('h2', title), aside), body);
@@ -55,6 +61,9 @@ export function meter(share) {
 export const plain = (text = '') => text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, c => `\\u{${c.codePointAt(0).toString(16)}}`);
 
 export const actorHref = actor => `#/actor/${encodeURIComponent(actor)}`;
+
+// actorsHref leads to a search among a type's actors: by key, unless an index is named.
+export const actorsHref = (type, query = '', index = '') => `#/actors/${[type, query, index].map(encodeURIComponent).join('/')}`.replace(/\/+$/, '');
 
 export const actorLink = actor => h('a.mono', {href: actorHref(actor), title: plain(actor)}, plain(actor));
 

@@ -5,11 +5,12 @@ import {count, nodeNames} from './dom.js';
 
 const spanMs = 120_000;
 const maxEvents = 100;
+const eventsKey = `events ${location.pathname}`; // one origin may have several clusters
 
 export class Timeline {
   now;          // the latest vitals
   points = [];  // {time, load}, oldest first
-  events = [];  // {time, tone, text}, newest first
+  events = JSON.parse(sessionStorage.getItem(eventsKey)) ?? []; // {time, tone, text}, newest first
   moves = [];   // {from, to, shard}: the hosts that changed with the latest picture
   repair;       // {since, most}, while replicas are missing or moving
   #hosts = new Map(); // by shard, the last host that it had
@@ -57,6 +58,7 @@ export class Timeline {
     }
     if (then.under_replicated && !now.under_replicated) tell('good', 'Every shard has all its replicas');
     this.events.splice(maxEvents);
+    sessionStorage.setItem(eventsKey, JSON.stringify(this.events));
   }
 }
 
