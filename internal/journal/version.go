@@ -10,5 +10,5 @@ const (
 	Baseline = 11
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 11
+	Version = 12
 )
