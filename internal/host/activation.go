@@ -212,12 +212,16 @@ func (a *activation) answerWhenSaved(j *job, ack api.Ack, err error) {
 // replaced would give it from a state that its successor has left behind, so a
 // majority must first confirm that there is none. The caller must be a worker.
 func (a *activation) answerWhenConfirmed(j *job, denial error) {
-	sh := a.shard
-	sh.workers.all.Go(func() {
-		if sh.session.Log.Barrier(sh.session.Context()) != nil {
-			denial = ErrNotHost
+	a.ackWhenConfirmed(j, api.Ack{}, denial)
+}
+
+// ackWhenConfirmed is answerWhenConfirmed for an answer that need not be an error.
+func (a *activation) ackWhenConfirmed(j *job, ack api.Ack, err error) {
+	a.shard.whenConfirmed(func(stillHost bool) {
+		if !stillHost {
+			ack, err = api.Ack{}, ErrNotHost
 		}
-		a.answerWhenSaved(j, api.Ack{}, denial)
+		a.answerWhenSaved(j, ack, err)
 	})
 }
 

@@ -84,7 +84,7 @@ func (h *Host) EndCall(actor ident.Actor, order api.EndCall, done func(api.Ack, 
 			a.answerWhenConfirmed(j, api.Errorf(api.CodeNotFound, "%s has no pending call %.60q; if it had, its history shows how that ended", actor, order.ID))
 			return nil
 		} else if call.Call.GetStop() != nil {
-			a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeConflict, "that call is ending already, as soon as no attempt is under way; the history of %s will show how", actor))
+			a.answerWhenConfirmed(j, api.Errorf(api.CodeConflict, "that call is ending already, as soon as no attempt is under way; the history of %s will show how", actor))
 			return nil
 		}
 		ending, err := sh.endingOf(order, call.Service)

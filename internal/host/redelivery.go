@@ -60,12 +60,12 @@ func (r redelivery) answer() error {
 		return err
 	}
 	if like == otherMessage {
-		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused, "id %q has had its turn, with another message or body; give each event an id of its own", j.id))
+		a.answerWhenConfirmed(j, api.Errorf(api.CodeIDReused, "id %q has had its turn, with another message or body; give each event an id of its own", j.id))
 		return nil
 	}
 	r.repay(len(r.receipt.Reply))
 	if like == undecided {
-		a.answerWhenSaved(j, api.Ack{}, errUnverified(j.id, r.receipt))
+		a.answerWhenConfirmed(j, errUnverified(j.id, r.receipt))
 		return nil
 	}
 	a.shard.metrics.duplicates.Inc()
@@ -73,7 +73,11 @@ func (r redelivery) answer() error {
 	if ack.Duplicate = r.receipt.Request != j.send.Request; ack.Duplicate {
 		ack.TakenIn = j.send.Attempt.Earlier(r.receipt.Request)
 	}
-	a.answerWhenSaved(j, ack, err)
+	if len(r.receipt.Reply) == 0 { // that the message has had its turn stays true, whatever comes later
+		a.answerWhenSaved(j, ack, err)
+	} else { // a successor may have erased it
+		a.ackWhenConfirmed(j, ack, err)
+	}
 	return nil
 }
 
@@ -176,7 +180,7 @@ func (r redelivery) takeOver(error) {
 	if err := r.a.leaveLink(r.j); err != nil {
 		r.a.turnAway(r.j, err)
 	} else {
-		r.a.answerWhenSaved(r.j, api.Ack{}, errUnverified(r.j.id, r.receipt))
+		r.a.answerWhenConfirmed(r.j, errUnverified(r.j.id, r.receipt))
 	}
 	r.a.shard.workers.work(r.a.lane)
 }

@@ -31,6 +31,8 @@ type shard struct {
 	turns   atomic.Uint64 // committed
 	appends *progress
 
+	unconfirmed unconfirmed
+
 	over atomic.Bool // set under the lock
 
 	mu     sync.Mutex // see [shard.unlock]

@@ -132,7 +132,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a majority before any other denial",
 		file: "internal/host/activation.go",
-		find: "if sh.session.Log.Barrier(", put: "if !BROKEN && sh.session.Log.Barrier(",
+		find: "if !stillHost {", put: "if !BROKEN && !stillHost {",
 		test:   "TestCutOffHostCallsNoMessageUnparked",
 		unseen: "a host steps down before its successor can have parked anything",
 	},
