@@ -133,7 +133,7 @@ func (n Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	services, err := actor.Services(n.Services...)
+	services, err := actor.ServicesOf(types, n.Services...)
 	if err != nil {
 		return err
 	}

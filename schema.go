@@ -77,7 +77,7 @@ func (a App) release() (gate.Release, error) {
 	if err != nil {
 		return nil, err
 	}
-	services, err := actor.Services(n.Services...)
+	services, err := actor.ServicesOf(types, n.Services...)
 	return gate.ReleaseOf(types, services, ""), err
 }
 

@@ -34,7 +34,7 @@ type Service[Q, R any] string
 func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R], options ...CallOption) {
 	if call := t.newCall(string(service), options); call != nil {
 		var ok bool
-		if call.Request, ok = t.marshal(&request, encodeForAnyReader); ok {
+		if call.Request, ok = t.marshal(&request, t.program.requestEncoder(call.Service, reflect.TypeFor[Q]())); ok {
 			t.await(app.NewExchange(t.rand), t.now, call, then)
 		}
 	}
@@ -78,6 +78,7 @@ type Provider struct {
 	service *app.Service
 	err     error
 	types   *serviceTypes
+	bind    func(service *app.Service, replies *place) // gives one program's copy of service its functions
 }
 
 // Provide says how to make one attempt at a call. try must pass the key on, as an
@@ -97,30 +98,33 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 	if limits.Concurrency < 0 || limits.Timeout < 0 {
 		p.err = errors.Join(p.err, errors.New("its limits cannot be negative"))
 	}
-	p.service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
-		var request Q
-		if err := p.types.requests.decode(body, &request); err != nil {
-			return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
+	p.bind = func(service *app.Service, replies *place) {
+		service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
+			var request Q
+			if err := p.types.requests.decode(body, &request); err != nil {
+				return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
+			}
+			reply, err := try(ctx, key, request)
+			return resultOf(replies, reply, err)
 		}
-		return resultOf(try(ctx, key, request))
-	}
-	p.service.Reply = func(body []byte) (app.Result, error) {
-		var reply R
-		if err := decodeRequest(body, &reply, nil, false); err != nil {
-			return app.Result{}, err
+		service.Reply = func(body []byte) (app.Result, error) {
+			var reply R
+			if err := decodeRequest(body, &reply, nil, false); err != nil {
+				return app.Result{}, err
+			}
+			return resultOf(replies, reply, nil)
 		}
-		return resultOf(reply, nil)
 	}
 	return p
 }
 
-func resultOf[R any](reply R, err error) (app.Result, error) {
+func resultOf[R any](replies *place, reply R, err error) (app.Result, error) {
 	result := app.Result{Ending: app.Replied}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		result = app.Result{Ending: app.Refused, Data: []byte(limits.Cut(refusal.Reason, limits.Reason))}
 	} else if err != nil {
 		return app.Result{}, err
-	} else if result.Data, err = encodeForAnyReader(&reply); err != nil {
+	} else if result.Data, err = replies.encodeMessage(&reply); err != nil {
 		return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, fmt.Errorf("cannot encode the reply %T: %w", reply, err))
 	}
 	if size := app.Counted(result.Data); size > api.MaxBodyBytes {
@@ -129,13 +133,20 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 	return result, nil
 }
 
-// Services is to providers what [Registry] is to definitions.
-func Services(providers ...Provider) (app.Services, error) {
-	services := app.Services{}
+// Services is [ServicesOf] for providers that belong to no program.
+func Services(providers ...Provider) (app.Services, error) { return ServicesOf(nil, providers...) }
+
+// ServicesOf is to providers what [Registry] is to definitions. It tells each side of the other's conversions,
+// which requests and replies record, so it must return before any turn of those types runs.
+func ServicesOf(types app.Registry, providers ...Provider) (app.Services, error) {
+	services, whole := app.Services{}, programOf(types)
 	var errs []error
 	for _, p := range providers {
 		if p.service != nil {
-			p.err = errors.Join(p.err, p.types.compile(p.service))
+			p.service = new(*p.service)
+			replies, err := p.types.compile(p.name, p.service, whole)
+			p.bind(p.service, replies)
+			p.err = errors.Join(p.err, err)
 		}
 		switch {
 		case p.service == nil:

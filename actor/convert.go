@@ -14,7 +14,8 @@ import (
 //
 //	Fax actor.Dropped `json:"fax,omitzero"`
 //
-// Keep it for as long as anything stored may have the field.
+// Keep it for as long as anything stored may have the field, or a client may send it.
+// To remove a whole [Collection], keep it in [Holds] with Dropped as the type of its values.
 type Dropped = values.Dropped
 
 // Conversion reads an earlier form of a stored value. [Convert] makes one.
@@ -27,6 +28,10 @@ type Conversion struct{ conversion values.Conversion }
 // These are stored without a version, so the fields must tell the two apart: whenever a field's
 // meaning changes, give it a new name. A value is read as the type that wrote it. If none is just like that,
 // it is read as the one that loses nothing of it, and if several do, as the earliest. So list the earliest first.
+// Keep each one: an item is rewritten only by [Collection.Put], and a repeating timer keeps its message.
+//
+// Where nothing tells two forms apart, they must come to the same value, or the turn fails. That is so for a value that has just New's fields
+// but is from before a field that the conversion folds in, and for a field that has changed from one enum or decimal to another. Give such a field a new name.
 //
 // A client's body is read as the type that it fits. If it fits both, as when that field was left out, they must
 // come to the same New, or it gets 400. To rule that out, do not tag the new field omitempty or omitzero.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -28,6 +29,9 @@ type program struct {
 	// lists the conversions that any sequel has for it, which are gathered in converted.
 	replies   map[reflect.Type]*place
 	converted conversions
+	results   []*place // where sequels read them
+	// requests has the *place of each provider's request, by its service's name.
+	requests sync.Map
 	// sequels says, by the same two types, whether a message's turn runs its Resume.
 	sequels map[[2]reflect.Type]bool
 }
@@ -72,7 +76,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 		}
 		t := &app.Type{
 			Name: name, Feed: k.feed, Keeping: k.keeping, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
-			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
+			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{}, Program: whole,
 		}
 		k.describeIndexes(t)
 		for name, c := range k.collections {
@@ -124,6 +128,10 @@ const (
 	// IgnoreUnknown is for JSON that others design. A client's body may then have fields that the message lacks, at any depth,
 	// and a null counts as a field that is left out. So a misspelt field is taken as zero, where it would otherwise
 	// be an error: have the handler check what it needs. The history keeps the whole body.
+	//
+	// It is still an error to give a known field twice, or a value of the wrong kind, or null in a list whose elements cannot be nil.
+	// A part whose type has an UnmarshalJSON, or is any or json.RawMessage, gets all of its JSON. The fields of
+	// a [Convert]'s earlier types count as known, so a body that mixes those with new ones must have every field of the present type.
 	IgnoreUnknown
 )
 
@@ -190,6 +198,7 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 }
 
 func (p *program) noteConverted(result *place) {
+	p.results = append(p.results, result)
 	for _, c := range result.earlier {
 		if !slices.ContainsFunc(p.converted.to(c.To), func(other values.Conversion) bool { return other.From == c.From }) {
 			p.converted = append(p.converted, Conversion{c})
@@ -254,7 +263,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 			errs = append(errs, err)
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err := errors.Join(append(errs, whole.checkResults())...); err != nil {
 		return nil, err
 	}
 	whole.names = registry.Names()

@@ -18,9 +18,9 @@ import (
 // read, or a reply that cannot be saved, fails the test.
 func (w *World) Provide(providers ...actor.Provider) {
 	w.t.Helper()
-	services, err := actor.Services(providers...)
+	services, err := actor.ServicesOf(w.types, providers...)
 	w.must(err)
-	w.services = services
+	w.providers, w.services = providers, services
 }
 
 // Call is a call that has no result yet.

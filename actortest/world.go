@@ -27,12 +27,13 @@ const maxTurns = 100_000
 
 // World is a set of actors and a clock. It is not safe for concurrent use.
 type World struct {
-	t        testing.TB
-	types    app.Registry
-	names    app.Names
-	services app.Services
-	schemas  gate.Record // of every release so far
-	rand     *rand.Rand
+	t         testing.TB
+	types     app.Registry
+	names     app.Names
+	providers []actor.Provider
+	services  app.Services
+	schemas   gate.Record // of every release so far
+	rand      *rand.Rand
 
 	now    time.Time
 	actors map[ident.Actor]stored
@@ -92,6 +93,7 @@ func (w *World) Deploy(types ...actor.Definition) {
 	w.must(w.schemas.Judge(release).Err(""))
 	w.schemas = w.schemas.With(release)
 	w.types, w.names = registry, registry.Names()
+	w.Provide(w.providers...)
 	for _, p := range w.Parked() {
 		if slices.Contains(w.parked, p) { // an earlier one may have cancelled its timer
 			w.Retry(p)

@@ -224,24 +224,46 @@ type reading struct {
 }
 
 func (s schema) reading(writer schema) *reading {
-	r, w := &reading{}, writer.forms[0]
-	for _, f := range s.forms {
-		if bytes.Equal(f.stored, w.stored) {
-			r.forms = append(r.forms, resolve(f.node, f.node, "")) // which need not visit the fields that were left out
-		} else {
-			r.forms = append(r.forms, resolve(w.node, f.node, ""))
-		}
+	w := writer.forms[0]
+	r := &reading{forms: s.resolutions(w)}
+	if r.chosen = s.choose(writer, r.forms); r.chosen[0] == 0 && writer.convertsFrom(s) {
+		r.forms[0].refuse("was saved by a release that converts from this one's type: keep every actor.Convert")
+	} else if i := r.chosen[0]; i > 0 && len(r.chosen) == 1 && s.mayRepeat(i, writer, r.forms) {
+		r.forms[i].refuse("may have been converted already, from a type that has since changed or gone: keep every actor.Convert, and each struct within its old type as it was")
 	}
-	r.chosen = s.choose(writer, r.forms)
 	r.total = len(r.forms[r.chosen[0]].misfits) == 0 && !s.forms[r.chosen[0]].hasLeaves() && !w.has(kindWord)
 	return r
+}
+
+// resolutions says how each form reads a writer's.
+func (s schema) resolutions(w form) (reads []resolution) {
+	for _, f := range s.forms {
+		if bytes.Equal(f.stored, w.stored) {
+			reads = append(reads, resolve(f.node, f.node, "")) // which need not visit the fields that were left out
+		} else {
+			reads = append(reads, resolve(w.node, f.node, ""))
+		}
+	}
+	return reads
+}
+
+// convertsFrom reports whether another release's values are plainly of one of the earlier forms. That release must not read
+// the present form even if the fields fit, as an int fits a *int: the conversion may have given them another meaning.
+func (s schema) convertsFrom(other schema) bool {
+	if len(s.forms) == 1 {
+		return false
+	}
+	reads := s.resolutions(other.forms[0])
+	i := s.choose(other, reads)[0]
+	// A later release, which has deleted the conversion, is no nearer to the earlier form, and has all the present fields.
+	return i > 0 && (bytes.Equal(s.forms[i].stored, other.forms[0].stored) || reads[i].distance()[0] < reads[0].distance()[0] || reads[0].gained > 0)
 }
 
 // choose returns the form that is just like the writer's. Failing that, it is the one with the fewest misfits, but never one that
 // the writer itself converted from. If several lose nothing, the writer had only the fields that they share, and so came
 // before the earliest. If all lose something, it came later, and the present one is nearest.
 func (s schema) choose(writer schema, reads []resolution) []int {
-	superseded := s.supersededBy(writer, reads)
+	superseded, _ := s.supersededBy(writer, reads)
 	isWriter := func(i int) bool { return bytes.Equal(s.forms[i].stored, writer.forms[0].stored) }
 	best := 0
 	for i := 1; i < len(s.forms) && (best == 0 || !isWriter(best)); i++ {
@@ -255,13 +277,29 @@ func (s schema) choose(writer schema, reads []resolution) []int {
 	if best != 0 && reads[0].distance()[0] == 0 && (writer.blind && (!isWriter(best) || isWriter(0)) || resolve(s.forms[best].node, s.forms[0].node, "").retypesWord) {
 		return []int{best, 0}
 	}
+	// A writer that has the present fields and lacks a conversion may be from before a field that the conversion folds in.
+	for i := 1; i < len(s.forms) && best == 0; i++ {
+		if !superseded[i] && reads[i].distance()[0] == 0 && isWriter(0) {
+			return []int{i, 0}
+		}
+	}
 	return []int{best}
 }
 
+// mayRepeat reports whether an earlier form could be one that the writer converted from, changed past recognition.
+// One that is just like the writer's is in doubt only if it could have grown into that, and the present form fits too.
+func (s schema) mayRepeat(i int, writer schema, reads []resolution) bool {
+	_, unmatched := s.supersededBy(writer, reads)
+	return slices.ContainsFunc(unmatched, func(from form) bool {
+		return !bytes.Equal(s.forms[i].stored, writer.forms[0].stored) ||
+			reads[0].distance()[0] == 0 && resolve(from.node, s.forms[i].node, "").distance()[0] == 0
+	})
+}
+
 // supersededBy finds the forms that a writer converted from. An earlier form changes too, when a type within it gains a
-// field. So each is known by being the nearest, and at least as near as the writer itself.
-func (s schema) supersededBy(writer schema, reads []resolution) []bool {
-	superseded := make([]bool, len(s.forms))
+// field. So each is known by being the nearest, and at least as near as the writer itself. It also returns the writer's that match none.
+func (s schema) supersededBy(writer schema, reads []resolution) (superseded []bool, unmatched []form) {
+	superseded = make([]bool, len(s.forms))
 	for _, from := range writer.forms[1:] {
 		nearest, least := 0, []int(nil)
 		for i := 1; i < len(s.forms); i++ {
@@ -270,9 +308,11 @@ func (s schema) supersededBy(writer schema, reads []resolution) []bool {
 				nearest, least = i, distance
 			}
 		}
-		superseded[nearest] = nearest > 0
+		if superseded[nearest] = nearest > 0; nearest == 0 {
+			unmatched = append(unmatched, from)
+		}
 	}
-	return superseded
+	return superseded, unmatched
 }
 
 // distance is the number of refusals, of warnings and of new fields.

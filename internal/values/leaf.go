@@ -70,6 +70,21 @@ func (n *node) roundTripOfZero(p unsafe.Pointer) (data []byte, back reflect.Valu
 	return n.roundTrip(p)
 }
 
+// isEnum reports whether a node is a word that can be renumbered: a number or a bool, perhaps alone in a struct.
+func (n *node) isEnum() bool {
+	t := n.typ
+	for t.Kind() == reflect.Struct && t.NumField() == 1 {
+		t = t.Field(0).Type
+	}
+	return n.kind == kindWord && t.Kind() < reflect.Array
+}
+
+// namesZero reports whether a word's zero would be saved as some value. One that was saved as none would then not be written again as it was.
+func (n *node) namesZero() bool {
+	data, _, err := n.roundTripOfZero(reflect.New(n.typ).UnsafePointer())
+	return err == nil && string(data) != `""` && string(data) != "null"
+}
+
 func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	flags, roundTrip := uint64(0), (*node).roundTrip
 	if n.at(p).IsZero() {

@@ -43,7 +43,19 @@ type resolution struct {
 	retypesWord bool
 }
 
-// resolver makes one.
+// refuse makes every value wait. A misfit of some field comes first, since it says more.
+func (r *resolution) refuse(why string) {
+	m, read := Misfit{Why: why, Refused: true}, r.read
+	if r.distance()[0] == 0 {
+		r.misfits = append(r.misfits, m)
+	}
+	r.read = func(d *decoder, p unsafe.Pointer) {
+		read(d, p)
+		m.raise()
+	}
+}
+
+// resolver makes a resolution.
 type resolver struct {
 	resolution
 	done map[[2]*node]*op
@@ -155,6 +167,8 @@ func (n *node) readSame(path string) op {
 	return func(d *decoder, p unsafe.Pointer) {
 		if data, flags := d.leaf(); data != nil {
 			d.readLeaf(n, data, flags, p, path)
+		} else if !d.inert && n.isEnum() && n.namesZero() {
+			Misfit{Path: path, Why: "was saved as a zero that had no name, and its enum now has one for 0: leave 0 without a name, or convert"}.raise()
 		}
 	}
 }
@@ -189,7 +203,7 @@ func (x *resolver) otherMethods(w, r *node, path string) op {
 type step struct {
 	read   op
 	offset uintptr
-	// always says that it must run even if the field was left out, since that may not give the reader's zero.
+	// always says that it must run even if the field was left out, since that may not give the reader's zero, or an enum may have named it.
 	always bool
 	// same is set if both sides have a text, or an int64. Those are too common to pay for a call of read.
 	same kind
@@ -246,7 +260,7 @@ func (x *resolver) fields(w, r *node, path string) op {
 // field adds the two rules that concern omitempty and omitzero, under which a zero means "not given", as a nil does.
 func (x *resolver) field(w, r field, path string) step {
 	read := x.resolve(w.node, r.node, path)
-	s := step{read: read, offset: r.offset, always: w.node != r.node}
+	s := step{read: read, offset: r.offset, always: w.node != r.node || w.has(kindWord)}
 	switch {
 	case w.kind == r.kind && (w.kind == kindText || w.kind == kindInt && w.size == 8 && r.size == 8):
 		s.same = w.kind

@@ -313,6 +313,60 @@ func TestZeroThatHasNoTextIsSaved(t *testing.T) {
 	change{"an enum", two[rank, rank]{W: 2}, two[rank, rank]{W: 2}, admitted, reads}.check(t)
 }
 
+// tier has no text for a number whose name is "-".
+type tier int
+
+var tiers []string
+
+func (t tier) MarshalText() ([]byte, error) {
+	if tiers[t] == "-" {
+		return nil, errors.New("no such tier")
+	}
+	return []byte(tiers[t]), nil
+}
+
+func (t *tier) UnmarshalText(text []byte) error {
+	*t = tier(slices.Index(tiers, string(text)))
+	return nil
+}
+
+func TestZeroThatHadNoTextIsNotGivenAName(t *testing.T) {
+	type wrapper struct{ tier }
+	for _, unset := range []any{tier(0), omitting[tier]{}, of[of[[2]tier]]{}, of[*tier]{new(tier)}, []of[tier]{{}}, of[wrapper]{}} {
+		tiers = []string{"-", "gold", "iron"}
+		data := save(t, unset)
+		for zero, want := range map[string]bool{"-": reads, "": reads, "gold": waits} {
+			tiers = []string{zero, "iron"}
+			if _, err := load(t, data, unset); want == reads && err != nil || want == waits && !errors.As(err, new(Misfit)) {
+				t.Errorf("an unset %T, where 0 is now %q: got the error %v", unset, zero, err)
+			}
+		}
+	}
+}
+
+func TestConvertedValueWaitsForAReleaseFromBeforeItsConversion(t *testing.T) {
+	type twin of[int]
+	for _, c := range []struct {
+		name         string
+		from, reader any // the writer converts from the first to an of[int]
+		want         bool
+	}{
+		{"a pointer was lost", of[*int]{}, of[*int]{}, waits},
+		{"a unit was folded in", two[int, string]{}, two[int, string]{}, waits},
+		{"only the methods differ", twin{}, twin{}, waits},
+		{"a still earlier release", two[*int, bool]{}, of[*int]{}, waits},
+		{"the conversion has been deleted", of[*int]{}, of[int]{}, reads},
+		{"and a field added", of[*int]{}, two[int, bool]{}, reads},
+		{"or dropped", of[*int]{}, of[Dropped]{}, reads},
+	} {
+		_, err := load(t, save(t, of[int]{-1}, c.from), c.reader)
+		misfits, _ := Compare(codecOf(t, of[int]{}, c.from).Schema(), codecOf(t, c.reader).Schema())
+		if (err == nil) != c.want || (misfits == nil) != c.want || err != nil && !errors.As(err, new(Misfit)) {
+			t.Errorf("%s: got the error %v, and for the gate %v", c.name, err, misfits)
+		}
+	}
+}
+
 func TestChoiceAmongForms(t *testing.T) {
 	type (
 		bare  struct{ V int }

@@ -37,8 +37,20 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a nil without its pointer",
 		file: "internal/values",
-		find: "s := step{read: read, offset: r.offset, always: w.node != r.node}", put: "s := step{read: read, offset: r.offset, always: !BROKEN && w.node != r.node}",
+		find: "s := step{read: read, offset: r.offset, always: w.node != r.node ", put: "s := step{read: read, offset: r.offset, always: !BROKEN && w.node != r.node ",
 		test: "TestTable", unseen: soundValues,
+	},
+	{
+		name: "values: a converted value waits for an earlier release",
+		file: "internal/values",
+		find: "&& writer.convertsFrom(s) {", put: "&& !BROKEN && writer.convertsFrom(s) {",
+		test: "TestConvertedValueWaitsForAReleaseFromBeforeItsConversion", unseen: soundValues,
+	},
+	{
+		name: "values: an unset enum gets no name",
+		file: "internal/values",
+		find: "&& n.namesZero() {", put: "&& !BROKEN && n.namesZero() {",
+		test: "TestZeroThatHadNoTextIsNotGivenAName", unseen: soundValues,
 	},
 	{
 		name: "values: a word is written again",
@@ -51,6 +63,12 @@ var _ = guard([]safeguard{
 		file: "internal/values",
 		find: "&& w.outline != r.outline", put: "&& !BROKEN && w.outline != r.outline",
 		test: "TestByMethodsIsReadOnlyUnderItsNameAndFields", unseen: soundValues,
+	},
+	{
+		name: "values: a value that may be converted already waits",
+		file: "internal/values",
+		find: "&& s.mayRepeat(", put: "&& !BROKEN && s.mayRepeat(",
+		test: "TestValueIsNotConvertedAgainWhenItsEarlierTypeChanges", unseen: soundValues,
 	},
 	{
 		name: "values: nothing is converted twice",

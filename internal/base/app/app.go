@@ -20,6 +20,8 @@ type Registry map[string]*Type
 type Type struct {
 	Name     string
 	Handlers map[string]*Handler // by message name
+	// Program is package actor's own record of all the types that were compiled with it.
+	Program any
 	// Feed says that the program declares a feed of its turns.
 	Feed bool
 	// Keeping shortens the time for which its data is kept.

@@ -17,7 +17,14 @@ import (
 // so a value with a zero that its stamp does not name is refused until the program says that the enum is unchanged.
 
 func (f *slot) omittedEnums() map[*slot]bool {
-	return f.findOmitted(func(f *slot) bool { return f.inArrays().mayBeEnum() })
+	return f.findOmitted(func(f *slot) bool { return f.inArrays().mayHoldEnum() })
+}
+
+// mayHoldEnum adds to [shape.mayBeEnum] what no stamp ever named: a bool with methods, and a struct of the program's own that has a text,
+// such as an amount with its currency. A library's decimal or address needs no word.
+func (s *shape) mayHoldEnum() bool {
+	scalar := func(f *slot) bool { return f.kind >= kindFlag && f.kind <= kindText }
+	return s.mayBeEnum() || s.own && (s.kind == kindFlag || has(s.typ, textMarshaler) && slices.ContainsFunc(s.fields, scalar) && inProgram(s.typ.PkgPath()))
 }
 
 func (f *slot) omitsEnum() bool { return f.omits && len(f.enumsWithin()) > 0 }
@@ -56,7 +63,7 @@ func checkUnnamedZeros(st stamp, json []byte, v reflect.Value) error {
 	} else {
 		omissible, before := omissibleIn(writer), map[*slot]bool{}
 		eachPair(writer, reader.shape, func(p pair) {
-			before[p.is] = before[p.is] || omissible[p.was] && p.was.inArrays().mayBeEnum() && names[p.was] == ""
+			before[p.is] = before[p.is] || omissible[p.was] && p.was.inArrays().own && names[p.was] == ""
 		})
 		maps.DeleteFunc(omitted, func(f *slot, _ bool) bool { return !before[f] }) // its writer had no such enum to omit, or named it
 	}

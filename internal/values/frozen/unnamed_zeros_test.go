@@ -71,3 +71,55 @@ func TestWrittenZeroNeedsNoWord(t *testing.T) {
 	_, err = viewOfOld[map[string][]*leftOut[leg]](t, 10, &map[string][]*leftOut[leg]{"a": {{leg{Ports: []string{}}}, {}}})
 	wantNewer(t, "beside one that was not", err)
 }
+
+// eitherSize and sizedLot are words that have an enum within them, and are no numbers.
+type (
+	eitherSize[N interface{ names() []string }] bool
+	sizedLot[N interface{ names() []string }]   struct{ count, size int }
+)
+
+func (e eitherSize[N]) MarshalText() ([]byte, error) {
+	return map[eitherSize[N]]ranked[N]{true: 1}[e].MarshalText()
+}
+
+func (e *eitherSize[N]) UnmarshalText(name []byte) error {
+	*e = string(name) == (*new(N)).names()[1]
+	return nil
+}
+
+func (l sizedLot[N]) MarshalText() ([]byte, error) {
+	return fmt.Append(nil, l.count, " ", (*new(N)).names()[l.size]), nil
+}
+
+func (l *sizedLot[N]) UnmarshalText(text []byte) error {
+	var name string
+	_, err := fmt.Sscan(string(text), &l.count, &name)
+	l.size = slices.Index((*new(N)).names(), name)
+	return err
+}
+
+type zeroOmitted[T any] struct {
+	V T `json:",omitzero"`
+}
+
+func TestOmittedZeroOfABoolOrAStructWaitsForTheProgramsWord(t *testing.T) {
+	actor.UnchangedMarshalers[eitherSize[from20ft]]()
+	actor.UnchangedMarshalers[sizedLot[from20ft]]()
+	for version := 6; version <= 10; version++ {
+		flag, lot := new(zeroOmitted[eitherSize[from20ft]]), new(zeroOmitted[sizedLot[from20ft]])
+		view, err := viewOfOld[zeroOmitted[eitherSize[from10ft]]](t, version, flag)
+		wantNewer(t, "20ft, read as "+view, err)
+		view, err = viewOfOld[zeroOmitted[sizedLot[from10ft]]](t, version, lot)
+		wantNewer(t, "0 20ft, read as "+view, err)
+		view, err = viewOfOld[struct {
+			V     sizedLot[from10ft] `json:",omitzero"`
+			Added int
+		}](t, version, lot)
+		wantNewer(t, "0 20ft, read beside a new field as "+view, err)
+
+		_, err = viewOfOld[zeroOmitted[eitherSize[from20ft]]](t, version, flag)
+		wantNoError(t, "a declared bool", err)
+		_, err = viewOfOld[zeroOmitted[sizedLot[from20ft]]](t, version, lot)
+		wantNoError(t, "a declared struct", err)
+	}
+}

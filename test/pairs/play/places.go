@@ -24,7 +24,7 @@ type Release struct {
 	replace map[string]func(stored) error
 
 	schema []byte // of its place
-	blind  bool   // its writer knows of no conversion
+	blind  bool   // before cluster version 11, its writer knew of no conversion
 	sweep  func(stored) (stored, error)
 }
 
@@ -96,11 +96,14 @@ func (answered[R]) Resume(_ *actor.Turn[Desk], reply R, err error) error {
 }
 
 // program is one actor type. Its handler "read" is given what was stored.
-type program struct{ typ *app.Type }
+type program struct {
+	types app.Registry
+	typ   *app.Type
+}
 
 func start(typ reflect.Type, d actor.Definition) (program, Release) {
 	registry, err := actor.Registry(d)
-	p := program{registry["desk"]}
+	p := program{registry, registry["desk"]}
 	r := Release{typ: typ, err: err, read: func(s stored) error { _, err := p.turn("read", s); return err }}
 	if err != nil || p.typ.Handlers["read"] == nil {
 		return p, r
@@ -229,7 +232,7 @@ func Reply[R any](earlier ...actor.Conversion) Release {
 func Request[Q any](earlier ...actor.Conversion) Release {
 	bank := actor.Service[Q, int]("bank")
 	p, r := startDesk(reflect.TypeFor[Q](), actor.OnAnswer[answered[int]]("answered"))
-	services, err := actor.Services(bank.Provide(func(_ context.Context, _ string, q Q) (int, error) { return 1, Got(q) }, actor.Limits{}, earlier...))
+	services, err := actor.ServicesOf(p.types, bank.Provide(func(_ context.Context, _ string, q Q) (int, error) { return 1, Got(q) }, actor.Limits{}, earlier...))
 	if r.err, r.blind = errors.Join(r.err, err), true; err == nil {
 		r.at(services["bank"].Places, "request", services["bank"].RewriteRequest)
 	}
@@ -241,8 +244,8 @@ func Request[Q any](earlier ...actor.Conversion) Release {
 
 // Result keeps an R as the result of a call.
 func Result[R any](earlier ...actor.Conversion) Release {
-	_, r := startDesk(reflect.TypeFor[R](), actor.OnAnswer[answered[R]]("read", earlier...))
-	services, err := actor.Services(actor.Service[int, R]("bank").Provide(func(context.Context, string, int) (R, error) { return given.(R), nil }, actor.Limits{}))
+	p, r := startDesk(reflect.TypeFor[R](), actor.OnAnswer[answered[R]]("read", earlier...))
+	services, err := actor.ServicesOf(p.types, actor.Service[int, R]("bank").Provide(func(context.Context, string, int) (R, error) { return given.(R), nil }, actor.Limits{}))
 	r.err, r.blind = errors.Join(r.err, err), true
 	r.save = func(value any) (stored, error) {
 		given = value
