@@ -2,6 +2,7 @@ package actor
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/values"
@@ -15,10 +16,12 @@ type identifier[M any] struct {
 	earlier []values.Identifier // beside message.earlier
 
 	ignoreUnknown bool
+	unmarshals    bool // the program's own methods have a say in what a body means
 }
 
 func newIdentifier[M any](message *place, ignoreUnknown bool) identifier[M] {
 	id := identifier[M]{message: message, present: message.codec.Identifier(), ignoreUnknown: ignoreUnknown}
+	id.unmarshals = slices.ContainsFunc(message.forms(), clientjson.HasUnmarshalers)
 	for _, c := range message.earlier {
 		codec, _ := values.For(c.From) // which the message's own codec has described already
 		id.earlier = append(id.earlier, codec.Identifier())
@@ -36,9 +39,17 @@ func (id identifier[M]) read(in app.Input) (m M, identity app.Identity, err erro
 	} else if err := decodeRequest(in.Body, &m, id.message.earlier, id.ignoreUnknown); err != nil {
 		return m, app.Identity{Schema: id.present.Schema}, &app.BadMessage{Err: err}
 	}
-	identity = id.present.Of(&m)
+	identity = id.of(id.present, in.Body, &m)
 	id.message.codec.Loaded(&m)
 	return m, identity, nil
+}
+
+// of is the one way from a client's body to its digest. That runs the marshalers, which must not be given a vast number.
+func (id identifier[M]) of(form values.Identifier, body []byte, read any) app.Identity {
+	if id.unmarshals && clientjson.HasVastNumbers(body, read) {
+		return app.Identity{Schema: form.Schema}
+	}
+	return form.Of(read)
 }
 
 // identify is [app.Handler.Identify].
@@ -51,7 +62,7 @@ func (id identifier[M]) identify(in app.Input, first uint32) app.Identity {
 		// A body that the present type takes may come from an upgraded client, which has left out a field that the first had.
 		if earlier.Schema == first && clientjson.DecodeRequest(in.Body, new(M)) != nil {
 			if old := reflect.New(id.message.earlier[i].From).Interface(); clientjson.DecodeRequest(in.Body, old) == nil {
-				return earlier.Of(old)
+				return id.of(earlier, in.Body, old)
 			}
 		}
 	}

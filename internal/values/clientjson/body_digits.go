@@ -24,6 +24,8 @@ const (
 	bodyDigits = 1 << 22
 	// modestDigits is the most that a number can have for free.
 	modestDigits = 100
+	// cheapDigits can be written and read back in under a millisecond. That time grows with their square.
+	cheapDigits = 10_000
 )
 
 // digitBudget is that of one body.
@@ -43,6 +45,18 @@ func (b *digitBudget) affordsMessage() bool {
 		b.message = nil
 	}
 	return !b.exhausted()
+}
+
+// HasVastNumbers takes a body, and a pointer to what has been read from it. It reports whether that has numbers which would take
+// far more to write out than the body took to read. Only the handler, which can refuse them, may then run their marshalers.
+func HasVastNumbers(body []byte, read any) bool {
+	given := exponentsIn(body)
+	if len(given.powers) == 0 {
+		return false
+	}
+	b := digitBudget{shared: targetOf(read).sharedWith(reflect.ValueOf(read).Elem(), body, request)}
+	b.charge(read, given, len(body))
+	return b.spent > cheapDigits
 }
 
 // meter returns a coding whose reads of some JSON, or of variants of it, are charged. They fail once the budget is exhausted.
