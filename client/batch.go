@@ -79,8 +79,9 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 			o.uncertain = uncertain(o.err)
 			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}
-		if !calls[i].repeat { // which may have shared an attempt with the call that it repeats
-			calls[i].own.note(attempt.Number, o)
+		// If a batch has a message twice, the attempt is the first call's.
+		if k := calls[i]; !k.repeat || !slices.ContainsFunc(calls, func(other *call) bool { return other.hash == k.hash && other.number < k.number }) {
+			k.own.note(attempt.Number, o)
 		}
 	}
 	noteHosts(advice.hosts, outcomes)

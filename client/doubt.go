@@ -35,6 +35,7 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 			k.doubted.starts.note(k.messageID(), k.doubtSince, true)
 		}
 	}
+	k.kept = k.kept && rejection.Code == api.CodeUnauthenticated // which alone is no verdict on the message
 	k.answer(Ack{}, k.failure(rejection), out)
 	switch {
 	case k.droppable():
@@ -52,7 +53,7 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 // a commit. So a stuck actor's message asks only once its room is needed, and no caller waits for it.
 func (c *Client) wantsSettled(k *call) bool {
 	if last, _ := k.lastErr.(*api.Error); last != nil && last.ActorOnly && k.handlerFailures == 0 {
-		return k.uncertain && k.done == nil && c.backlog.room.stalled > c.backlog.room.limit
+		return (k.uncertain || k.kept) && k.done == nil && c.backlog.room.stalled > c.backlog.room.limit
 	}
 	return k.uncertain
 }

@@ -242,3 +242,30 @@ func TestDelayedCopyDoesNotOvertakeOnACluster(t *testing.T) {
 		})
 	}
 }
+
+// The attempt that is under way as the caller leaves turns out not to have been applied.
+func TestMessageKeepsItsPlaceOnceItsCallerIsToldUnknown(t *testing.T) {
+	for _, code := range []api.Code{api.CodeOverloaded, api.CodePredecessorMissing, api.CodeMinority, api.CodeUnauthenticated} {
+		t.Run(string(code), func(t *testing.T) {
+			inWorld(t, client.Config{}, func(w *world) {
+				w.warm()
+				script := failing("held", 1, scripted(code))
+				ctx, leave := context.WithCancel(w.Context())
+				left := make(chan struct{})
+				script.Request = func(int, http.ResponseWriter, *http.Request) bool {
+					leave()
+					<-left
+					return false
+				}
+				w.Play(script)
+				held := w.send(ctx, "box", "held", client.InOrder).wait()
+				close(left)
+				held.want(ended(context.Canceled, true))
+				time.Sleep(time.Second)
+				w.chain("box", "released")[0].want(nil)
+				w.chain("box", "held")[0].want(nil)
+				w.wantTurns("box", "held", "released")
+			})
+		})
+	}
+}

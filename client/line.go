@@ -40,6 +40,7 @@ type call struct {
 	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
 	uncertain       bool   // some past attempt may have been applied, or may yet be
 	repeat          bool   // it was taken while an earlier call with its id was unsettled
+	kept            bool   // a caller has left with [ErrUnknown], and so counts on the message keeping its place
 	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
 	handlerFailures int
 	cutOffs         int  // see [uploadTime]
@@ -93,7 +94,7 @@ func (k *call) rewrap() bool {
 	return k.rewrapped
 }
 
-func (k *call) inDoubt() bool { return k.inFlight || k.uncertain }
+func (k *call) inDoubt() bool { return k.inFlight || k.uncertain || k.kept }
 
 // answer adds a result for the caller, unless that has had one.
 func (k *call) answer(ack Ack, err error, out *results) {
@@ -225,12 +226,30 @@ func (l *line) remove(k *call) {
 	k.line, k.prev, k.next = nil, nil, nil
 }
 
-// abandon answers a caller whose context has ended. The call itself stays in
-// line for as long as it could still land out of order.
+// keep has a message stay in line for a caller that leaves with [ErrUnknown]. That caller may send the next message,
+// and repeat this one later. One call of the message is enough, or a loop of repeats would fill the Client.
+func keep(id string, from *call) {
+	var first *call
+	for k, n := from, 0; k != nil && n < lineWindow; k, n = k.prev, n+1 {
+		if k.ID == id && !k.forgotten {
+			first = k
+		}
+	}
+	if first != nil {
+		first.kept = true
+	}
+}
+
+// abandon answers a caller whose context has ended. The message leaves the line only if that answer is "not applied".
 func (c *Client) abandon(k *call, cause error) {
 	var out results
 	c.lock()
 	if l := k.line; l != nil {
+		if k.repeat {
+			keep(k.ID, k)
+		} else if k.inFlight {
+			k.kept = true
+		}
 		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
 			c.backlog.settle(k, Ack{}, nil, &out)
 			c.wake(l)
@@ -242,7 +261,7 @@ func (c *Client) abandon(k *call, cause error) {
 // droppable reports whether nobody, neither a caller nor a successor, needs to
 // know how the call ends.
 func (k *call) droppable() bool {
-	return k.done == nil && !k.inFlight && (!k.uncertain || k.Ordering == AnyOrder || k.forgotten)
+	return k.done == nil && !k.inFlight && (!k.inDoubt() || k.Ordering == AnyOrder || k.forgotten)
 }
 
 // outcome is what one attempt came to.
@@ -268,7 +287,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		k.handlerFailures++
 	}
 	if problem != nil && problem.Settled && (k.settles || !problem.ActorOnly) { // another in its batch may have asked
-		k.uncertain, o.uncertain = false, false
+		k.uncertain, k.kept, o.uncertain = false, false, false
 		k.endDoubt()
 	}
 	again := problem != nil && (slices.Contains(c.waitOut, problem.Code) || problem.Code == api.CodeInvalid && k.rewrap())

@@ -111,6 +111,9 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	k.shareDoubt()
 	err := c.admit(ctx, to, k.founded.slice, patient)
 	if k.noteRepeat(c.backlog, began); err != nil { // another may have been taken while this waited
+		if l := c.backlog.ordered.of(&k.founded); l != nil && k.repeat {
+			keep(k.ID, l.tail)
+		}
 		return k.failure(err)
 	}
 	c.wake(c.take(e))
