@@ -67,7 +67,7 @@ func (f *feedRoute) serve(x *exchange) error {
 	}
 	page, err := f.feed.Read(ctx, q, waiting.Done())
 	if unrecorded, ok := errors.AsType[feed.Unrecorded](err); ok {
-		return f.errUnrecorded(unrecorded.Type)
+		return f.errUnrecorded(unrecorded)
 	} else if err != nil {
 		return err
 	}
@@ -101,20 +101,12 @@ func (f *feedRoute) query(x *exchange) (q feed.Query, err error) {
 		return q, err
 	}
 	var request api.FeedRequest
-	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(api.TrimBOM(body), &request, json.RejectUnknownMembers(true)); err != nil {
 		return q, invalid(`/v1/feed takes {"types": [TYPE, ...]}, and perhaps "cursor", "part", "start", "states", "limit" and "wait_ms": %.200s`, err)
 	} else if err := mayRead(x, request.Types); err != nil {
 		return q, err
 	}
-	if q, err = feed.Parse(request, x.grant.KeyPrefixes); err != nil || q.Resumes() { // a cursor works on a node whose build lacks its types
-		return q, err
-	}
-	for _, name := range q.Types {
-		if _, err := f.checkType(name); err != nil {
-			return q, err
-		}
-	}
-	return q, nil
+	return feed.Parse(request, x.grant.KeyPrefixes) // it is for the shards to say which types are fed, whatever this node's build has
 }
 
 func mayRead(x *exchange, types []string) *api.Error {
@@ -129,8 +121,11 @@ func mayRead(x *exchange, types []string) *api.Error {
 	return x.needRole(api.RoleRead)
 }
 
-func (f *feedRoute) errUnrecorded(name string) error {
-	if !f.Types[name].Feed {
+func (f *feedRoute) errUnrecorded(u feed.Unrecorded) error {
+	name := u.Type
+	if typ, unknown := f.checkType(name); unknown != nil && !u.Begun {
+		return unknown
+	} else if !u.Begun && !typ.Feed {
 		return invalid("the type %s has no feed; declare one with actor.Feed", name)
 	}
 	return api.Errorf(api.CodeUnavailable, "some shards have not begun the feed of %s, since their hosts run a build that does not declare it; finish the deploy, and retry", name)

@@ -28,7 +28,7 @@ func (x *exchange) readOrderUpTo(limit int, request any, form string) error {
 	if bad != nil {
 		return bad
 	}
-	if err := json.Unmarshal(body, request, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(api.TrimBOM(body), request, json.RejectUnknownMembers(true)); err != nil {
 		return invalid("%s takes %s: %.200s", x.r.URL.Path, form, err)
 	}
 	return nil

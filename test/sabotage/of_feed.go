@@ -55,7 +55,7 @@ var _ = guard([]safeguard{
 	{
 		name: "feed begins where its copy began",
 		file: "internal/gateway/feed",
-		find: "c.copyType, c.copyFrom = 0, nil\n", put: "c.copyType, c.copyFrom = 0, nil\nif BROKEN { r.confirm(ctx, func() {}); for i, p := range r.places { r.places[i].Next = max(p.Next, p.bounds.Next) } }\n",
+		find: "c.copyType, c.copyFrom = 0, nil\n", put: "c.copyType, c.copyFrom = 0, nil\nif BROKEN { r.confirmAll(ctx); for i, p := range r.places { r.places[i].Next = max(p.Next, p.bounds.Next) } }\n",
 		test: "TestCopyJoinsTheFeedWithoutAGap",
 		seed: 1,
 	},

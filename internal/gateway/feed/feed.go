@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -54,6 +55,8 @@ func Parse(r api.FeedRequest, keys api.KeyPrefixes) (q Query, err error) {
 	switch {
 	case len(q.Types) == 0 || len(q.Types) > api.MaxFeedTypes:
 		return q, invalid(`"types" must list 1 to %d actor types, as in ["shipment"]`, api.MaxFeedTypes)
+	case slices.ContainsFunc(q.Types, func(typ string) bool { return typ == "" || strings.Contains(typ, "/") }): // the rest would pass for part of a key
+		return q, invalid(`"types" must be the names of actor types, and %.200q are not`, q.Types)
 	case q.limit < 1:
 		return q, invalid(`"limit" must be 1 or more, not %d`, q.limit)
 	case r.WaitMs < 0:
@@ -88,7 +91,10 @@ type Page struct {
 }
 
 // Unrecorded is the error for a new reader of a type that some shard does not feed.
-type Unrecorded struct{ Type string }
+type Unrecorded struct {
+	Type  string
+	Begun bool // another shard feeds it
+}
 
 func (u Unrecorded) Error() string { return "a shard does not feed " + u.Type }
 
@@ -96,10 +102,14 @@ func (u Unrecorded) Error() string { return "a shard does not feed " + u.Type }
 type Feed struct {
 	shards  Shards
 	lookout *lookout
+	// Each has a place for every one that may be under way.
+	beginnings, helpers chan struct{}
 }
 
 // New returns a feed, which does nothing until it is read.
-func New(shards Shards) *Feed { return &Feed{shards, newLookout(shards)} }
+func New(shards Shards) *Feed {
+	return &Feed{shards, newLookout(shards), make(chan struct{}, maxBeginnings), make(chan struct{}, maxHelpers)}
+}
 
 // Read returns the page after a query's cursor. It waits for a turn for q.Wait, or until
 // stopWaiting is closed. ctx must have a deadline, which leaves time after that.
@@ -117,7 +127,8 @@ func (f *Feed) Read(ctx context.Context, q Query, stopWaiting <-chan struct{}) (
 	if err == nil && r.cursor.copyFrom == nil && r.count == 0 {
 		err = r.follow(ctx, stopWaiting)
 	}
-	if err != nil {
+	// An error has no cursor, so the next request would do the same work again. If it lasts, that request gets it.
+	if err != nil && (!r.moved || isFinal(err)) {
 		return Page{}, err
 	}
 	r.cursor.places = r.cursor.places[:0]

@@ -207,6 +207,9 @@ func TestFeedBeginsWithItsDeclarationAndOutlastsARollback(t *testing.T) {
 		s.wantProblem(s.Nodes[0], `{"types": ["box"]}`, api.CodeInvalid, "actor.Feed")
 		s.deploy(s.Nodes[:1], boxes)
 		s.wantProblem(s.Nodes[0], `{"types": ["box"]}`, api.CodeUnavailable, "finish the deploy")
+		// Nor does a node of the old build deny it, even for a part in which no shard has begun.
+		s.wantProblem(s.Nodes[1], `{"types": ["box"]}`, api.CodeUnavailable, "finish the deploy")
+		s.wantProblem(s.Nodes[1], `{"types": ["box"], "part": "2/10"}`, api.CodeUnavailable, "finish the deploy")
 		s.deploy(s.Nodes[1:], boxes)
 
 		r, copier := s.reader(api.FeedRequest{}), s.reader(api.FeedRequest{Start: api.FeedCopy})
@@ -396,6 +399,18 @@ func TestCursorFromBeforeAForcedRecoveryHasExpired(t *testing.T) {
 		s.wantProblem(survivor, old.FeedRequest, api.CodeExpired, "forced recovery")
 		if turns := s.reader(api.FeedRequest{}).drain(survivor); len(turns) != 40 {
 			t.Errorf("a new reader got %d turns", len(turns))
+		}
+	})
+}
+
+func TestByteOrderMarkChangesNoAnswer(t *testing.T) {
+	tell(t, fed, func(t *testing.T, s *story) {
+		s.Found(1, `"replicas": 1`)
+		for path, body := range map[string]string{"/v1/feed": `{"types": ["box"]}`, "/v1/cluster/nodes": `{"name": "n9", "action": "drain"}`} {
+			_, plain := s.post(s.Nodes[0], path, body)
+			if _, marked := s.post(s.Nodes[0], path, "\ufeff"+body); string(marked) != string(plain) {
+				t.Errorf("%s answers %s, and with the mark %s", path, plain, marked)
+			}
 		}
 	})
 }

@@ -31,6 +31,7 @@ type lookout struct {
 type post struct {
 	bounds  api.FeedBounds // zero if they are not known
 	polling bool
+	slack   time.Duration // how long it may take to confirm them
 }
 
 func newLookout(shards Shards) *lookout {
@@ -93,6 +94,39 @@ func (l *lookout) note(start ident.Slice, bounds api.FeedBounds) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.at(start).bounds = bounds
+}
+
+// noteConfirmed is note, with the time that the answer took.
+func (l *lookout) noteConfirmed(start ident.Slice, bounds api.FeedBounds, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.at(start)
+	at.bounds, at.slack = bounds, min(took, maxSlack)
+}
+
+// expect returns the unconfirmed places whose hosts have answered lately, and the slack of the slowest.
+func (l *lookout) expect(places []place) (heard map[ident.Slice]bool, slack time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	heard = map[ident.Slice]bool{}
+	for _, p := range places {
+		if at := l.at(p.Range.Start); p.unconfirmed() && at.bounds.Next != 0 {
+			heard[p.Range.Start], slack = true, max(slack, at.slack)
+		}
+	}
+	return heard, slack
+}
+
+// noteLate is for a host that a page has gone on without, and that may have had its slack. It is down, or far away.
+// A long poll tells which, and pages then wait longer for it. One that is slower than they ever wait is read unconfirmed.
+func (l *lookout) noteLate(start ident.Slice, hadSlack bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.at(start)
+	if hadSlack && at.slack < maxSlack {
+		at.bounds = api.FeedBounds{}
+	}
+	at.slack = min(2*at.slack+stragglerTime, maxSlack)
 }
 
 func (l *lookout) at(start ident.Slice) *post {

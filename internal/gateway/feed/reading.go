@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,11 @@ import (
 const (
 	// fanOut is how many shards one page asks at a time.
 	fanOut = 32
+	// maxHelpers bounds the questions of all a node's pages, beyond one each, and so their memory.
+	maxHelpers = 16 * fanOut
+	// maxBeginnings is how many new readers fix their places at a time. Each needs an answer from every shard, so
+	// in a crowd all would fail together. The others wait for beginningWait at most.
+	maxBeginnings, beginningWait = 8, time.Second
 	// placesPerShard bounds what a forged cursor can have a page ask. A true one has one, but this node may not have heard of some splits.
 	placesPerShard = 8
 	// fullShare is enough turns to be worth the seeks of a read from the disk. A larger page has several hosts work at once.
@@ -25,8 +31,11 @@ const (
 	// gatherTime lets more turns come after the one that has ended a wait. A page has a cost for each
 	// shard, which a reader that keeps up would otherwise pay for every turn or two.
 	gatherTime = 50 * time.Millisecond
-	// stragglerTime is how long a page that has turns to give waits to hear from the other shards.
-	stragglerTime = 200 * time.Millisecond
+	// stragglerTime is how long a page that has turns to read waits for any of the other shards to answer. One
+	// that is known to be slow gets up to maxSlack more.
+	stragglerTime, maxSlack = 200 * time.Millisecond, 2 * time.Second
+	// overfull is the size that a page passes only by a single shard's answer.
+	overfull = limits.FeedFull + limits.FeedFull/4
 )
 
 // reading is the making of one page.
@@ -37,6 +46,7 @@ type reading struct {
 
 	page        Page
 	count, size int   // of its records
+	moved       bool  // its cursor is further than the request's
 	failure     error // of some shard, which a later page may do better with
 }
 
@@ -45,11 +55,18 @@ type place struct {
 	api.FeedPlace
 	backlog int
 	bounds  api.FeedBounds // as confirmed since the request came, or zero
+	late    bool           // it was asked for them, and the page went on without
 	failed  bool           // it is not read again for this page
 }
 
 // begin fixes a new reader's place in every shard. Were one left open until its first read, turns could expire unnoticed before that.
 func (r *reading) begin(ctx context.Context) error {
+	select {
+	case r.beginnings <- struct{}{}:
+	case <-time.After(min(beginningWait, time.Until(halfway(ctx)))):
+		return api.Errorf(api.CodeOverloaded, "too many readers of the feed are beginning on this node; retry")
+	}
+	defer func() { <-r.beginnings }()
 	history, shards, err := r.shards.Layout()
 	if err != nil {
 		return err
@@ -60,13 +77,13 @@ func (r *reading) begin(ctx context.Context) error {
 	}
 	r.cursor.narrow(r.part)
 	r.open()
-	if r.confirm(ctx, func() {}); r.failure != nil {
-		return r.failure
+	if err := r.confirmAll(ctx); err != nil {
+		return err
 	}
 	for i := range r.places {
 		p := &r.places[i]
 		if at := slices.IndexFunc(r.Types, func(typ string) bool { return !slices.Contains(p.bounds.Types, typ) }); at >= 0 {
-			return Unrecorded{r.Types[at]}
+			return r.unrecorded(ctx, r.Types[at], shards)
 		}
 		if p.Recoveries, p.Next = p.bounds.Recoveries, p.bounds.Next; r.start == api.FeedOldest {
 			p.Next = p.bounds.Oldest
@@ -75,7 +92,21 @@ func (r *reading) begin(ctx context.Context) error {
 	if r.start == api.FeedCopy {
 		r.cursor.copyFrom = journal.CursorAt(r.part.Start)
 	}
+	r.moved = true
 	return nil
+}
+
+// unrecorded is the error for a type that one shard does not feed. Shards of other parts may show that a deploy is under way.
+func (r *reading) unrecorded(ctx context.Context, typ string, shards []ident.Range) error {
+	for _, s := range shards {
+		if !s.Overlaps(r.part) {
+			r.places = append(r.places, place{FeedPlace: api.FeedPlace{Range: s}})
+		}
+	}
+	if err := r.confirmAll(ctx); err != nil {
+		return err
+	}
+	return Unrecorded{typ, slices.ContainsFunc(r.places, func(p place) bool { return slices.Contains(p.bounds.Types, typ) })}
 }
 
 func (r *reading) resume() error {
@@ -129,7 +160,7 @@ func (r *reading) copy(ctx context.Context) error {
 			return err
 		}
 		r.add(&r.page.Actors, read.FeedRecords)
-		c.copyFrom = read.Next
+		c.copyFrom, r.moved = read.Next, true
 	}
 	return nil
 }
@@ -146,10 +177,7 @@ func (r *reading) follow(ctx context.Context, stopWaiting <-chan struct{}) error
 		}
 	}
 	for again := true; again; again = r.count == 0 && !r.caughtUp() && time.Now().Before(due) {
-		// A shard that is failing over must not hold up the turns of the others.
-		confirming, stop := context.WithCancel(ctx)
-		r.confirm(confirming, sync.OnceFunc(func() { time.AfterFunc(stragglerTime, stop) }))
-		stop()
+		r.confirmPrompt(ctx, due)
 		if backlog, _ := r.lookout.survey(r.places); backlog == 0 {
 			break
 		} else if err := r.read(ctx); err != nil {
@@ -204,25 +232,70 @@ func (r *reading) caughtUp() bool {
 	})
 }
 
-// confirm learns the bounds of every place that lacks them. It calls news for those that have turns to read.
-func (r *reading) confirm(ctx context.Context, news func()) {
+// confirmAll learns the bounds of every place. It ends at the first failure, since the rest would then be asked in vain.
+func (r *reading) confirmAll(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	r.confirm(ctx, func(_ *place, err error) {
+		if err != nil {
+			stop(errLeftOut)
+		}
+	})
+	return r.failure
+}
+
+// confirmPrompt learns the bounds of the places whose shards answer promptly, so that one which is failing over holds
+// up no others. It gives up on the rest only when there are turns to read, and then at a silence, or when they are due.
+func (r *reading) confirmPrompt(ctx context.Context, due time.Time) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	heard, slack := r.lookout.expect(r.places)
+	timer := time.AfterFunc(math.MaxInt64, func() { stop(errLeftOut) })
+	defer timer.Stop()
+	var news atomic.Bool
+	hurry := func(backlog int) {
+		if backlog > 0 && !news.Swap(true) || news.Load() && time.Now().Before(due) {
+			timer.Reset(stragglerTime + max(min(slack, time.Until(due)), 0))
+		}
+	}
+	known, _ := r.lookout.survey(r.places)
+	hurry(known)
+	r.confirm(ctx, func(p *place, _ error) { hurry(backlog(p.FeedPlace, p.bounds)) })
+	for _, p := range r.places {
+		if p.late && p.unconfirmed() {
+			r.lookout.noteLate(p.Range.Start, heard[p.Range.Start])
+		}
+	}
+}
+
+// errLeftOut ends questions whose answers the page does without. Their places have not failed, and may be asked again.
+var errLeftOut = errors.New("the page has gone on without this shard")
+
+func (p *place) unconfirmed() bool { return p.bounds.Next == 0 && !p.failed }
+
+// confirm learns the bounds of every place that lacks them, and tells of each answer as it comes.
+func (r *reading) confirm(ctx context.Context, answered func(*place, error)) {
 	for again := true; again; {
 		errs := make([]error, len(r.places))
-		r.each(r.inTurn(func(p *place) bool { return p.bounds.Next == 0 && !p.failed }), func(i int, p *place) {
-			if errs[i] = ctx.Err(); errs[i] != nil {
+		r.each(r.inTurn((*place).unconfirmed), func(i int, p *place) {
+			began, err := time.Now(), ctx.Err()
+			if err == nil {
+				p.bounds, err = r.shards.Bounds(ctx, p.Range.Start)
+				p.late = err != nil
+			}
+			if err == nil {
+				r.lookout.noteConfirmed(p.Range.Start, p.bounds, time.Since(began))
+			} else if context.Cause(ctx) == errLeftOut {
 				return
 			}
-			if p.bounds, errs[i] = r.shards.Bounds(ctx, p.Range.Start); errs[i] == nil {
-				if r.lookout.note(p.Range.Start, p.bounds); backlog(p.FeedPlace, p.bounds) > 0 {
-					news()
-				}
-			}
+			errs[i] = err
+			answered(p, err)
 		})
 		var uppers []place
 		for i := range r.places {
 			if p := &r.places[i]; errs[i] != nil {
 				p.failed, r.failure = true, cmp.Or(r.failure, errs[i])
-			} else if !p.failed {
+			} else if !p.failed && p.bounds.Next != 0 {
 				uppers = append(uppers, p.split(p.bounds.End)...)
 			}
 		}
@@ -234,10 +307,10 @@ func (r *reading) confirm(ctx context.Context, news func()) {
 func (r *reading) read(ctx context.Context) (final error) {
 	served, shares := r.share()
 	var mu sync.Mutex
-	var uppers []place
+	answers, size := map[int]api.FeedTurns{}, r.size
 	r.each(served, func(i int, p *place) {
 		mu.Lock()
-		wanted := r.size < limits.FeedFull && final == nil
+		wanted := size < limits.FeedFull && final == nil
 		mu.Unlock()
 		if !wanted {
 			return
@@ -247,21 +320,43 @@ func (r *reading) read(ctx context.Context) (final error) {
 		})
 		mu.Lock()
 		defer mu.Unlock()
-		switch problem, _ := errors.AsType[*api.Error](err); {
-		case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed):
+		switch {
+		case isFinal(err):
 			final = err
 		case err != nil:
 			r.lookout.note(p.Range.Start, api.FeedBounds{})
 			p.failed, r.failure = true, cmp.Or(r.failure, err)
-		case r.size < limits.Answer: // or else it is read again for another page
+		case size < limits.Answer || i == served[0]: // or else it is read again for another page
 			r.lookout.note(p.Range.Start, read.Bounds)
-			r.add(&r.page.Turns, read.FeedRecords)
-			uppers = append(uppers, p.split(read.Bounds.End)...)
-			p.Next = read.Next
+			answers[i], size = read, size+len(read.JSON)
 		}
 	})
-	r.insert(uppers)
+	r.take(served, answers)
 	return final
+}
+
+// take adds answers to the page in turn, and not as they came, or the nearest shards would always fill it.
+// The next page begins with the first for which there was no room.
+func (r *reading) take(served []int, answers map[int]api.FeedTurns) {
+	var uppers []place
+	whole := true
+	for _, i := range served {
+		p := &r.places[i]
+		if read, ok := answers[i]; ok && (r.count == 0 || read.Count == 0 || r.size+len(read.JSON) <= overfull) {
+			r.add(&r.page.Turns, read.FeedRecords)
+			uppers = append(uppers, p.split(read.Bounds.End)...)
+			r.moved, p.Next = r.moved || read.Next != p.Next, read.Next
+		} else if whole && !p.failed {
+			r.cursor.first, whole = p.Range.Start, false
+		}
+	}
+	r.insert(uppers)
+}
+
+// isFinal reports whether a later page would meet the same error.
+func isFinal(err error) bool {
+	problem, ok := errors.AsType[*api.Error](err)
+	return ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)
 }
 
 // share divides the page among the places that have a backlog. If that is too much for it, they take turns,
@@ -294,15 +389,24 @@ func (r *reading) inTurn(wanted func(*place) bool) (indices []int) {
 // each calls f for some places, several at a time.
 func (r *reading) each(indices []int, f func(int, *place)) {
 	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(fanOut, len(indices)) {
-		workers.Go(func() {
-			for n := int(taken.Add(1)); n <= len(indices); n = int(taken.Add(1)) {
-				f(indices[n-1], &r.places[indices[n-1]])
-			}
-		})
+	work := func() {
+		for n := int(taken.Add(1)); n <= len(indices); n = int(taken.Add(1)) {
+			f(indices[n-1], &r.places[indices[n-1]])
+		}
 	}
-	workers.Wait()
+	var helpers sync.WaitGroup
+	for range min(fanOut, len(indices)) - 1 {
+		select {
+		case r.helpers <- struct{}{}:
+			helpers.Go(func() {
+				defer func() { <-r.helpers }()
+				work()
+			})
+		default:
+		}
+	}
+	work()
+	helpers.Wait()
 }
 
 // split cuts a place at its shard's end, and returns the rest, if there is any. That goes on from the same number in another shard.
