@@ -94,10 +94,14 @@ func undrained(cluster api.Cluster, name string) (string, error) {
 	switch {
 	case i < 0:
 		return "", fmt.Errorf("%s was removed meanwhile", name)
+	case cluster.Nodes[i].State == api.NodeAlive:
+		return fmt.Sprintf("%s is not draining, as %s sees it: it was resumed, or the news is on its way", name, cluster.Node), nil
 	case cluster.Nodes[i].Replicas > 0:
 		return fmt.Sprintf("%s still keeps %s", name, count(cluster.Nodes[i].Replicas, "replica")), nil
 	case cluster.Nodes[i].Directory:
 		return name + " still keeps a replica of the directory", nil
+	case cluster.Shards.Moving > 0: // only the row of a shard at rest lists all its replicas
+		return fmt.Sprintf("%s still moving, perhaps by way of %s", count(cluster.Shards.Moving, "shard"), name), nil
 	}
 	return "", nil
 }

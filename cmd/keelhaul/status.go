@@ -27,16 +27,20 @@ func (c *cli) statusCommand() *cobra.Command {
 				return err
 			}
 			v, unheard := c.reports(cmd.Context(), &cluster)
+			verdict := health(cluster)
+			if names := unconfirmed(cluster, &v); verdict == healthy && unheard == nil && len(names) > 0 {
+				verdict = "serving, but degraded: " + strings.Join(names, ", ") + " did not report as ready"
+			}
 			if err := c.print(cluster, func(w io.Writer) {
-				writeStatus(w, cluster)
+				writeStatus(w, cluster, verdict)
 				writeReports(w, cluster, &v)
 			}); err != nil {
 				return err
 			}
-			if verdict := health(cluster); check && verdict != healthy {
+			if check && verdict != healthy {
 				return fmt.Errorf("the cluster is %s", verdict)
-			} else if check && transient(unheard) {
-				return fmt.Errorf("the nodes could not be asked whether they can read what they host: %w", unheard)
+			} else if check && unheard != nil {
+				return fmt.Errorf("the nodes could not be asked whether they run, and can read what they host: %w", unheard)
 			}
 			return nil
 		},
@@ -104,8 +108,18 @@ func alive(cluster api.Cluster) (n int) {
 	return n
 }
 
-func writeStatus(w io.Writer, cluster api.Cluster) {
-	fmt.Fprintf(w, "As %s sees it, the cluster is %s.\n", cluster.Node, health(cluster))
+// unconfirmed names the nodes that have not told this very command that they are ready. Gossip takes seconds to miss one.
+func unconfirmed(cluster api.Cluster, v *api.Vitals) (names []string) {
+	for _, n := range cluster.Nodes {
+		if r := v.Reports[n.Name]; r == nil || r.Waiting != "" {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
+	fmt.Fprintf(w, "As %s sees it, the cluster is %s.\n", cluster.Node, verdict)
 	if cluster.Waiting != "" {
 		fmt.Fprintf(w, "It takes no sends: %s\n", cluster.Waiting)
 	} else if cluster.AwaitsVouch != "" {

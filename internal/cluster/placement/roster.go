@@ -40,11 +40,15 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 	return Rows{Members: []Member{old.in(Retired), m}}, nil
 }
 
-// Owed reports whether some group lacks a replica that is to be rebuilt on this member.
+// Owed reports whether some group lacks a replica that is to be rebuilt on this member, or yet may be.
+// The planner aims at a member only some time after it has turned up.
 func (t *Table) Owed(id ident.Node) bool {
 	former := func(n ident.Node) bool { return !t.Seated(n) && t.Member(n).Name == t.Member(id).Name }
+	active := count(t.Members, func(m Member) bool { return m.State == Active })
 	for s := range t.Groups {
-		if slices.ContainsFunc(s.Replicas, former) || len(s.Replicas) < len(s.Target) && slices.Contains(s.Target, id) && !slices.Contains(s.Replicas, id) {
+		aimed := count(s.Replicas, t.Seated) < len(s.Target) && slices.Contains(s.Target, id)
+		undecided := count(s.Goal(), t.Seated) < t.copies(s.ID, active) && t.Member(id).State == Active
+		if slices.ContainsFunc(s.Replicas, former) || (aimed || undecided) && !slices.Contains(s.Replicas, id) {
 			return true
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -91,16 +92,22 @@ func (m *Monitor) Close() {
 	m.done.Wait()
 }
 
-// Vitals returns a recent picture of the cluster, which the caller must not change.
+var errNotIn = api.Errorf(api.CodeUnavailable, "the nodes' reports were not in yet; allow a few seconds")
+
+// Vitals returns a picture of the cluster, which the caller must not change. Every report in it was
+// asked for after this call began, so a node that had ended by then has none.
 func (m *Monitor) Vitals(ctx context.Context) (*api.Vitals, error) {
 	asked := time.Now()
 	select {
 	case m.gathering <- struct{}{}:
 		defer func() { <-m.gathering }()
 	case <-ctx.Done():
-		return nil, api.Errorf(api.CodeUnavailable, "the nodes' reports were not in yet; allow a few seconds")
+		return nil, errNotIn
 	}
-	if asked.Sub(m.gatheredAt) >= freshFor {
+	if m.gatheredAt.Before(asked) {
+		if !wake.After(ctx, freshFor-time.Since(m.gatheredAt)) {
+			return nil, errNotIn
+		}
 		m.gatheredAt = time.Now()
 		m.gathered = m.assemble(m.askAll())
 	}

@@ -162,3 +162,14 @@ func TestSilentStaleAndSkewedNodes(t *testing.T) {
 }
 
 func (*node) FailingCalls() *api.FailingCalls { return nil }
+
+func TestANodeThatHasGoneBeforeALookHasNoReportInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, nodes := start(t, 3)
+		nodes[0].look(t)
+		net.Cut([]string{ip(1), ip(2)}, []string{ip(3)})
+		if reports := nodes[0].look(t).Reports; len(reports) != 2 {
+			t.Errorf("%d nodes have reported, of two that are left", len(reports))
+		}
+	})
+}
