@@ -256,6 +256,21 @@ func (d *Directory) order(ctx context.Context, t *placement.Table, request *pb.R
 	return nil
 }
 
+// change is order for a caller that needs only the change. Once that is made it succeeds, although a
+// slow disk may hold up the pull for longer than the caller waits.
+func (d *Directory) change(ctx context.Context, request *pb.Request) error {
+	t, err := d.enrolled()
+	if err != nil {
+		return err
+	}
+	leader, err := d.callLeader(ctx, t, request)
+	if err != nil {
+		return asProblem(err)
+	}
+	_ = d.pull(ctx, leader) // only for this node's next status
+	return nil
+}
+
 // nudge tells nodes of a version without waiting. Gossip would within a second or so.
 func (d *Directory) nudge(nodes []ident.Node, version uint64) {
 	payload := codec.Encode(&pb.Request{Kind: &pb.Request_Nudge{Nudge: version}})

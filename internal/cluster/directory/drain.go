@@ -26,17 +26,7 @@ func (d *Directory) ChangeNode(ctx context.Context, change api.NodeChange) error
 	if !ok {
 		return api.Errorf(api.CodeInvalid, `"action" must be %q, %q or %q`, api.Drain, api.Resume, api.Remove)
 	}
-	t, err := d.enrolled()
-	if err != nil {
-		return err
-	}
-	leader, err := d.callLeader(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
-	if err != nil {
-		return asProblem(err)
-	}
-	// The change is made. The pull is only for this node's next status, and a slow disk may hold that up for longer than the caller waits.
-	_ = d.pull(ctx, leader)
-	return nil
+	return d.change(ctx, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
 }
 
 func (g *governor) setState(t *placement.Table, change *pb.StateChange, present func(ident.Node) bool) (placement.Rows, error) {

@@ -17,11 +17,7 @@ func (d *Directory) ReleaseCalls(ctx context.Context, hold string) error {
 	if err != nil {
 		return api.Errorf(api.CodeInvalid, "a release must name its hold, as `keelhaul calls list` shows it, and %.40q is none", hold)
 	}
-	t, err := d.enrolled()
-	if err != nil {
-		return err
-	}
-	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
+	return d.change(ctx, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
 }
 
 func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placement.Rows, _ error) {

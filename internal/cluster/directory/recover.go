@@ -106,7 +106,7 @@ func (d *Directory) orderRecovery(ctx context.Context, t *placement.Table, rows 
 	err := d.order(ctx, t, request)
 	for began := time.Now(); transient(err) && time.Since(began) < electionWait && pause(ctx, askInterval/4, nil, nil); {
 		if err = d.order(ctx, t, request); api.HasCode(err, api.CodeConflict) { // an earlier try may have lost only its answer
-			return api.Errorf(api.CodeConflict, "the table changed meanwhile, perhaps by this very plan; ask for a new one")
+			return api.Errorf(api.CodeUnavailable, "the table changed meanwhile, perhaps by this very plan; see `keelhaul status`, and ask for a new one")
 		}
 	}
 	if waiting := d.votelessInDirectory(t); transient(err) && len(waiting) > 0 {

@@ -55,11 +55,7 @@ func ancestorOf(r *api.Restore) ident.Cluster {
 
 // FinishRestore lets the shards have hosts. Its errors are [*api.Error].
 func (d *Directory) FinishRestore(ctx context.Context) error {
-	t, err := d.enrolled()
-	if err != nil {
-		return err
-	}
-	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_FinishRestore{FinishRestore: true}})
+	return d.change(ctx, &pb.Request{Kind: &pb.Request_FinishRestore{FinishRestore: true}})
 }
 
 func finishRestore(t *placement.Table) (rows placement.Rows, _ error) {

@@ -183,11 +183,20 @@ func (c *call) fail(err *api.Error) { c.finish(final(err)) }
 // finish answers the caller. "Not applied" is a promise, which one try cannot
 // make for an earlier one that may still be on its way.
 func (c *call) finish(a *pb.Answer) {
-	if c.doubtful && speaksOfOneTry(api.Code(a.Code)) {
-		a = final(api.Errorf(api.CodeUnavailable,
-			"the actor's host changed, so the message may or may not be applied; retry with the same id (the new host said: %s)", a.Detail))
+	denies, advice := speaksOfOneTry(api.Code(a.Code)), "the message may or may not be applied; retry with the same id"
+	if isOrder(c.request) {
+		denies, advice = a.Code != "", "the order may or may not have been carried out; see the actor's history"
+	}
+	if c.doubtful && denies {
+		a = final(api.Errorf(api.CodeUnavailable, "the actor's host changed, so %s (the new host said: %s)", advice, a.Detail))
 	}
 	c.done(a)
+}
+
+// isOrder reports whether a request is an operator's order. That has no id, so its repeat is refused if it has been carried out.
+func isOrder(request *pb.Request) bool {
+	parked := request.GetParked()
+	return request.GetEndCall() != nil || parked != nil && parked.Action != pb.Parked_SHOW
 }
 
 // speaksOfOneTry reports whether a code says "not applied" of this try alone. All do,

@@ -57,3 +57,22 @@ func TestNotAppliedIsNeverSaidAfterADoubtfulTry(t *testing.T) {
 		c.fail(api.Errorf(code, "no"))
 	}
 }
+
+func TestAnOrderThatMayHaveBeenCarriedOutIsNotRefused(t *testing.T) {
+	for name, request := range map[string]*pb.Request{
+		"skip":   {Work: &pb.Request_Parked{Parked: &pb.Parked{Action: pb.Parked_SKIP}}},
+		"retry":  {Work: &pb.Request_Parked{Parked: &pb.Parked{Action: pb.Parked_RETRY}}},
+		"answer": {Work: &pb.Request_EndCall{EndCall: new(pb.EndCall)}},
+	} {
+		for _, code := range []api.Code{api.CodeNotFound, api.CodeConflict} {
+			for doubtful, want := range map[bool]api.Code{false: code, true: api.CodeUnavailable} {
+				c := &call{request: request, doubtful: doubtful, done: func(a *pb.Answer) {
+					if api.Code(a.Code) != want {
+						t.Errorf("%s: %s became %s, want %s", name, code, a.Code, want)
+					}
+				}}
+				c.fail(api.Errorf(code, "no"))
+			}
+		}
+	}
+}
