@@ -31,7 +31,7 @@ of a newer disk refuses. To go back to old folders on purpose, see
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if all {
-				return c.vouchAll(cmd.Context(), yes)
+				return c.vouchAll(cmd.Context(), api.VouchAll{Confirm: yes})
 			} else if len(c.urls) != 1 {
 				return usagef("vouch is for one node's disk; give just that node as --url, or pass --all")
 			}
@@ -47,9 +47,9 @@ of a newer disk refuses. To go back to old folders on purpose, see
 	return cmd
 }
 
-func (c *cli) vouchAll(ctx context.Context, confirmed bool) error {
+func (c *cli) vouchAll(ctx context.Context, request api.VouchAll) error {
 	var answer api.Vouchers
-	if err := c.call(ctx, http.MethodPost, "/v1/cluster/vouch-all", api.VouchAll{Confirm: confirmed}, &answer); err != nil {
+	if err := c.call(ctx, http.MethodPost, "/v1/cluster/vouch-all", request, &answer); err != nil {
 		return err
 	}
 	if err := c.print(answer, func(w io.Writer) { writeVouchers(w, answer) }); err != nil {
@@ -58,14 +58,20 @@ func (c *cli) vouchAll(ctx context.Context, confirmed bool) error {
 	refused := func(v api.Voucher) bool { return v.Refusal != "" }
 	waiting := len(slices.DeleteFunc(slices.Clone(answer.Nodes), refused))
 	switch {
-	case !confirmed && c.json:
+	case !request.Confirm && c.json:
 		return nil
-	case !confirmed && waiting > 0:
+	case !request.Confirm && waiting > 0:
 		fmt.Fprintf(c.log, "\nIf no folder of %s was put back from a copy or a snapshot, type yes: ", count(waiting, "waiting node"))
 		if c.readLine(ctx) != "yes" {
 			return errors.New("not confirmed; nothing was changed")
 		}
-		return c.vouchAll(ctx, true)
+		shown := api.VouchAll{Confirm: true}
+		for _, v := range answer.Nodes {
+			if !refused(v) && v.Start != "" {
+				shown.Only = append(shown.Only, v.Start)
+			}
+		}
+		return c.vouchAll(ctx, shown)
 	case waiting < len(answer.Nodes):
 		return fmt.Errorf("could not vouch for %s", count(len(answer.Nodes)-waiting, "node"))
 	}

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -10,5 +14,25 @@ import (
 func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
 	t := l.directory.Table()
 	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
-	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, AfterLoss: held || t.CallsReleasedMs != 0 || shard.Epoch > 0}
+	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, AfterLoss: held || t.CallsReleasedMs != 0 || l.losses.in(t)}
+}
+
+// losses remembers of one table whether any shard has been recovered or restored, since every turn asks.
+// A recovery before cluster version 11 has left no other trace.
+type losses struct {
+	none, some atomic.Pointer[placement.Table]
+}
+
+func (l *losses) in(t *placement.Table) bool {
+	switch {
+	case l.none.Load() == t:
+		return false
+	case l.some.Load() == t:
+		return true
+	case slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch > 0 }):
+		l.some.Store(t)
+		return true
+	}
+	l.none.Store(t)
+	return false
 }

@@ -60,6 +60,7 @@ type life struct {
 	wired  atomic.Bool    // gossip may call into the other parts
 	chores sync.WaitGroup // which a stalled disk can hold up, so only end waits for them
 	stalls stalls
+	losses losses
 	condition
 }
 
@@ -125,6 +126,7 @@ func begin(cfg Config) (*life, error) {
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
+		Excused:   func(peer ident.Node) bool { return l.witness.Excuses(peer) },
 		Listed:    l.listed,
 		Roster:    l.roster,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },

@@ -135,6 +135,9 @@ func (g *group) tickRecall(now tick) {
 	if s.vouched.Load() && !g.mayStand() {
 		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
+	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.recalled.Holder)) {
+		g.recalled, g.nonce = nil, 0 // the longest log has gone down since, so it asks the rest again
+	}
 	// A question must carry a number of this boot, which the answer's sync then saves.
 	if !g.unsure() || !s.Disk.BootSaved() || g.weighAnswers() {
 		return
@@ -231,12 +234,14 @@ func (g *group) silent(d Descriptor) (nodes []ident.Node) {
 	othersSuffice := d.hasQuorum(func(id uint64) bool { return id != g.id })
 	for _, r := range d.Replicas {
 		excused := r.Learner && (othersSuffice || g.store.Gone != nil && g.store.Gone(r.Node))
-		if r.ID != g.id && g.answers[r.ID] == nil && !excused {
+		if r.ID != g.id && g.answers[r.ID] == nil && !excused && !g.store.excuses(r.Node) {
 			nodes = append(nodes, r.Node)
 		}
 	}
 	return nodes
 }
+
+func (s *Store) excuses(n ident.Node) bool { return s.Excused != nil && s.Excused(n) }
 
 // weighAnswers ends the recall if the answers are enough.
 func (g *group) weighAnswers() (ended bool) {

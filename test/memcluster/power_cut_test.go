@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 const powerCutActors = 24
@@ -144,4 +145,89 @@ func TestOldCopyIsFoundOutAlthoughDisksAreNeverRestored(t *testing.T) {
 			t.Errorf("vouch --all gives %+v", got)
 		}
 	})
+}
+
+func TestVouchCoversOnlyTheStartsThatWereListed(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(5, `"shards": 1`, `"replicas": 5`)
+		for _, n := range c.Nodes {
+			n.PowerOff()
+		}
+		listed, restarted, late := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		listed.Start()
+		restarted.Start()
+		time.Sleep(5 * time.Second)
+		request := api.VouchAll{Confirm: true}
+		for _, v := range post[api.Vouchers](t, c, listed, "/v1/cluster/vouch-all", "{}").Nodes {
+			request.Only = append(request.Only, v.Start)
+		}
+		restarted.PowerOff()
+		restarted.Start()
+		late.Start()
+		time.Sleep(5 * time.Second)
+		body, _ := json.Marshal(request)
+		got := post[api.Vouchers](t, c, listed, "/v1/cluster/vouch-all", string(body)).Nodes
+		wrong := func(v api.Voucher) bool { return v.Vouched != (v.Name == "n1") || v.Vouched != (v.Refusal == "") }
+		if len(got) != 3 || slices.ContainsFunc(got, wrong) {
+			t.Errorf("the confirmation gives %+v", got)
+		}
+	})
+}
+
+func TestDisksNeverRestoredIsWithdrawnOnlyByEveryMember(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		const withdrawal = `{"disks_never_restored": false}`
+		c.Found(3, `"shards": 1`, `"disks_never_restored": true`)
+		c.Nodes[2].Kill()
+		time.Sleep(15 * time.Second)
+		if status, body := lastCopyAsk(c, c.Nodes[0], "POST", "/v1/cluster/settings", "", withdrawal); status != http.StatusServiceUnavailable || !strings.Contains(string(body), "saved by n3") {
+			t.Errorf("with n3 down: %d %s", status, body)
+		}
+		c.Nodes[2].Start()
+		time.Sleep(5 * time.Second)
+		post[api.Cluster](t, c, c.Nodes[0], "/v1/cluster/settings", withdrawal)
+	})
+}
+
+func TestDisksNeverRestoredIsConfirmedOnceRunningNodesHaveIt(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		for _, n := range c.Nodes[:2] {
+			c.Net.Degrade([]string{n.IP}, []string{c.Nodes[2].IP}, memnet.Conditions{Delay: 50 * time.Millisecond})
+		}
+		post[api.Cluster](t, c, c.Nodes[0], "/v1/cluster/settings", `{"disks_never_restored": true}`)
+		if _, status := c.Nodes[2].Get("/v1/cluster"); !strings.Contains(status, "disks_never_restored") {
+			t.Error("n3 does not have the setting yet")
+		}
+	})
+}
+
+// The power fails before the peer has saved its mark, so only its log shows the copy to be old.
+func TestRunningPeersAreAskedAlthoughDisksAreNeverRestored(t *testing.T) {
+	for _, roles := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		t.Run(fmt.Sprint(roles), func(t *testing.T) {
+			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+				c.Found(3, `"shards": 1`, `"disks_never_restored": true`)
+				sound, copied, down := c.Nodes[roles[0]], c.Nodes[roles[1]], c.Nodes[roles[2]]
+				down.PowerOff()
+				time.Sleep(15 * time.Second)
+				snapshot := copied.CopyDisk()
+				twinsPay(t, c, sound, 1, "since the copy")
+				sound.PowerOff()
+				copied.PowerOff()
+				time.Sleep(time.Second)
+				copied.FS = snapshot
+				for _, n := range []*memcluster.Node{copied, down} { // so that it loses the election
+					c.Net.Degrade([]string{sound.IP}, []string{n.IP}, memnet.Conditions{Delay: 100 * time.Millisecond})
+				}
+				for _, n := range c.Nodes {
+					n.Start()
+				}
+				time.Sleep(time.Minute)
+				if paid, ok := twinsPaid(c, down, 1); !ok || paid != 1 {
+					t.Errorf("a read shows %d of 1 cent (answered: %v)", paid, ok)
+				}
+			})
+		})
+	}
 }

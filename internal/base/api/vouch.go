@@ -3,6 +3,8 @@ package api
 // VouchAll asks which nodes wait to learn whether their disks are old copies. With Confirm it says that none is.
 type VouchAll struct {
 	Confirm bool `json:"confirm,omitempty"`
+	// Only, if given, confines the confirmation to the nodes that were listed with these values of [Voucher.Start].
+	Only []string `json:"only,omitzero"`
 }
 
 // Vouchers is the answer to a [VouchAll].
@@ -15,6 +17,8 @@ type Voucher struct {
 	Name    string `json:"name"`
 	Waiting string `json:"waiting,omitempty"` // for what
 	Vouched bool   `json:"vouched"`
+	// Start names this start of the node on this disk. A folder can be exchanged only between two starts.
+	Start string `json:"start,omitempty"`
 	// Refusal says why the operator's word is not taken for this node.
 	Refusal string `json:"refusal,omitempty"`
 }

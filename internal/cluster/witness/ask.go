@@ -180,6 +180,7 @@ func (w *Witness) hear(from ident.Node, said *witnesspb.Testimony) {
 	if p == nil { // another node has the address of the one that was asked
 		return
 	}
+	p.heard = time.Now()
 	// Answers overtake each other, and a peer may crash before saving what it said.
 	p.said = &witnesspb.Testimony{
 		Mark:     max(said.Mark, p.said.GetMark()),

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
@@ -33,6 +34,7 @@ type evidence struct {
 type peer struct {
 	name  string
 	said  *witnesspb.Testimony // its latest answer; nil if it gave none
+	heard time.Time            // when that came
 	asked int                  // in how many rounds
 	owes  bool                 // an answer to the latest round
 }
@@ -98,15 +100,15 @@ func (p *peer) sound() bool {
 
 // proven reports whether the evidence shows that the disk has all its writes. Marks alone never
 // do, since they are saved late and sent late. Without proof, each replica must ask its own peers.
-func (e *evidence) proven(t *placement.Table) bool {
+func (e *evidence) proven() bool {
 	refused := false
 	for _, p := range e.peers {
 		refused = refused || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED
 	}
-	return !e.disputed() && (e.origin.Verdict == disk.PageAgrees && !refused || e.stated(t))
+	return !e.disputed() && e.origin.Verdict == disk.PageAgrees && !refused
 }
 
-// stated reports whether the operator's standing word takes the place of a page that a reboot has taken.
+// stated reports whether the operator's standing word lets a rebooted node do without the peers that are down.
 // It does not for a machine that is known to have been reverted, whose page is still there.
 func (e *evidence) stated(t *placement.Table) bool { return t.DisksNeverRestored && e.origin.Rebooted }
 

@@ -92,6 +92,9 @@ func New(cfg Config) *Witness {
 	}
 }
 
+// Start names this start of the node. It begins with the disk's identity.
+func (w *Witness) Start() string { return fmt.Sprintf("%v-%016x", w.cfg.Disk.Node(), w.nonce) }
+
 // Stamp is the sync number to gossip. An untrusted disk has none: a peer that
 // knew nothing of it would take the number for a record, and then vouch for it.
 func (w *Witness) Stamp() uint64 {
@@ -162,7 +165,7 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	}
 	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
-		w.trust(w.evidence.proven(t))
+		w.trust(w.evidence.proven())
 	}
 	w.waiting = checking + lacking
 	return nil
@@ -176,6 +179,24 @@ func (w *Witness) trust(proven bool) {
 		w.cfg.Disk.TrustUnproven()
 	}
 	w.cfg.Disk.SyncSoon()
+}
+
+// gossipDelay is longer than gossip takes to show a peer that runs.
+const gossipDelay = 3 * time.Second
+
+// Excuses reports whether a replica may vote without having heard from a peer. It may if the operator
+// has stated that disks are never restored, and the peer is down. One that runs may know better, and is asked.
+func (w *Witness) Excuses(id ident.Node) bool {
+	if t := w.cfg.Table(); t == nil || !t.DisksNeverRestored || w.cfg.Alive()[id] != "" {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	e := &w.evidence
+	if p := e.peers[id]; p != nil && time.Since(p.heard) < gossipDelay {
+		return false
+	}
+	return e.proven() || e.origin.Rebooted && !e.disputed()
 }
 
 // Waiting says why the disk is not trusted. It is empty if it is.
