@@ -95,6 +95,8 @@ func (l *logFlags) addTo(cmd *cobra.Command) {
 }
 
 func (l *logFlags) logger() *slog.Logger {
+	// Or Go would end the process at its first line after the log's reader has gone.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: l.level}
 	log := slog.New(slog.NewTextHandler(stderr, options))
 	if l.json {

@@ -28,9 +28,7 @@ func (rs webhookRoutes) find(x *exchange) *route {
 // token is the request's. A webhook's may be the password in its URL. No node asks for one, so no browser remembers it for other sites to use.
 func (x *exchange) token() string {
 	if x.webhook {
-		if _, password, ok := x.r.BasicAuth(); ok {
-			return password
-		}
+		return api.Token(x.r)
 	}
 	return api.Bearer(x.r)
 }

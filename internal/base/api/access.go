@@ -110,7 +110,15 @@ func (a authorizing) RoundTrip(r *http.Request) (*http.Response, error) {
 	return a.Transport.RoundTrip(r)
 }
 
-// Bearer returns a request's token, or "".
+// Token returns the token that a request shows, as a bearer's or as a password, or "".
+func Token(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	return Bearer(r)
+}
+
+// Bearer is [Token] without the password, which a browser would add to any page's requests.
 func Bearer(r *http.Request) string {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {

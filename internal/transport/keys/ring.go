@@ -8,7 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +26,9 @@ import (
 // rereadEvery is how often the files are read again. That needs no signal, and
 // works however they are replaced, as by Kubernetes' swap of a symbolic link.
 const rereadEvery = time.Second
+
+// remindEvery is how often a bad file is logged again.
+const remindEvery = time.Minute
 
 // Ring is the keys and tokens that a node has in force. It is safe for concurrent use.
 type Ring struct {
@@ -54,10 +57,11 @@ func Open(e env.Env, f Folder, hosts []string) (*Ring, error) {
 	return r, nil
 }
 
-// Follow takes up changes to the files until ctx ends. Bad ones change nothing.
+// Follow takes up changes to the files until ctx ends. Bad ones can only take tokens away.
 func (r *Ring) Follow(ctx context.Context) {
 	tick := time.NewTicker(rereadEvery)
 	defer tick.Stop()
+	var saidAt time.Time
 	for said := ""; ; {
 		select {
 		case <-ctx.Done():
@@ -66,12 +70,12 @@ func (r *Ring) Follow(ctx context.Context) {
 		}
 		if err := r.reread(); err == nil {
 			said = ""
-		} else if err.Error() != said {
-			said = err.Error()
+		} else if err.Error() != said || time.Since(saidAt) >= remindEvery {
+			said, saidAt = err.Error(), time.Now()
 			if errors.Is(err, errCertificate) {
 				r.env.Log.Error("cannot load the API's changed certificate; keeping the old one", "folder", r.folder, "err", err)
 			} else {
-				r.env.Log.Error("cannot load the changed keys; keeping the old ones, and any token that was to be revoked", "folder", r.folder, "err", err)
+				r.env.Log.Error("cannot load the changed keys; keeping the old ones, and of the tokens those that the new file lists unchanged, or all if it is missing or cut short", "folder", r.folder, "err", err)
 			}
 		}
 	}
@@ -92,7 +96,26 @@ func (r *Ring) reread() error {
 		// Others renew these files, and a mistake there must not hold back a revocation.
 		c.apiCert, c.apiKey = old.apiCert, old.apiKey
 	}
-	return cmp.Or(r.take(c), unusable)
+	if err = r.take(c); err != nil && old != nil && !cutShort(c.tokens) {
+		err = errors.Join(err, r.withdraw(c.tokens))
+	}
+	return cmp.Or(err, unusable)
+}
+
+// withdraw ends the tokens that a refused file no longer lists as they are, so that no mistake holds back a revocation.
+func (r *Ring) withdraw(text string) error {
+	s := r.state.Load()
+	listed := stillListed(s.byDigest, text)
+	if len(listed) == len(s.byDigest) {
+		return nil
+	}
+	kept, err := json.Marshal(listed)
+	if err != nil {
+		return err
+	}
+	c := s.contents
+	c.tokens = string(kept)
+	return r.take(c)
 }
 
 var errCertificate = errors.New("cannot use " + APICertFile + " and " + APIKeyFile)
@@ -188,10 +211,8 @@ func (s *state) load(hosts []string) error {
 	}
 
 	tokens, err := parseTokens([]byte(s.tokens))
-	s.byDigest = make(map[digest]*Token, len(tokens))
-	for _, t := range tokens {
-		sum, _ := hex.DecodeString(t.SHA256) // parseTokens has checked it
-		s.byDigest[digest(sum)] = &t
+	if err == nil {
+		s.byDigest, err = byDigest(tokens)
 	}
 	return err
 }

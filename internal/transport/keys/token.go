@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -49,6 +52,8 @@ func (t Token) check() error {
 		return fmt.Errorf("token %s cannot both be limited and have the role admin or metrics, since those span all actors", t.Name)
 	case t.Messages != nil && !t.Has(api.RoleSend):
 		return fmt.Errorf("token %s is limited to messages, but lacks the role send, which is all that this limits", t.Name)
+	case badLimit(t.Types, badName):
+		return fmt.Errorf("token %s has the types %q; a type cannot be empty, or have a '/'; name each that it may reach, or give no list at all for every type", t.Name, t.Types)
 	case badLimit(t.Messages, badName):
 		return fmt.Errorf("token %s has the messages %q; give the name of each that it may send, without its type, or no list at all", t.Name, t.Messages)
 	case badLimit(t.KeyPrefixes, func(p string) bool { return !ident.ValidKey(p) }) || len(t.KeyPrefixes) > maxKeyPrefixes:
@@ -67,23 +72,65 @@ func badLimit(list []string, bad func(string) bool) bool {
 
 func badName(name string) bool { return strings.TrimSpace(name) == "" || strings.Contains(name, "/") }
 
-// parseTokens is strict, or a misspelt "types" would grant them all. Every release is, so one that
-// does not know a limit refuses the file. A new limit must therefore be a new field or a new role.
-func parseTokens(text []byte) (tokens []Token, _ error) {
+// UnmarshalJSON is strict, or a misspelt "types" would grant them all. Every release is, so one that
+// does not know a limit refuses the entry. A new limit must therefore be a new field or a new role.
+func (t *Token) UnmarshalJSON(text []byte) error {
+	type plain Token
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&tokens); err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", TokensFile, err)
+	var fields map[string]any
+	if err := cmp.Or(decoder.Decode((*plain)(t)), json.Unmarshal(text, &fields)); err != nil {
+		return err
 	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, fmt.Errorf("%s is damaged: something follows its list", TokensFile)
-	}
-	for _, t := range tokens {
-		if err := t.check(); err != nil {
-			return nil, fmt.Errorf("%s: %w", TokensFile, err)
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if fields[name] == nil && name != "expires" { // which is how many templates write an empty list
+			return fmt.Errorf("token %s has null for %q; give a value, or leave the field out", t.Name, name)
 		}
 	}
+	return t.check()
+}
+
+func (t Token) digest() digest {
+	sum, _ := hex.DecodeString(t.SHA256) // check has looked at it
+	return digest(sum)
+}
+
+func parseTokens(text []byte) (tokens []Token, _ error) {
+	if err := json.Unmarshal(text, &tokens); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", TokensFile, err)
+	}
 	return tokens, nil
+}
+
+// byDigest refuses entries that disagree on what one token may do.
+func byDigest(tokens []Token) (map[digest]*Token, error) {
+	index := make(map[digest]*Token, len(tokens))
+	for _, t := range tokens {
+		if other := index[t.digest()]; other != nil && !reflect.DeepEqual(other, &t) {
+			return nil, fmt.Errorf("%s has two entries for one token, %s and %s, and they differ; delete one", TokensFile, other.Name, t.Name)
+		}
+		index[t.digest()] = &t
+	}
+	return index, nil
+}
+
+// cutShort is true of a file that is still being copied, which says nothing of the tokens that it lacks.
+func cutShort(text string) bool {
+	err := json.NewDecoder(strings.NewReader(text)).Decode(new(any))
+	return err == io.EOF || err == io.ErrUnexpectedEOF
+}
+
+// stillListed returns those of some tokens whose entries stand whole and unchanged in a text, whatever lies around them.
+func stillListed(tokens map[digest]*Token, text string) (listed []Token) {
+	tokens = maps.Clone(tokens)
+	for i, c := range text {
+		var t Token
+		if c == '{' && json.NewDecoder(strings.NewReader(text[i:])).Decode(&t) == nil && reflect.DeepEqual(tokens[t.digest()], &t) {
+			delete(tokens, t.digest())
+			listed = append(listed, t)
+		}
+	}
+	return listed
 }
 
 // Tokens lists the folder's tokens.
@@ -97,9 +144,6 @@ func (f Folder) Tokens() ([]Token, error) {
 
 // AddToken makes a token and returns it. A zero expires means never.
 func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
-	if badLimit(grant.Types, badName) {
-		return "", errors.New("a token's type cannot be empty, or have a '/'; name each that it may reach, or give none at all for every type")
-	}
 	unlock, err := f.lock()
 	if err != nil {
 		return "", err
@@ -121,7 +165,7 @@ func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
 	return token, f.writeJSON(TokensFile, append(tokens, entry))
 }
 
-// RevokeToken removes a token.
+// RevokeToken removes every entry that has the name, and every other entry for the same tokens.
 func (f Folder) RevokeToken(name string) error {
 	unlock, err := f.lock()
 	if err != nil {
@@ -132,11 +176,16 @@ func (f Folder) RevokeToken(name string) error {
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
-	if i < 0 {
+	revoked := map[digest]bool{}
+	for _, t := range tokens {
+		if t.Name == name {
+			revoked[t.digest()] = true
+		}
+	}
+	if len(revoked) == 0 {
 		return fmt.Errorf("%s has no token named %q", f, name)
 	}
-	return f.writeJSON(TokensFile, slices.Delete(tokens, i, i+1))
+	return f.writeJSON(TokensFile, slices.DeleteFunc(tokens, func(t Token) bool { return revoked[t.digest()] }))
 }
 
 // ReadToken reads a file that holds one token.

@@ -90,7 +90,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	var token string
 	if d.Ring != nil {
-		token = api.Bearer(r)
+		token = api.Token(r)
 	}
 	switch good := d.good(token); {
 	case good && v.seated && token == v.token:
