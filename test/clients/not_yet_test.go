@@ -116,7 +116,7 @@ const earlyInOldTypeScript = `
 import assert from "node:assert/strict";
 import { Client } from "keelhaul";
 const order = new Client({ urls: [process.argv[1]], timeoutMs: 60_000 }).actor("order", process.argv[2]);
-await assert.rejects(order.send("event", {}, { id: "e" }), { name: "Problem", message: /is not open/ });
+await assert.rejects(order.send("event", {}, { id: "e" }), { name: process.argv[3], message: /is not open/ });
 await order.send("open", {});
 assert.equal((await order.send("event", {}, { id: "e" })).position, 2);
 `
@@ -128,6 +128,10 @@ func TestReleasedTypeScriptClientsGetPastAnEarlyEvent(t *testing.T) {
 	for i, release := range released.All {
 		in := typeScriptWorkspaceOf(t, filepath.Join(release.Source(t), "clients"))
 		run(t, in("node_modules/.bin/tsc"))
-		run(t, in("node", "--input-type=module", "-e", earlyInOldTypeScript, node, fmt.Sprint(i)))
+		class := "NotYet"
+		if release.ClusterVersion < 11 {
+			class = "Problem"
+		}
+		run(t, in("node", "--input-type=module", "-e", earlyInOldTypeScript, node, fmt.Sprint(i), class))
 	}
 }

@@ -140,10 +140,10 @@ func TestLife(t *testing.T) {
 	l.step("the check", func() { l.check(readers.all) })
 }
 
-// programs returns the last release's, and today's with a feed.
+// programs returns that of the last release whose values need a sweep, and today's with a feed.
 func (l *life) programs() (old, today string) {
 	if old = *oldProgram; old == "" {
-		old = released.All[len(released.All)-1].Build(l, "examples/parcelwise")
+		old = released.Release{Commit: "3d76f26"}.Build(l, "examples/parcelwise")
 	}
 	plain := filepath.Join(*bin, "parcelwise")
 	if l.command = filepath.Join(*bin, "keelhaul"); *bin == "" {

@@ -25,7 +25,7 @@ type Release struct {
 }
 
 // All has every release, oldest first.
-var All = []Release{{"d9d029f", 1, 2}, {"4401034", 2, 2}, {"379c13b", 3, 6}, {"3d76f26", 3, 10}}
+var All = []Release{{"d9d029f", 1, 2}, {"4401034", 2, 2}, {"379c13b", 3, 6}, {"3d76f26", 3, 10}, {"79a1140c", 5, 11}}
 
 // Source returns the folder of the release's files, which must not be changed.
 func (r Release) Source(t testing.TB) string {
@@ -34,7 +34,7 @@ func (r Release) Source(t testing.TB) string {
 }
 
 // Build compiles one of the release's programs, and returns its path. The folders in added
-// are first copied to it from today's tree, for a program that the release itself lacks.
+// are first copied to it from today's tree, for a program that must be the same on every release.
 func (r Release) Build(t testing.TB, program string, added ...string) string {
 	t.Helper()
 	sum := sha256.New()
@@ -53,6 +53,7 @@ func (r Release) Build(t testing.TB, program string, added ...string) string {
 		source := t.TempDir()
 		r.unpack(t, source)
 		for _, dir := range added {
+			must.Do(t, os.RemoveAll(filepath.Join(source, dir)))
 			must.Do(t, os.CopyFS(filepath.Join(source, dir), os.DirFS(filepath.Join(root(t), dir))))
 		}
 		run(t, source, "go", "build", "-trimpath", "-buildvcs=false", "-pgo=off", "-ldflags=-w", "-o", filepath.Join(out, name), "./"+program)

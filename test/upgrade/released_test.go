@@ -47,10 +47,13 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 			s.send(http.StatusOK, "late", "pay", "pay", depot.Pay{})
 			s.await("a call after the backup", func() bool { return len(s.bank.keysOf("late")) > 0 })
 
-			if release.FolderFormat == 1 {
+			switch {
+			case release.FolderFormat == 1:
 				s.refuseFolder()
-			} else {
+			case release.ClusterVersion < journal.Baseline:
 				s.upgradeFolders()
+			default:
+				s.rollOut()
 			}
 
 			s.fees = inBackup
@@ -171,11 +174,11 @@ func (s *site) upgradeFolders() {
 	s.start(s.program, s.Nodes[1], last)
 	stopCharging()
 	s.audit()
-	var view api.Cluster
-	s.await("the version to rise", func() bool { s.get("/v1/cluster", &view); return view.Version == journal.Version })
+	s.await("the version to reach the baseline", func() bool { return s.version() == journal.Baseline })
 	s.wantRefusal(s.oldProgram, s.killed(last), "run the version that wrote it")
 	s.start(s.program, s.Nodes...)
 	s.awaitWhole()
+	s.await("the version to rise, with the last node back", func() bool { return s.version() == journal.Version })
 	s.awaitSweep()
 	s.audit()
 	s.run(s.oldCommand, "backup", filepath.Join(t.TempDir(), "backup")) // a schedule may still run that command
@@ -183,6 +186,48 @@ func (s *site) upgradeFolders() {
 	for round := range *cutRounds {
 		t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders, round) })
 	}
+}
+
+// rollOut upgrades one node at a time, under load. First it holds the version, does all the pending work, and goes
+// back: the release's nodes would stop at any entry or file that had not waited for its version.
+func (s *site) rollOut() {
+	s.bank.setOpen(true)
+	s.roll(s.program, fmt.Sprint("KEELHAUL_CLUSTER_VERSION=", s.release.ClusterVersion))
+	s.audit()
+	s.same("the version that is held", s.version(), s.release.ClusterVersion)
+	s.roll(s.oldProgram)
+	s.audit()
+	s.roll(s.program)
+	s.await("the version to rise", func() bool { return s.version() == journal.Version })
+	s.audit()
+	s.run(s.oldCommand, "backup", filepath.Join(s.t.TempDir(), "backup"))
+}
+
+// roll gives each node in turn a mended program, and has every box take fees at each step. One node is killed for it.
+func (s *site) roll(program string, env ...string) {
+	defer s.keepCharging()()
+	for i, n := range s.Nodes {
+		if i == 1 {
+			n.Kill()
+		} else {
+			must(s.t, n.Terminate(s.t.Context()))
+		}
+		n.Program, n.Env = program, append(env, "DEPOT_BROKEN=")
+		must(s.t, n.Start())
+		s.awaitWhole()
+		for i, before := range s.copy().fees {
+			s.await("more fees", func() bool { return s.state(box(i)).Fees > len(before)+5 })
+		}
+		if aside, _ := os.ReadDir(filepath.Join(n.Data(), "set-aside")); len(aside) > 0 {
+			s.t.Errorf("%s has set its disk aside", n.Name)
+		}
+	}
+}
+
+func (s *site) version() int {
+	var view api.Cluster
+	s.get("/v1/cluster", &view)
+	return int(view.Version)
 }
 
 func (s *site) killed(n *cluster.Node) *cluster.Node {

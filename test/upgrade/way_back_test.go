@@ -33,9 +33,11 @@ func TestNewCommandRestoresIntoNodesOfEarlierReleases(t *testing.T) {
 			}
 			s.start(s.oldProgram, s.Nodes...)
 
-			said, err := exec.Command(command, "--url", s.urls[0], "restore", backup, "--nodes", "3", "--tokens-above", fmt.Sprint(api.DatedTokens)).CombinedOutput()
-			if err == nil || !strings.Contains(string(said), "cannot put tokens above") {
-				t.Fatalf("with a token that these nodes cannot exceed, the restore ended with %v: %s", err, said)
+			if release.ClusterVersion < 11 {
+				said, err := exec.Command(command, "--url", s.urls[0], "restore", backup, "--nodes", "3", "--tokens-above", fmt.Sprint(api.DatedTokens)).CombinedOutput()
+				if err == nil || !strings.Contains(string(said), "cannot put tokens above") {
+					t.Fatalf("with a token that these nodes cannot exceed, the restore ended with %v: %s", err, said)
+				}
 			}
 			s.run(command, "restore", backup, "--nodes", "3")
 			s.awaitWhole()
