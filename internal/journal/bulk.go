@@ -7,6 +7,7 @@ import (
 
 // Each failed attempt at a call writes its timer's row again. So at the first, a large request and its sequel's
 // body move to a row of their own, and stay there until the call has a result. Readers get the timer whole.
+// A call that can be cancelled has a large body there from the start.
 const (
 	// bulkMark and the timer's name are the name of that row, among the [kindSent] rows. It is a Timer with only those two.
 	bulkMark = "\xfb"

@@ -215,12 +215,17 @@ func (c *turnCalls) cancel(name string, named *namedCall) error {
 	named.call = proto.CloneOf(old)
 	named.call.Request = nil // which would make the turn larger than its handler can know
 	StopCall(named.call, app.NoAnswer{Why: app.Cancelled}.Result())
-	return c.write(name, old, named.call)
+	err := c.write(name, old, named.call)
+	named.call.Body = nil // or a turn that cancels thousands would hold them all
+	return err
 }
 
 func (c *turnCalls) write(name string, old, row *pb.Timer) error {
 	if c.t.Output.Erases {
 		dropSequel(row)
+	}
+	if old == nil && row.Call.GetName() != "" && len(row.Body) >= minBulk { // so that a cancellation need not write it again
+		c.d.moveBulk(name, row)
 	}
 	c.t.Calls = append(c.t.Calls, ListingsOf(row)...)
 	return c.d.replaceTimer(name, old, row)

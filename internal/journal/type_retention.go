@@ -126,7 +126,7 @@ func (a *appender) expireBodies(r *pb.Redaction) error {
 		}
 		done.Era = r.Expires.Era
 		// The same bodies lay in these rows while they waited for their turns.
-		a.Purge(turns, refusals, span(kindTimer, a.Descriptor.Range), span(kindParked, a.Descriptor.Range))
+		a.Purge(turns, refusals, span(kindTimer, a.Descriptor.Range), span(kindSent, a.Descriptor.Range), span(kindParked, a.Descriptor.Range))
 	}
 	return nil
 }
