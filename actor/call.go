@@ -102,7 +102,7 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 		service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 			var request Q
 			if err := p.types.requests.decode(body, &request); err != nil {
-				return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
+				return app.Result{}, fmt.Errorf("%w: %w", app.ErrRequestMisfit, err)
 			}
 			reply, err := try(ctx, key, request)
 			return resultOf(replies, reply, err)

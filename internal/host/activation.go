@@ -22,6 +22,9 @@ const (
 	dropped                // the shard has forgotten it, and may have another for its actor
 )
 
+// costUnit is in bytes, and lets a mailbox be counted in 32 bits. Every idle actor pays for those counts.
+const costUnit = 64
+
 // activation is an actor in memory. The goroutine that runs its [lane] is its worker.
 type activation struct {
 	shard *shard
@@ -30,8 +33,10 @@ type activation struct {
 
 	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
 	working admission.Holder
-	// admitted is the cost of its jobs that have not been answered, but for the postponed.
-	admitted atomic.Int64
+	// admitted is the cost of its jobs that have not been answered, but for the postponed, in [costUnit].
+	admitted atomic.Int32
+	// promised is the part of that which is not clients'.
+	promised atomic.Int32
 
 	// These belong to the worker.
 	journal        *journal.Actor // is read by the first turn
@@ -103,6 +108,21 @@ func (a *activation) change(f func()) {
 	defer a.mu.Unlock()
 	f()
 	a.review()
+}
+
+// backlog is what counts against a new job of that class. Clients give way to all work, and promised work to none of theirs.
+func (a *activation) backlog(class admission.Class) int {
+	if class == admission.Promised {
+		return costUnit * int(a.promised.Load())
+	}
+	return costUnit * int(a.admitted.Load())
+}
+
+// takeOn admits a job that the actor's own work has given rise to, whether or not there is room.
+func (a *activation) takeOn(j *job, caller *admission.Holder) {
+	j.to, j.held = a, a.shard.Memory.Claim(caller)
+	j.held.Set(j.cost())
+	j.count(+1)
 }
 
 // next gives a lane a job, or nil if the activation has had its part of the batch.

@@ -196,5 +196,5 @@ func (a *activation) endWait() {
 // setAside moves a job's cost from its actor to its caller's postponed jobs, or with -1 back.
 func (a *activation) setAside(j *job, sign int64) {
 	j.batch.client.postponed.Add(sign * int64(j.held.Bytes()))
-	a.admitted.Add(-sign * int64(j.held.Bytes()))
+	j.count(-sign)
 }

@@ -22,6 +22,9 @@ import (
 // would otherwise be asked, and the journal written, as fast as both can go.
 const failurePause = 100 * time.Millisecond
 
+// longestUntriedWait is how long a call that its host cannot make may wait once it has a host that can.
+const longestUntriedWait = 10 * time.Second
+
 // service is an [app.Service] with the node's limit on it.
 type service struct {
 	*app.Service // nil if the program lacks it
@@ -86,6 +89,8 @@ type attempt struct {
 	result app.Result
 	err    error
 	unsent bool // it failed, and surely has not reached the service
+	// untried says that it failed before the provider was entered. That is the node's failure, and uses up none of the call's attempts.
+	untried bool
 }
 
 // errDoubtful stands for the attempt at a call that only an operator may send, and has it parked.
@@ -158,18 +163,23 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	}
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
+		defer func() { <-c.service.slots }()
 		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
 		if !call.Call.GetDoubtful() {
 			found = c.try(c.service, f.Actor, f.Name, call, false)
 		}
-		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the allowances small
+		if found == nil {
+			end(false)
+			ended()
+			c.fail(f) // it is looked at again, unless it has left the agenda by then
+			return
+		} else if found.err == nil { // a result is kept whether or not it has room, so large ones make the allowances small
 			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
 		}
 		c.deliver(f, &job{kind: attemptJob, timer: f.Name, attempt: found}, func(err error) {
 			end(err != nil && !found.unsent)
 			ended()
 		})
-		<-c.service.slots
 	}()
 }
 
@@ -208,20 +218,33 @@ func awaits(call *pb.Timer, dueMs int64) bool {
 	return journal.IsCall(call) && !call.Parked && call.DueMs == dueMs
 }
 
-// mayLeave is the last look at a call before an attempt, which must already be among those under way.
+// mayLeave reports whether a call, as it was read, may have another attempt.
 func (sh *shard) mayLeave(call *pb.Timer) bool {
 	hold := sh.session.Hold()
 	now, _ := sh.Time()
 	return !hold.Held && call.Call.GetStop() == nil && now.UnixMilli() < hold.DeadlineMs(call)
 }
 
-// try makes an attempt at the call that a timer holds. The caller has one of the service's slots.
+// lastLook is mayLeave by all that any host has saved: a successor may have cancelled the call while this node was paused.
+// The call must already be among those under way.
+func (sh *shard) lastLook(actor ident.Actor, timer string, setAt uint64) bool {
+	if !sh.stillHosts() {
+		return false
+	}
+	call, _ := sh.session.Timer(actor, timer) // an error ends the session
+	return journal.IsCall(call) && call.SetAt == setAt && sh.mayLeave(call)
+}
+
+// try makes an attempt at the call that a timer holds, or returns nil if that may not leave after all. The caller has one of the service's slots.
 func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer, crashed bool) *attempt {
+	if !sh.lastLook(actor, timer, call.SetAt) {
+		return nil
+	}
 	ctx, found, key := sh.session.Context(), &attempt{dueMs: call.DueMs}, app.KeyOf(app.ExchangeOf(timer))
 	endSpan := sh.traceAttempt(actor, call)
 	if s.Service == nil {
 		found.err = fmt.Errorf("this program does not provide the service %q: add it to the node's Services", call.Service)
-		found.unsent = true
+		found.untried = true
 	} else {
 		ctx := ctx
 		if deadlineMs := sh.session.Hold().DeadlineMs(call); deadlineMs != journal.Never {
@@ -236,9 +259,10 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
-		found.unsent = sandbox.Is(found.err, sandbox.NotSent)
+		found.untried = sandbox.Is(found.err, sandbox.BadRequest) || sandbox.Is(found.err, sandbox.Held)
 		found.result = r.Result
 	}
+	found.unsent = found.untried || sandbox.Is(found.err, sandbox.NotSent)
 	endSpan(found)
 	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()
 	if found.err != nil && ctx.Err() == nil {
@@ -298,7 +322,9 @@ func (j *job) providerFailed(err error) error {
 // reschedule journals what an attempt found: a call's result, or else its failure and the time of the next.
 func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 	sh := a.shard
-	call.Attempts++
+	if !found.untried {
+		call.Attempts++
+	}
 	call.Parked = false
 	if found.err == nil {
 		return a.saveResult(j, call, found.result)
@@ -314,7 +340,11 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 		journal.StopCall(call, app.NoAnswer{Why: app.GaveUp}.Result())
 	default:
 		hold.CountTime(call, now.UnixMilli())
-		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(retry.Wait(call.Attempts)).Milliseconds()
+		wait := retry.Wait(call.Attempts)
+		if found.untried { // There is no count to back off by, so it waits for as long as it has been failing.
+			wait = min(max(wait, now.Sub(time.UnixMilli(call.Call.FailingSinceMs))), longestUntriedWait)
+		}
+		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(wait).Milliseconds()
 		return a.saveCall(j, call)
 	}
 	return a.conclude(j, call) // this attempt counts as under way until that is saved, so no other can begin

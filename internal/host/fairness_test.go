@@ -184,3 +184,24 @@ func TestRunsOfACostlyHandlerWaitOnlyInTheQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestTurnThatWaitedForItsRunGetsThePresentTime(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for i := range 8 {
+			w.wave(fmt.Sprint(i), 1)
+		}
+		queue := admission.NewQueue(admission.Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Debt: func() int { return 100 }})
+		defer queue.Close()
+		synctest.Wait()
+		w.host.Load().Queue = queue
+		var sent []<-chan answer
+		for i := range 20 {
+			sent = append(sent, w.begin(fmt.Sprint("paced", i), "id", "", note{Hang: 10 * time.Millisecond, Lag: true}))
+		}
+		for i, answered := range sent {
+			w.Must((<-answered).err)
+			key := fmt.Sprint("paced", i)
+			w.wantLines(key, "", fmt.Sprint("0s behind, at ", w.history(key)[0].TimeMs))
+		}
+	})
+}

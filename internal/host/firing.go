@@ -147,6 +147,7 @@ func (f *firing) leave(l *allowance) {
 // deliver puts a timer's job in its actor's mailbox.
 func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 	f.nFiring.Add(1)
+	j.pulled = true
 	j.done = func(_ api.Ack, err error) {
 		f.nFiring.Add(-1)
 		f.Memory.Wake() // the job's memory went back while pull still counted it

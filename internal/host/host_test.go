@@ -43,6 +43,10 @@ type note struct {
 	Repeat              int    // writes the line so many times more
 	Padding             string `json:",omitzero"` // only makes the message large
 	Forms               []form `json:",omitempty"`
+
+	PanicUntil time.Time `json:",omitzero"`
+	EachBeat   bool      `json:",omitzero"` // writes the line for each of its timer's beats
+	Lag        bool      `json:",omitzero"` // adds how old the turn's time is
 }
 
 // form is much larger than its JSON, if it is blank.
@@ -52,6 +56,12 @@ type form struct {
 
 func (n note) Apply(t *actor.Turn[diary]) error {
 	t.State.Lines = append(t.State.Lines, strings.Repeat(n.Line, 1+n.Repeat))
+	if n.EachBeat {
+		t.State.Lines = append(t.State.Lines, slices.Repeat([]string{n.Line}, t.Beats()-1)...)
+	}
+	if n.Lag {
+		t.State.Lines = append(t.State.Lines, fmt.Sprint(time.Since(t.Now()).Truncate(5*time.Millisecond), " behind, at ", t.Now().UnixMilli()))
+	}
 	switch {
 	case n.Tell != "":
 		actor.Send(t, n.Tell, *n.Then)
@@ -68,7 +78,7 @@ func (n note) Apply(t *actor.Turn[diary]) error {
 	switch {
 	case n.Refuse:
 		return errors.New("no")
-	case n.Panic:
+	case n.Panic, t.Now().Before(n.PanicUntil):
 		panic("as asked")
 	case n.Exit:
 		runtime.Goexit()
@@ -82,6 +92,7 @@ type world struct {
 	node     *rig.Node
 	host     atomic.Pointer[host.Host]
 	skew     atomic.Int64
+	room     atomic.Int32 // an [ident.Room]
 	requests uint64
 	// loseReceipts makes every delivery look failed to its sender.
 	loseReceipts atomic.Bool
@@ -150,6 +161,7 @@ func (w *world) moveTo(n *rig.Node) {
 		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Unpacked: w.unpacked, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
+		RoomFor:        func(ident.Shard) ident.Room { return ident.Room(w.room.Load()) },
 		Deliver: host.Singly(func(d *host.Delivery, done func(host.Receipt)) {
 			if intercept := w.intercept.Load(); intercept != nil {
 				(*intercept)(d, done)

@@ -33,6 +33,7 @@ type job struct {
 	kind    jobKind
 	slow    bool // its handler overran, now or on an earlier try, or is held by the quarantine
 	onTrial bool // work has less room than its handler's forecast asks for
+	pulled  bool // from an agenda, by a [firing] that has waited for room
 	next    *job // in its [jobList]
 	message string
 	body    []byte
@@ -61,7 +62,8 @@ type job struct {
 	// A timer. Its message is looked up when its turn comes.
 	timer string
 	setAt ident.Position
-	fired *pb.Timer // its row
+	fired *pb.Timer  // its row
+	line  *timerLine // nil unless it has let earlier ones go first, or is one of those
 
 	// A question, or a sequel.
 	exchange string
@@ -75,6 +77,7 @@ type job struct {
 	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
 	errand func(*activation, *job) error
 
+	now   time.Time            // of its turn
 	crash string               // how its handler crashed a sandbox, if it did
 	held  admission.Claim      // what it was admitted at
 	to    *activation          // once it is admitted
@@ -130,9 +133,21 @@ func (j *job) client() *client {
 	return j.batch.client
 }
 
+// mayBeShed is false for a job that is in memory for good reason, and that nobody could bring again as it is:
+// a service might not be asked again for its answer, and a timer would lose its place.
+func (j *job) mayBeShed() bool { return !j.pulled && j.attempt == nil }
+
+// count adds what a job holds to its actor's mailbox, or with -1 takes it out.
+func (j *job) count(sign int64) {
+	units := int32(sign) * int32(j.held.Bytes()/costUnit)
+	if j.to.admitted.Add(units); j.kind != sendJob {
+		j.to.promised.Add(units)
+	}
+}
+
 // discharge gives back the memory that a job was admitted at.
 func (j *job) discharge(memory *admission.Tab) {
-	j.to.admitted.Add(-int64(j.held.Bytes()))
+	j.count(-1)
 	memory.Release(&j.held)
 }
 

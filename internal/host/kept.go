@@ -135,9 +135,7 @@ func (a *activation) resumeKept(id string) {
 	if next := a.kept.successorOf(hashOfID(id)); next.send != nil {
 		b := &Batch{Sends: []*api.Send{next.send}, Deadline: time.Now().Add(api.DefaultTimeout), Answer: func(int, api.Ack, error) {}, client: next.client}
 		j := b.job(0)
-		j.to, j.held = a, a.shard.Memory.Claim(&next.client.working)
-		j.held.Set(j.cost())
-		a.admitted.Add(int64(j.held.Bytes()))
+		a.takeOn(j, &next.client.working)
 		a.mailbox.push(j)
 	}
 	a.reviewKept()

@@ -163,6 +163,13 @@ func (l *lane) next() (*job, moment) {
 	return nil, moment{}
 }
 
+// forgetClock is for a turn that reads a later time than its batch, from which its actor's next must not step back.
+func (l *lane) forgetClock() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.clock = moment{}
+}
+
 // nextBatch ends a batch, and reports whether there is another. If not, the lane has ended.
 func (l *lane) nextBatch() bool {
 	sh, q := l.shard, &l.shard.ready

@@ -109,10 +109,12 @@ func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*a
 	call, _ := sh.session.Timer(j.to.actor, j.timer) // an error ends the session
 	if sh.session.Hold().Held {
 		return nil, errCallsHeld
-	} else if !journal.IsCall(call) || call.SetAt != j.number || !sh.mayLeave(call) {
+	} else if !journal.IsCall(call) || call.SetAt != j.number {
 		return nil, errCalledOff
+	} else if found := sh.try(s, j.to.actor, j.timer, call, !call.Call.GetDoubtful()); found != nil {
+		return found, nil
 	}
-	return sh.try(s, j.to.actor, j.timer, call, !call.Call.GetDoubtful()), nil
+	return nil, errCalledOff
 }
 
 // acquire takes a place in a semaphore, unless ctx ends first.

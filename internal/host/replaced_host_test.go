@@ -1,10 +1,12 @@
 package host_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/host"
 )
@@ -35,4 +37,20 @@ func TestCutOffHostTellsNothingOfAReceiptThatCanChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its successor may have cancelled the call.
+func TestCutOffHostBeginsNoAttempt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var bank outside
+		w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, func(context.Context, int) error { return errors.New("down") })}
+		w.moveTo(w.Nodes[1])
+		w.run("a", "call", errand{Call: "bank"})
+		time.Sleep(150 * time.Millisecond) // the first failure is saved
+		w.Isolate(w.node)
+		time.Sleep(5 * time.Second)
+		if attempts, _, _ := bank.seen(); attempts != 1 {
+			t.Errorf("the service had %d attempts, of which one began before the cut", attempts)
+		}
+	})
 }

@@ -115,6 +115,9 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
+	if next, err := a.keepOrder(j, timer.DueMs); !next {
+		return false, err
+	}
 	j.resume(timer)
 	if j.exchange == "" {
 		a.shard.metrics.timerDelay.Observe(float64(now.UnixMilli()-timer.DueMs) / 1000)

@@ -144,12 +144,12 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) e
 	}
 	a := sh.actors[actor]
 	if a != nil {
-		held = max(held, mailboxWeight*int(a.admitted.Load()))
+		held = max(held, mailboxWeight*a.backlog(class))
 	}
 	switch {
 	case sh.over.Load():
 		return ErrNotHost
-	case !sh.tab.Fits(class, caller, held, cost):
+	case jobs.first.mayBeShed() && !sh.tab.Fits(class, caller, held, cost):
 		return sh.shed()
 	case a == nil:
 		a = sh.activate(actor)
@@ -157,7 +157,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) e
 	a.onlyVisited = a.onlyVisited && class == admission.Background
 	for j := jobs.first; j != nil; j = j.next {
 		j.to, j.held = a, sh.tab.Claim(caller, j.cost())
-		a.admitted.Add(int64(j.held.Bytes()))
+		j.count(+1)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

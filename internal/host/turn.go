@@ -22,6 +22,7 @@ func (w *worker) take(a *activation, j *job, now moment) bool {
 	case errors.Is(err, journal.ErrEnded):
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	case err != nil:
+		j.line.turnedAway(err)
 		a.turnAway(j, err)
 	}
 	return true
@@ -68,7 +69,8 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if _, short := err.(shortage); short || err == errOverran {
 		return err
 	}
-	own := out // without the timers that its end cancels
+	now = j.now // as the handler had it
+	own := out  // without the timers that its end cancels
 	if out.Ends && !out.Erases {
 		err = a.cancelTimers(&out)
 	}
@@ -129,12 +131,10 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.workspace.settle(&j.work, &a.working, given+swelling)
 	}
 	in := app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
+		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
-	if j.fired != nil && j.exchange == "" {
-		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())
-	}
+	j.setTime(&in, now)
 	var last *encoder
 	if !j.run.placed {
 		last = &encoder{forecast: forecast, expected: expected}
@@ -160,6 +160,24 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		return app.Output{}, short
 	}
 	return out, err
+}
+
+// setTime dates a job's turn, and tells its handler.
+func (j *job) setTime(in *app.Input, now time.Time) {
+	if j.now, in.Now = now, now; j.fired != nil && j.exchange == "" {
+		in.Beat = journal.BeatOf(j.fired, now.UnixMilli())
+	}
+}
+
+// refreshTime is for a handler that has nothing more to wait for. It may have waited for seconds since the clock was read.
+func (j *job) refreshTime(in *app.Input) {
+	if time.Since(j.began) <= batchTime {
+		return
+	}
+	j.to.lane.forgetClock()
+	if now := j.to.shard.timeOf(j); now.After(j.now) { // a timer stays due if the clock has stepped back
+		j.setTime(in, now)
+	}
 }
 
 // objection says why a handler's run, which ended with err, cannot be a turn.

@@ -108,6 +108,8 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 	if err != nil {
 		w.forget()
 		return r, err
+	} else if j, turn := owner.(*job); turn {
+		j.refreshTime(&w.call.Input)
 	}
 
 	note := sh.Quarantine.Note(&w.call)

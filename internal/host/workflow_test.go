@@ -25,14 +25,21 @@ type errand struct {
 	Every   time.Duration // repeats Query
 	Timers  int           // sets so many for Query, all due now
 	Sequel  sequel
+
+	Timer    string `json:",omitzero"` // sets it for Query, after Within
+	Attempts int    `json:",omitzero"` // of the call, whose deadline is Within
 }
 
 func (e errand) run(t *actor.Turn[diary]) {
 	switch {
 	case e.Ask != "":
 		actor.Ask(t, e.Ask, query{e.Query}, e.Within, e.Sequel)
+	case e.Call != "" && e.Within > 0:
+		actor.Call(t, e.Call, e.Request, e.Sequel, actor.Deadline(e.Within))
 	case e.Call != "":
-		actor.Call(t, e.Call, e.Request, e.Sequel)
+		actor.Call(t, e.Call, e.Request, e.Sequel, actor.Retry{Attempts: e.Attempts})
+	case e.Timer != "":
+		t.SetTimer(e.Timer, e.Within, e.Query)
 	case e.Timers > 0:
 		for i := range e.Timers {
 			t.SetTimer(fmt.Sprint(i), 0, e.Query)
@@ -48,13 +55,16 @@ func (q query) Answer(t *actor.Turn[diary]) (string, error) {
 	return "re " + q.Note.Line, q.Note.Apply(t)
 }
 
-type sequel struct{ Panic bool }
+type sequel struct {
+	Panic  bool
+	Refuse bool `json:",omitzero"`
+}
 
 func (s sequel) Resume(t *actor.Turn[diary], reply string, err error) error {
 	if err != nil {
 		reply = err.Error()
 	}
-	return note{Line: reply, Panic: s.Panic}.Apply(t)
+	return note{Line: reply, Panic: s.Panic, Refuse: s.Refuse}.Apply(t)
 }
 
 func (w *world) run(key, id string, e errand) {

@@ -25,7 +25,7 @@ type Actor struct {
 	readAt     uint64 // for Turn.read_at, until the first draft is staged
 	state      app.State
 	names      names
-	stranger   *string     // a sender that has been found to have no count, since the last draft was staged
+	absent     *absences   // nil while there are none, as for most idle actors
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
 	bars       bars
@@ -33,6 +33,19 @@ type Actor struct {
 
 	unsaved      unsavedRows
 	unsavedItems unsavedItems
+}
+
+// absences is what an actor has been found not to have, so that it need not look again.
+type absences struct {
+	stranger        string // a sender that has no count, until the next draft is staged
+	noTimerBeforeMs int64  // where [Actor.TimersBefore] goes on from
+}
+
+func (a *Actor) absences() *absences {
+	if a.absent == nil {
+		a.absent = new(absences)
+	}
+	return a.absent
 }
 
 // Activate reads an actor's head. That is all there is to recover.
@@ -53,7 +66,11 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
-	a.stranger = nil
+	if a.absent != nil {
+		if a.absent.stranger = ""; *a.absent == (absences{}) {
+			a.absent = nil
+		}
+	}
 	a.position, a.state, a.readAt = ident.Position(d.turn.Position), d.state, 0
 	if !d.turn.KeepsState {
 		a.parted = len(d.state.Data) <= maxParted

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -9,13 +8,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// fewTimers is how many of one actor's timers [Session.DueBefore] reads.
+// fewTimers is how many of one actor's timers [Session.DueBefore] reads, and [Actor.TimersBefore] lists.
 const fewTimers = 16
 
 // DueBefore lists the committed timers that the actor of one has ahead of it in [Timers], from a time on
 // and in order. It lists none, and reports false, if the actor has more than a few or the session has ended.
 func (s *Session) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool) {
-	order := func(a, b Firing) int { return cmp.Or(cmp.Compare(a.DueMs, b.DueMs), cmp.Compare(a.Name, b.Name)) }
 	rows, read := ownerOf(f.Actor).all(kindTimer), 0
 	err := s.walk(rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok && read <= fewTimers; ok, read = it.Next(), read+1 {
@@ -26,7 +24,7 @@ func (s *Session) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool)
 				return err
 			}
 			e := Firing{f.Actor, string(it.Key()[len(rows.Start):]), max(row.DueMs, 0), ident.Position(row.SetAt)}
-			if !IsCall(&row) && !row.Parked && e.DueMs >= fromMs && order(e, f) < 0 {
+			if !IsCall(&row) && !row.Parked && e.DueMs >= fromMs && firingOrder(e, f) < 0 {
 				earlier = append(earlier, e)
 			}
 		}
@@ -35,6 +33,6 @@ func (s *Session) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool)
 	if s.checked(err) != nil || read > fewTimers {
 		return nil, false
 	}
-	slices.SortFunc(earlier, order)
+	slices.SortFunc(earlier, firingOrder)
 	return earlier, true
 }

@@ -125,7 +125,7 @@ type Piece struct {
 func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 	from, number := p.From, p.Number
 	var old pb.Count
-	if stranger := d.actor.stranger; stranger == nil || *stranger != from {
+	if absent := d.actor.absent; absent == nil || absent.stranger != from {
 		if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
 			return err
 		}
@@ -197,7 +197,7 @@ func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, erro
 	if found, err := a.lookup(kindReceived, from, &count); err != nil {
 		return Early, err
 	} else if !found {
-		a.stranger = new(from)
+		a.absences().stranger = from
 	}
 	recovered := number/seriesNumbers > count.Last/seriesNumbers || a.s.desc.Epoch > 0
 	switch {

@@ -72,6 +72,9 @@ func (d *Draft) replaceTimer(name string, old, timer *pb.Timer) error {
 		}
 	}
 	for _, l := range now {
+		if absent := d.actor.absent; absent != nil && l.Agenda == Timers && timer.Service == "" {
+			absent.noTimerBeforeMs = min(absent.noTimerBeforeMs, l.DueMs)
+		}
 		if !slices.Contains(was, l) {
 			k, order := l.Agenda.place(l.DueMs)
 			d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)

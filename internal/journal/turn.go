@@ -115,6 +115,10 @@ func (d *Draft) consumeUnheard(t *Turn) error {
 	if t.Fired == nil {
 		return err
 	}
-	t.Output.Repeat(timerOf(name, t.Fired), r.TimeMs)
+	upToMs := r.TimeMs
+	if r.Outcome == pb.Outcome_SKIPPED { // one beat, and not those that have come due behind it
+		upToMs = t.Fired.DueMs
+	}
+	t.Output.Repeat(timerOf(name, t.Fired), upToMs)
 	return d.deleteTimer(name, t.Fired)
 }

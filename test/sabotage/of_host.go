@@ -325,7 +325,7 @@ var _ = guard([]safeguard{
 	{
 		name: "memory: a mailbox's share",
 		file: "internal/host",
-		find: "held = max(held, mailboxWeight*int(a.admitted.Load()))", put: "held = max(held, mailboxWeight*int(a.admitted.Load())); if BROKEN { held = 0 }",
+		find: "held = max(held, mailboxWeight*a.backlog(class))", put: "held = max(held, mailboxWeight*a.backlog(class)); if BROKEN { held = 0 }",
 		test:   "TestMailboxesOfSlowReceiversLeaveRoomOnTheNode",
 		unseen: "it does not measure memory",
 	},

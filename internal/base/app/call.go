@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -126,6 +127,9 @@ type Service struct {
 // ErrMisfit marks an attempt that failed on the types of its request or reply, or on the reply's size.
 // A node tries it again like any other, but only a new release will help.
 var ErrMisfit = errors.New("the program must be mended")
+
+// ErrRequestMisfit is the [ErrMisfit] of a request, which comes before the provider is entered.
+var ErrRequestMisfit = fmt.Errorf("%w", ErrMisfit)
 
 // ErrNotSent marks an attempt of which its provider knows that the service has not acted on it, and never will.
 var ErrNotSent = errors.New("the request was not sent")

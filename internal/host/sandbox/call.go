@@ -179,6 +179,7 @@ const (
 	Held                   // it was not run, since it might end the node
 	NotSent                // a provider says that its service has not had the request
 	NotYet                 // a handler says that its message has come too early
+	BadRequest             // a call's request could not be read, so its provider was not entered
 )
 
 func (f *Failure) Error() string { return f.Text }
@@ -262,6 +263,8 @@ func failureOf(err error, role Role) *Failure {
 		f.Kind = BadMessage
 	} else if _, early := err.(*app.NotYet); early {
 		f.Kind, f.ForLog = NotYet, "not yet"
+	} else if errors.Is(err, app.ErrRequestMisfit) {
+		f.Kind = BadRequest
 	} else if errors.Is(err, app.ErrNewer) {
 		f.Kind = NewerState
 	} else if role == Provider && errors.Is(err, app.ErrNotSent) {

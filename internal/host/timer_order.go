@@ -1,0 +1,75 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// An actor's timers mostly reach its mailbox in order. But the scan sees none that is not yet committed, and
+// one that found no room on the disks comes back only later. So their order is kept here, where each has its turn.
+//
+// A timer lets all go first that are due earlier, of those that its actor has when it first comes to its turn. Any that are set
+// after that were set when it was due already, and a chain of those must not keep it waiting. Nor must a timer whose handler fails.
+
+// timerLine is a timer's job, and those that it has let go first. It belongs to their actor's worker.
+type timerLine struct {
+	stalled bool // one of them must wait, and so must all behind it
+}
+
+var errBehind = errors.New("an earlier timer has yet to fire")
+
+// keepOrder reports whether a due timer is its actor's next. If not, and there is no error, its job is back in the mailbox.
+func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
+	if j.line != nil && j.line.stalled {
+		return false, errBehind
+	} else if j.line != nil {
+		return true, nil
+	}
+	earlier, all, err := a.journal.TimersBefore(dueMs, a.shard.parking.hasFailed)
+	if len(earlier) == 0 || err != nil {
+		return err == nil, err
+	}
+	j.work.Release()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.shard.over.Load() { // and so the mailbox may have been drained
+		return false, ErrNotHost
+	}
+	var jobs jobList
+	line := new(timerLine)
+	for _, e := range earlier { // If one fails, the scan comes to it by itself.
+		jobs.push(&job{kind: timerJob, timer: e.Name, setAt: e.SetAt, line: line, done: func(api.Ack, error) {}})
+		a.takeOn(jobs.last, nil)
+	}
+	if all {
+		j.line = line
+		jobs.push(j)
+	} else {
+		err = errBehind
+	}
+	a.mailbox.cutIn(jobs)
+	return false, err
+}
+
+// turnedAway takes why one of the line's jobs has got no turn. The line may be nil.
+func (l *timerLine) turnedAway(why error) {
+	if l != nil && !isProgramsFailure(why) {
+		l.stalled = true
+	}
+}
+
+// isProgramsFailure reports whether a job's handler failed, is missing, or said "not yet".
+func isProgramsFailure(err error) bool {
+	e, ok := errors.AsType[*api.Error](err)
+	return ok && (e.Code == api.CodeHandlerFailed || e.Code == api.CodeUnknownMessage || e.Code == api.CodeNotYet)
+}
+
+// hasFailed reports whether a timer is on its way to being parked.
+func (p *parking) hasFailed(f journal.Firing) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, failed := p.suspects[suspect{actor: f.Actor, timer: f.Name, number: uint64(f.SetAt)}]
+	return failed
+}

@@ -1,0 +1,65 @@
+package host_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+func (w *world) setTimer(name string, in time.Duration, then note) <-chan answer {
+	return w.begin("a", name, "", note{Errand: &errand{Timer: name, Within: in, Query: then}})
+}
+
+func (w *world) wantFired(names ...string) {
+	w.t.Helper()
+	var fired []string
+	for _, turn := range w.history("a") {
+		if turn.Timer != "" {
+			fired = append(fired, turn.Timer)
+		}
+	}
+	if fmt.Sprint(fired) != fmt.Sprint(names) {
+		w.t.Errorf("fired %q, want %q", fired, names)
+	}
+}
+
+func TestTimerWaitsForEarlierOnesThatAreNotYetSaved(t *testing.T) {
+	for _, earlier := range []int{1, 40} {
+		t.Run(fmt.Sprint(earlier), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.Must((<-w.setTimer("last", 400*time.Millisecond, note{})).err)
+				for _, n := range w.Nodes {
+					n.DelaySyncs(600 * time.Millisecond)
+				}
+				var names []string
+				for i := range earlier {
+					names = append(names, fmt.Sprint(i))
+					w.setTimer(names[i], time.Duration(250+i)*time.Millisecond, note{})
+				}
+				time.Sleep(500 * time.Millisecond)
+				for _, n := range w.Nodes {
+					n.DelaySyncs(0)
+				}
+				time.Sleep(5 * time.Second)
+				w.wantFired(append(names, "last")...)
+			})
+		})
+	}
+}
+
+func TestTimerWaitsForAnEarlierOneThatHasNoRoom(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must((<-w.setTimer("large", time.Second, note{Line: strings.Repeat("x", 100), Repeat: 1000})).err)
+		w.Must((<-w.setTimer("small", 1500*time.Millisecond, note{})).err)
+		w.Must((<-w.setTimer("last", 1700*time.Millisecond, note{})).err)
+		w.room.Store(int32(ident.RoomLow))
+		time.Sleep(5 * time.Second)
+		w.wantFired()
+		w.room.Store(int32(ident.RoomAmple))
+		time.Sleep(3 * time.Second)
+		w.wantFired("large", "small", "last")
+	})
+}
