@@ -25,6 +25,7 @@ func checkOpen(h *app.Handler, message *place) error {
 // readsBodies gives a handler what the host needs to know of a client's body before the turn.
 func readsBodies(h *app.Handler, message *place) {
 	forms := message.forms()
+	h.EarlierForms = forms[1:]
 	h.Decoded = func(body []byte) (size int) {
 		for _, form := range forms {
 			size += clientjson.DecodedSize(form, body)

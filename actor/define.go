@@ -184,6 +184,7 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 			out.Identity = identity
 			return out, err
 		}
+		passOverAddress(h, message)
 		k.handlers[name], k.places = h, append(k.places, message.listed("message/"+name))
 		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = message
 		k.program.sequels[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = result != nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/clientjson"
 )
 
 // IDFrom says that a client's id for the message is in its body, at a JSON Pointer such as "/id". The
@@ -37,6 +38,31 @@ func (o options) takeForeignJSON(h *app.Handler) error {
 		return errors.New("IgnoreUnknown, IDFrom and KeyFrom are for clients' bodies, and no client can send this message")
 	}
 	return cmp.Or(idErr, keyErr)
+}
+
+// passOverAddress keeps from a finished handler the id and the key in a client's body, if no form of the message has a field for them.
+func passOverAddress(h *app.Handler, message *place) {
+	var spare api.Spare
+	for _, pointer := range []string{h.IDFrom, h.KeyFrom} {
+		spare.Add(pointer, func(path []string) (fields int) {
+			for _, form := range message.forms() {
+				fields = max(fields, clientjson.Reach(form, path))
+			}
+			return fields
+		})
+	}
+	if h.IgnoresUnknown || spare == nil {
+		return
+	}
+	bare := func(in app.Input) app.Input {
+		if !in.Stored {
+			in.Body = spare.From(in.Body)
+		}
+		return in
+	}
+	run, identify := h.Run, h.Identify
+	h.Run = func(in app.Input) (app.Output, error) { return run(bare(in)) }
+	h.Identify = func(in app.Input, first uint32) app.Identity { return identify(bare(in), first) }
 }
 
 func onePointer(option string, given []string) (string, error) {

@@ -42,7 +42,7 @@ func TestExportBeginsAnewUnderOtherKeyPrefixes(t *testing.T) {
 	for i := range 1000 {
 		rows = append(rows, strconv.Itoa(i)+",5")
 	}
-	wantSaid(t, "import shipment payment --key-field box --id load"+admin, strings.Join(rows, "\n"), exitOK)
+	wantSaid(t, "import shipment payment --key-field box --id load"+admin, strings.Join(rows, "\n")+"\n", exitOK)
 	awaitReach := func(key string) {
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
 			if code, _, _ := runUntil(t, "get shipment/"+key+limited, "", nil); code == exitOK {

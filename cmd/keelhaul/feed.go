@@ -1,11 +1,12 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -96,12 +97,11 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 	return nil
 }
 
-// printPage syncs the output if that is a file, or a power cut could keep the cursor and lose the lines before it.
 func (c *cli) printPage(page client.FeedPage) error {
 	if len(page.Actors)+len(page.Turns) == 0 {
 		return nil
 	}
-	out := bufio.NewWriterSize(c.out, 1<<20)
+	out := new(bytes.Buffer)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	for i := range page.Actors {
@@ -114,13 +114,33 @@ func (c *cli) printPage(page client.FeedPage) error {
 			return err
 		}
 	}
-	if err := out.Flush(); err != nil {
+	return appendLines(c.out, out.Bytes())
+}
+
+// appendLines leaves no part of a line in a plain file if it fails, and begins a new line after any that a crash has cut short.
+// It syncs the file, or a power cut could keep the cursor and lose the lines before it.
+func appendLines(out io.Writer, lines []byte) error {
+	before := plainFile(out)
+	if before == nil {
+		_, err := out.Write(lines)
 		return err
 	}
-	if file, ok := c.out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file.Sync()
+	file := out.(*os.File)
+	if again, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd())); err == nil { // the shell has opened it only for writing
+		last := []byte{'\n'}
+		_, _ = again.ReadAt(last, before.Size()-1)
+		if again.Close(); last[0] != '\n' {
+			lines = append([]byte{'\n'}, lines...)
 		}
 	}
-	return nil
+	n, err := file.Write(lines)
+	if err == nil {
+		return file.Sync()
+	}
+	if stump := n - bytes.LastIndexByte(lines[:n], '\n') - 1; stump > 0 {
+		if end, failed := file.Seek(int64(-stump), io.SeekCurrent); failed == nil {
+			err = errors.Join(err, file.Truncate(end))
+		}
+	}
+	return err
 }

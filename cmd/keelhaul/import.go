@@ -90,7 +90,7 @@ func (j *importJob) run(cmd *cobra.Command, args []string) error {
 		defer opened.Close()
 		input = opened
 	}
-	switch file, err := bulk.Open(name, j.watched(ctx, input)); {
+	switch file, err := bulk.Open(name, j.watched(ctx, input), plainFile(input) == nil); {
 	case err != nil:
 		return fmt.Errorf("%s: %w", name, err)
 	case file.IsCSV() && bodies:
@@ -130,16 +130,16 @@ func (j *importJob) completeLayout(ctx context.Context, actorType, message strin
 		return err
 	} else if err := json.Unmarshal(openAPI.Components.Schemas[actorType+".Message."+message], &l.Schema); err != nil {
 		return fmt.Errorf("/openapi.json does not describe %s; is a deploy under way? (%w)", message, err)
+	} else if earlier := openAPI.Components.Schemas[actorType+".Earlier."+message]; earlier != nil {
+		return json.Unmarshal(earlier, &struct{ AnyOf any }{&l.Earlier})
 	}
 	return nil
 }
 
 // watched moves the bar as a file is read. Any other input may block, and so its reads end with ctx.
 func (j *importJob) watched(ctx context.Context, input io.Reader) io.Reader {
-	if file, ok := input.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return io.TeeReader(file, &byteCount{meter: j.meter, of: max(info.Size(), 1)})
-		}
+	if info := plainFile(input); info != nil {
+		return io.TeeReader(input, &byteCount{meter: j.meter, of: max(info.Size(), 1)})
 	}
 	r, w := io.Pipe()
 	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
@@ -148,6 +148,16 @@ func (j *importJob) watched(ctx context.Context, input io.Reader) io.Reader {
 		w.CloseWithError(err)
 	}()
 	return r
+}
+
+// plainFile describes a stream if that is a regular file, and returns nil otherwise.
+func plainFile(stream any) os.FileInfo {
+	if file, ok := stream.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return info
+		}
+	}
+	return nil
 }
 
 type byteCount struct {

@@ -62,6 +62,8 @@ type Handler struct {
 	IgnoresUnknown bool
 	// IDFrom and KeyFrom, unless empty, are JSON Pointers to the id and the actor's key in a client's body.
 	IDFrom, KeyFrom string
+	// EarlierForms are the types that the message is converted from.
+	EarlierForms []reflect.Type
 	// Run takes one turn. A [*Refusal] consumes the message, a [*NotYet] puts it off and a [*BadMessage]
 	// rejects it; any other error, or a panic, is a failure that may be retried.
 	Run func(Input) (Output, error)

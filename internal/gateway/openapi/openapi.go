@@ -80,6 +80,13 @@ func (d *document) addActor(t *app.Type) {
 		if !h.Open {
 			continue
 		}
+		if len(h.EarlierForms) > 0 {
+			earlier := &jsonschema.Schema{Description: "The earlier forms of the message, which a body may still have."}
+			for _, form := range h.EarlierForms {
+				earlier.AnyOf = append(earlier.AnyOf, schemaOfMessage(form))
+			}
+			d.define(t.Name+".Earlier."+name, earlier)
+		}
 		reply := &jsonschema.Schema{Type: "null"}
 		if h.Reply != nil {
 			reply = d.define(t.Name+".Reply."+name, schemaOf(h.Reply))

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -15,21 +16,26 @@ import (
 type cells struct {
 	Dialect
 	separator rune
+	mark      byte // the decimal one, once a number has shown it
 }
 
 var (
 	// rounded is how a spreadsheet saves a long number that it was not told is a text.
 	rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+	// floated is how pandas and R save a whole number among gaps, or a round one.
+	floated = regexp.MustCompile(`^-?(\d+[.,]0+|\d([.,]\d+)?e\+\d+)$`)
 	// grouped may be thousands, or have three decimals.
 	grouped = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
 	decimal = regexp.MustCompile(`^(?:\+|(-))?0*(\d+)?(\.\d+)?([eE][-+]?\d+)?$`)
 )
 
 // name reads a key, or a part of an id.
-func (c cells) name(cell string) (string, error) {
+func (c cells) name(column, cell string) (string, error) {
 	cell, err := c.text(cell)
 	if strings.Contains(cell, "E+") && rounded.MatchString(cell) {
 		return "", fmt.Errorf("%q is a number that a spreadsheet has rounded: export that column again, as text", cell)
+	} else if strings.ContainsAny(cell, ".,+") && floated.MatchString(cell) && lookUp(c.As, column) != "text" {
+		return "", fmt.Errorf("%.40q may be a whole number that was saved as a float, and would then count as another: save it as an integer, or use --as '%s=text' to take it as it stands", cell, column)
 	}
 	return cell, err
 }
@@ -45,7 +51,7 @@ func (c cells) text(cell string) (string, error) {
 }
 
 // appendCell appends a cell as the JSON that its member takes.
-func (c cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
+func (c *cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	isTime := m.schema.Format == "date-time"
 	if m.kind == "string" && !isTime {
 		text, err := c.text(cell)
@@ -73,6 +79,17 @@ func (c cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	return append(out, cell...), nil
 }
 
+// appendZero appends the value of a member that has no column.
+func appendZero(out []byte, m *member) ([]byte, error) {
+	zero := map[string]string{"string": `""`, "integer": "0", "number": "0", "boolean": "false"}[kindOf(m.schema)]
+	if m.schema.Format == "date-time" {
+		zero = `"0001-01-01T00:00:00Z"`
+	} else if zero == "" {
+		return nil, fmt.Errorf("the field %q needs a column, or the message could be taken for an earlier form", m.name)
+	}
+	return append(out, zero...), nil
+}
+
 // appendTime takes RFC 3339, and what databases write in its place.
 func appendTime(out []byte, cell string) ([]byte, error) {
 	for _, zone := range []string{"Z07:00", "Z0700", "Z07"} {
@@ -98,10 +115,10 @@ func appendInteger(out []byte, cell string) ([]byte, error) {
 }
 
 // appendNumber keeps every digit.
-func (c cells) appendNumber(out []byte, cell string) ([]byte, error) {
+func (c *cells) appendNumber(out []byte, cell string) ([]byte, error) {
 	number, hasComma := strings.Replace(cell, ",", ".", 1), strings.Contains(cell, ",")
 	switch {
-	case c.Decimal == "" && (hasComma || c.separator != ',') && grouped.MatchString(cell): // where points mark thousands, commas do not part cells
+	case c.Decimal == "" && (hasComma || c.separator != ',' || c.mark != '.') && grouped.MatchString(cell):
 		return nil, fmt.Errorf("%.40q may have decimals or thousands: use --decimal comma or --decimal point", cell)
 	case c.Decimal == "comma" && strings.Contains(cell, "."), c.Decimal == "point" && hasComma:
 		number = ""
@@ -111,6 +128,11 @@ func (c cells) appendNumber(out []byte, cell string) ([]byte, error) {
 		return nil, fmt.Errorf("%.40q is not a plain number, without a unit or marks for thousands", cell)
 	} else if parts[2] == "" {
 		parts[2] = "0"
+	}
+	if i := strings.IndexAny(cell, ".,"); i >= 0 {
+		if c.mark = cmp.Or(c.mark, cell[i]); c.mark != cell[i] {
+			return nil, fmt.Errorf("%.40q has another decimal mark than an earlier number: use --decimal comma or --decimal point", cell)
+		}
 	}
 	return append(out, strings.Join(parts[1:], "")...), nil
 }

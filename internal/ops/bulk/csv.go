@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/csv"
 	"errors"
@@ -39,14 +40,23 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 	if err != nil {
 		return fmt.Errorf("line %d: %w", above, err)
 	}
-	bounded := &io.LimitedReader{R: f.text}
-	r := csv.NewReader(bounded)
+	var last lastByte
+	bounded := &io.LimitedReader{R: io.TeeReader(f.text, &last)}
+	text := bufio.NewReader(bounded) // which the reader of CSV takes for its own
+	r := csv.NewReader(text)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
 	r.TrimLeadingSpace = d.Spaces == "trim" && separator != '\t'
 	for more := true; more; {
 		bounded.N = maxRecord
+		if head, _ := text.Peek(len(byteOrderMark)); string(head) == byteOrderMark { // files may have been joined
+			_, _ = text.Discard(len(head))
+		}
 		row, err := r.Read()
 		var item Item
+		if err == nil {
+			item.Line, _ = r.FieldPos(0)
+			item.Line += above
+		}
 		switch broken, _ := errors.AsType[*csv.ParseError](err); {
 		case broken != nil && (broken.Line > broken.StartLine || bounded.N == 0): // where the next row begins is anybody's guess
 			return fmt.Errorf("line %d: a quote is not closed, or not where its cell ends, so no later row can be read", above+broken.StartLine)
@@ -58,11 +68,16 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 			return nil
 		case err != nil:
 			return err
-		case isBlank(row) || t.isHeader(row):
+		case isBlank(row):
 			continue
+		case t.isHeader(row):
+			if t, err = newTable(l, d, headings(row), separator); err != nil {
+				return fmt.Errorf("line %d is another header: %w", item.Line, err)
+			}
+			continue
+		case f.piped && text.Buffered() == 0 && last != '\n':
+			item.Flaw = errors.New("the input ends within this line, and may have been cut off: end it with a line break, or name a file")
 		default:
-			item.Line, _ = r.FieldPos(0)
-			item.Line += above
 			item.Flaw = t.read(&item, row)
 		}
 		more = yield(item)
@@ -70,7 +85,18 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 	return nil
 }
 
-const separators = ",;\t|"
+// lastByte is the last that was written to it.
+type lastByte byte
+
+func (b *lastByte) Write(p []byte) (int, error) {
+	*b = lastByte(p[len(p)-1])
+	return len(p), nil
+}
+
+const (
+	separators    = ",;\t|"
+	byteOrderMark = "\ufeff"
+)
 
 // header reads up to the names of the columns, and returns their line's number too. The separator is the one that gives the key a column.
 func (f *File) header(key string, d Dialect) (names []string, separator rune, number int, err error) {
@@ -83,7 +109,15 @@ func (f *File) header(key string, d Dialect) (names []string, separator rune, nu
 			return nil, 0, 0, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
-	if line = bytes.TrimRight(line, "\r\n"); bytes.IndexByte(line, '\r') >= 0 {
+	first, quotes := number, bytes.Count(line, []byte(`"`))
+	for ; quotes%2 == 1; number++ { // a heading of several lines
+		more, err := f.line()
+		if line = append(line, more...); err != nil || len(line) > maxRecord {
+			return nil, 0, 0, fmt.Errorf("line %d should be a header, and has a quote that is not closed", first)
+		}
+		quotes += bytes.Count(more, []byte(`"`))
+	}
+	if line = bytes.TrimRight(line, "\r\n"); bytes.Count(line, []byte("\r")) > bytes.Count(line, []byte("\r\n")) {
 		return nil, 0, 0, errBareReturns
 	} else if !utf8.Valid(line) {
 		return nil, 0, 0, fmt.Errorf("line %d: %w", number, errNotUTF8)
@@ -91,15 +125,22 @@ func (f *File) header(key string, d Dialect) (names []string, separator rune, nu
 	for _, separator := range separators {
 		r := csv.NewReader(bytes.NewReader(line))
 		r.Comma, r.TrimLeadingSpace = separator, separator != '\t'
-		names, _ := r.Read()
-		for i := range names {
-			names[i] = strings.TrimSpace(names[i])
-		}
-		if d.find(names, key) >= 0 {
+		row, err := r.Read()
+		if names := headings(row); err == nil && d.find(names, key) >= 0 {
 			return names, separator, number, nil
 		}
 	}
-	return nil, 0, 0, fmt.Errorf("line %d should be a header with the column %q, and is %.100q; name the key's column with --key-field, or pass over a title with --skip N", number, key, line)
+	return nil, 0, 0, fmt.Errorf("line %d should be a header with the column %q, and is %.100q; name the key's column with --key-field, or pass over a title with --skip N", first, key, line)
+}
+
+// heading is a column's name, in which a space stands for a line break.
+func heading(cell string) string { return strings.ReplaceAll(strings.TrimSpace(cell), "\n", " ") }
+
+func headings(row []string) (names []string) {
+	for _, cell := range row {
+		names = append(names, heading(cell))
+	}
+	return names
 }
 
 func isBlank(row []string) bool {

@@ -23,10 +23,12 @@ const maxRecord = 16 * api.MaxBodyBytes
 type File struct {
 	text *bufio.Reader
 	name string
+	// piped says that the text may end wherever its writer has died.
+	piped bool
 }
 
 // Open undoes gzip, and reads UTF-8, or what a byte-order mark says. The name may be empty.
-func Open(name string, data io.Reader) (*File, error) {
+func Open(name string, data io.Reader, piped bool) (*File, error) {
 	raw := bufio.NewReader(data)
 	head, _ := raw.Peek(2)
 	if data = raw; api.IsGzip(head) {
@@ -34,8 +36,9 @@ func Open(name string, data io.Reader) (*File, error) {
 		if data, err = gzip.NewReader(raw); err != nil {
 			return nil, err
 		}
+		piped = false // gzip knows its end
 	}
-	f := &File{bufio.NewReader(transform.NewReader(data, unicode.BOMOverride(transform.Nop))), name}
+	f := &File{bufio.NewReader(transform.NewReader(data, unicode.BOMOverride(transform.Nop))), name, piped}
 	switch head, err := f.text.Peek(4); {
 	case err != nil && err != io.EOF:
 		return nil, err

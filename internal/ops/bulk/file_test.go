@@ -20,8 +20,10 @@ const feeSchema = `{"type": "object", "additionalProperties": false, "required":
 
 // transcript has a line for each item of a file, and one for the error that ends it.
 func transcript(text string, l Layout, d Dialect) string {
-	_ = json.Unmarshal([]byte(feeSchema), &l.Schema)
-	f, err := Open("", strings.NewReader(text))
+	if l.Schema == nil {
+		_ = json.Unmarshal([]byte(feeSchema), &l.Schema)
+	}
+	f, err := Open("", strings.NewReader(text), false)
 	if err != nil {
 		return fmt.Sprintln("stop:", err)
 	}
@@ -122,4 +124,52 @@ func TestIDsComeFromWhatNamesAMessage(t *testing.T) {
 	wantLines(t, text, transcript(text, Layout{Key: "box", ID: "may", IDFields: []string{"x", "y"}}, Dialect{}), "k may/a%2Fb/c {}\nk may/a/b%2Fc {}\nk lkZOIn9O7pWw1CZIgr-HphRzXUbrhiJJCnIGVv5oSRY {}")
 	text = "box,cents\nk,5\nl,5\nk,5"
 	wantLines(t, text, transcript(text, Layout{Key: "box", ID: "load"}, Dialect{}), "k load {\nl load {\nline 4: line 2 is for \"k\" too")
+}
+
+func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
+	const plain, fee = "box,id,cents\nk,7,5\n", `k 7 {"cents":5}`
+	for _, c := range []struct {
+		text, want string
+		Dialect
+	}{
+		{text: plain + "Box,cents,id\nk,400,8\n", want: fee + "\n" + `k 8 {"cents":400}`},
+		{text: plain + "\ufeff\"box\",\"cents\",\"id\"\nk,400,8\n", want: fee + "\n" + `k 8 {"cents":400}`},
+		{text: plain + "box,id,euros\nk,8,4\n", want: fee + "\nstop: line 3 is another header"},
+		{text: "box,id,cents\nk,7,5box,cents,id\nk,400,8\n", want: "stop: line 2 is another header"},
+		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
+		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
+		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},
+		{text: "box,id,kilos\nk,1,\"12,5\"\nk,2,1.234\nk,3,1.5\n", want: "k 1 {\"kilos\":12.5}\nline 3: kilos: \"1.234\" may\nline 4: kilos: \"1.5\" has another"},
+		{text: "box,id,kilos\nk,1,1.234\nk,2,1.5\nk,3,1.234\n", want: "line 2: kilos: \"1.234\" may\nk 2 {\nk 3 {\"kilos\":1.234}"},
+		{plain, `stop: line 1: --rename gives the column "id" to "kiloss"`, Dialect{Rename: map[string]string{"id": "kiloss"}}},
+		{"box,id,\"Amount\r\nin cents\"\r\nk,7,5\r\nk\r\n", fee + "\nline 4: it has 1 cells", Dialect{Rename: map[string]string{"Amount in cents": "cents"}}},
+		{text: "box,id,\"cents\nk,7,5\n", want: "stop: line 1 should be a header, and has a quote"},
+	} {
+		wantLines(t, c.text, transcript(c.text, byID, c.Dialect), c.want)
+	}
+}
+
+func TestOnlyTheKeyAndTheIDAreTakenOut(t *testing.T) {
+	for _, c := range [][3]string{
+		{"/data/box", `{"id":1,"data":{"box":"k"},"cents":9}`, `{"cents":9}`},
+		{"/data/box", `{"id":1,"data":{"box":"k","cents":9}}`, `{"data":{"cents":9}}`}, // which a node refuses
+		{"/to/box", `{"id":1,"to":{"box":"k","port":"Oslo"}}`, `{"to":{"port":"Oslo"}}`},
+		{"/to/box", `{"id":1,"to":{"box":"k"}}`, `{"to":{}}`},
+		{"/to/port", `{"id":1,"to":{"port":"k"}}`, `{"to":{"port":"k"}}`},
+	} {
+		wantLines(t, c[1], transcript(c[1], Layout{Key: c[0], IDFields: []string{"id"}}, Dialect{}), "k 1 "+c[2])
+	}
+}
+
+func TestAPipeMustEndItsLastRow(t *testing.T) {
+	l := byID
+	must.Do(t, json.Unmarshal([]byte(feeSchema), &l.Schema))
+	var flaws []error
+	for item, err := range must.Get(Open("", strings.NewReader("box,id,cents\nk,1,900\nk,2,9"), true)).Rows(&l, Dialect{}) {
+		must.Do(t, err)
+		flaws = append(flaws, item.Flaw)
+	}
+	if len(flaws) != 2 || flaws[0] != nil || flaws[1] == nil {
+		t.Errorf("the rows have the flaws %v", flaws)
+	}
 }

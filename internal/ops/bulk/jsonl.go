@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -42,43 +41,25 @@ func (f *File) Sends() Items {
 
 // Bodies reads JSON Lines that are each a body. A field for the key or the id is taken out, if the message has no place for it.
 func (f *File) Bodies(l *Layout) Items {
-	var pointers, extra []string
+	var pointers []string
+	var spare api.Spare
 	for i := range 1 + len(l.IDFields) {
 		pointer := jsontext.Pointer(l.field(i))
 		if !pointer.IsValid() {
 			pointer = jsontext.Pointer("").AppendToken(l.field(i))
 		}
 		pointers = append(pointers, string(pointer))
-		name := slices.Collect(pointer.Tokens())[0]
-		if _, place := property(l.Schema, name); place == nil && l.Schema.AdditionalProperties != nil {
-			extra = append(extra, name)
-		}
+		spare.Add(string(pointer), l.reach)
 	}
-	var dec jsontext.Decoder
 	return f.objects(func(item *Item, line []byte) error {
-		if item.Body = line; len(extra) > 0 {
-			dec.Reset(bytes.NewBuffer(line))
-			item.Body = without(&dec, extra, make([]byte, 0, len(line)))
+		item.Body = spare.From(line)
+		if err := l.address(item, func(i int) (string, error) { return api.TextAt(line, pointers[i]) }); err != nil {
+			return err
+		} else if err := l.Declared.Fill(line, &item.Key, &item.ID); err != nil { // a node cannot check what has been taken out
+			return err
 		}
-		return l.address(item, func(i int) (string, error) { return api.TextAt(line, pointers[i]) })
+		return nil
 	})
-}
-
-// without appends a sound object, less some of its members.
-func without(object *jsontext.Decoder, names []string, out []byte) []byte {
-	_, _ = object.ReadToken()
-	for out = append(out, '{'); object.PeekKind() == '"'; {
-		quoted, _ := object.ReadValue()
-		name, _ := jsontext.AppendUnquote(make([]byte, 0, 64), quoted)
-		if slices.Contains(names, string(name)) {
-			_ = object.SkipValue()
-			continue
-		}
-		out = append(append(out, quoted...), ':')
-		value, _ := object.ReadValue()
-		out = append(append(out, value...), ',')
-	}
-	return append(bytes.TrimSuffix(out, []byte(",")), '}')
 }
 
 // objects has read make an item of each line that is a JSON object.

@@ -16,7 +16,8 @@ import (
 // Layout says how a file's records become messages of one kind.
 type Layout struct {
 	Type, Message string
-	Schema        *jsonschema.Schema // of its body
+	Schema        *jsonschema.Schema   // of its body
+	Earlier       []*jsonschema.Schema // of the forms that it is converted from
 	// Key is the field that has the actor's key. A field is a name, or a JSON Pointer.
 	Key string
 	// A message's id is made of ID and of its values of the IDFields. Either may be empty.
@@ -84,6 +85,20 @@ func (l *Layout) id(values []string) string {
 		return base64.RawURLEncoding.EncodeToString(sum[:])
 	}
 	return id
+}
+
+// reach returns how many of a path's first names lead to something that some form of the message takes.
+func (l *Layout) reach(path []string) (most int) {
+	for _, at := range append([]*jsonschema.Schema{l.Schema}, l.Earlier...) {
+		for depth := 0; at != nil; depth++ {
+			if depth == len(path) || at.AdditionalProperties == nil {
+				return len(path)
+			}
+			most = max(most, depth)
+			_, at = property(at, path[depth])
+		}
+	}
+	return most
 }
 
 // property finds a field of an object as a node does, in any case. It returns nil if there is no place for it.

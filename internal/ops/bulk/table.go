@@ -18,7 +18,8 @@ type table struct {
 	*Layout
 	cells
 	header  []string
-	sources []int // the columns of the key and of the IDFields
+	names   map[string]bool // of the header, in lower case
+	sources []int           // the columns of the key and of the IDFields
 	body    member
 }
 
@@ -26,14 +27,14 @@ type table struct {
 type member struct {
 	name     string
 	schema   *jsonschema.Schema
-	optional bool
+	required bool
 	members  []*member
 	column   int    // or -1
 	kind     string // of its JSON, as in a schema
 }
 
 func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, error) {
-	t := &table{Layout: l, cells: cells{d, separator}, header: header, body: member{schema: l.Schema, column: -1}}
+	t := &table{Layout: l, cells: cells{Dialect: d, separator: separator}, header: header, names: map[string]bool{}, body: member{schema: l.Schema, column: -1}}
 	for i, name := range slices.Concat([]string{l.Key}, l.IDFields, slices.Sorted(maps.Keys(d.Rename))) {
 		column := d.find(header, name)
 		if column < 0 {
@@ -49,6 +50,9 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 		return nil, t.errPassedOver("id", column, "--id and --id-field")
 	}
 	for column, name := range header {
+		if name != "" {
+			t.names[strings.ToLower(name)] = true
+		}
 		if name == "" || slices.ContainsFunc(d.Ignore, named(name)) && !slices.Contains(t.sources, column) {
 			continue
 		} else if slices.IndexFunc(header, named(name)) != column {
@@ -59,7 +63,26 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 			return nil, err
 		}
 	}
+	if len(l.Earlier) > 0 {
+		t.body.complete()
+	}
 	return t, nil
+}
+
+// complete adds the required members that no column fills. A body that lacked one might be taken for an earlier form.
+func (m *member) complete() {
+	for _, within := range m.members {
+		if within.column < 0 {
+			within.complete()
+		}
+	}
+	for _, name := range m.schema.Required {
+		if !slices.ContainsFunc(m.members, func(m *member) bool { return m.name == name }) {
+			absent := &member{name: name, schema: m.schema.Properties[name], required: true, column: -1}
+			absent.complete()
+			m.members = append(m.members, absent)
+		}
+	}
 }
 
 func (t *table) errPassedOver(what string, column int, flags string) error {
@@ -94,10 +117,17 @@ func (d Dialect) find(header []string, field string) int {
 // place gives a column its member of the body. Dots in a name lead into objects.
 func (t *table) place(column int) error {
 	name := t.header[column]
-	path := pathIn(t.Schema, cmp.Or(lookUp(t.Rename, name), name))
-	if path == nil && slices.Contains(t.sources, column) {
+	field := cmp.Or(lookUp(t.Rename, name), name)
+	path := pathIn(t.Schema, field)
+	switch {
+	case path != nil:
+	case slices.ContainsFunc(t.Earlier, func(form *jsonschema.Schema) bool { return pathIn(form, field) != nil }):
+		return fmt.Errorf("%q is a field of an earlier form of %s, and CSV fills only the present one; use --rename '%s=FIELD' or --ignore '%[3]s'", field, t.Message, name)
+	case field != name && !t.addresses(field):
+		return fmt.Errorf("--rename gives the column %q to %q, which is none of %s's fields, %q", name, field, t.Message, slices.Sorted(maps.Keys(t.Schema.Properties)))
+	case slices.Contains(t.sources, column):
 		return nil
-	} else if path == nil {
+	default:
 		return fmt.Errorf("the column %q is none of %s's fields, %q; use --rename '%s=FIELD' or --ignore '%[4]s'", name, t.Message, slices.Sorted(maps.Keys(t.Schema.Properties)), name)
 	}
 	at := &t.body
@@ -109,11 +139,23 @@ func (t *table) place(column int) error {
 			return fmt.Errorf("the column %q is for a field that another column fills", name)
 		}
 	}
-	at.column, at.kind = column, cmp.Or(map[string]string{"text": "string", "json": "json"}[lookUp(t.As, name)], kindOf(at.schema))
+	at.column, at.kind = column, kindOf(at.schema)
+	if as := lookUp(t.As, name); as == "json" {
+		at.kind = as
+	} else if as == "text" && at.kind != "integer" && at.kind != "number" { // of those it says only how a key or an id is read
+		at.kind = "string"
+	}
 	if at.kind == "" {
 		return fmt.Errorf("the column %q is for a field that takes any JSON; say what its cells are, with --as '%[1]s=text' or --as '%[1]s=json'", name)
 	}
 	return nil
+}
+
+// addresses reports whether a field is named as that of the key or of the id.
+func (t *table) addresses(field string) bool {
+	return slices.ContainsFunc(append([]string{t.Key, t.Declared.KeyFrom, t.Declared.IDFrom}, t.IDFields...), func(named string) bool {
+		return Dialect{}.find([]string{field}, named) == 0
+	})
 }
 
 // pathIn returns the members that lead to a field, or nil if there is none.
@@ -126,7 +168,7 @@ func pathIn(object *jsonschema.Schema, field string) []*member {
 	if schema == nil {
 		return nil
 	}
-	path := []*member{{name: name, schema: schema, column: -1, optional: !slices.Contains(object.Required, name) || slices.Contains(schema.Types, "null")}}
+	path := []*member{{name: name, schema: schema, column: -1, required: slices.Contains(object.Required, name)}}
 	if !deeper {
 		return path
 	} else if below := pathIn(schema, rest); below != nil {
@@ -135,9 +177,17 @@ func pathIn(object *jsonschema.Schema, field string) []*member {
 	return nil
 }
 
-// isHeader finds the header again, where files have been joined.
+// isHeader finds another header, where files have been joined, by two of this one's names. It may have other columns, in any order or case.
 func (t *table) isHeader(row []string) bool {
-	return slices.EqualFunc(row, t.header, func(cell, name string) bool { return strings.Trim(cell, " \ufeff") == name })
+	first := ""
+	for _, cell := range row {
+		if name := strings.ToLower(heading(cell)); t.names[name] {
+			if first = cmp.Or(first, name); name != first || len(t.names) == 1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *table) read(item *Item, row []string) (err error) {
@@ -152,25 +202,33 @@ func (t *table) read(item *Item, row []string) (err error) {
 			return fmt.Errorf("it has %.40q in column %d, which has no name: give it one, and --ignore that if you like", cell, i+1)
 		}
 	}
-	if err := t.address(item, func(i int) (string, error) { return t.name(row[t.sources[i]]) }); err != nil {
+	if err := t.address(item, func(i int) (string, error) { return t.name(t.header[t.sources[i]], row[t.sources[i]]) }); err != nil {
 		return err
 	}
 	item.Body, err = t.appendObject(make([]byte, 0, size), &t.body, row)
 	return err
 }
 
-// appendObject leaves out the members that the row has nothing for.
+// appendObject leaves out the members that the row has nothing for, unless that could be taken for an earlier form.
 func (t *table) appendObject(out []byte, object *member, row []string) (_ []byte, err error) {
 	out = append(out, '{')
 	for _, m := range object.members {
-		if m.optional && m.isEmpty(row) {
+		null := m.isEmpty(row) && slices.Contains(m.schema.Types, "null")
+		if !m.required && m.isEmpty(row) || null && len(t.Earlier) == 0 {
 			continue
 		}
 		out, _ = jsontext.AppendQuote(out, m.name)
-		if out = append(out, ':'); m.column < 0 {
+		switch out = append(out, ':'); {
+		case null:
+			out = append(out, "null"...)
+		case m.column >= 0:
+			if out, err = t.appendCell(out, m, row[m.column]); err != nil {
+				err = fmt.Errorf("%s: %w", t.header[m.column], err)
+			}
+		case m.members != nil || kindOf(m.schema) == "object":
 			out, err = t.appendObject(out, m, row)
-		} else if out, err = t.appendCell(out, m, row[m.column]); err != nil {
-			err = fmt.Errorf("%s: %w", t.header[m.column], err)
+		default:
+			out, err = appendZero(out, m)
 		}
 		if err != nil {
 			return nil, err
