@@ -190,9 +190,25 @@ func (t *table) isHeader(row []string) bool {
 	return false
 }
 
+// rowsWithin is how many rows a program that quotes nothing would have meant, or 1 if the row cannot be such a program's.
+func (t *table) rowsWithin(row []string) (rows int) {
+	if len(row) == 1 || !slices.ContainsFunc(row, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		return 1
+	}
+	for line := range strings.SplitSeq(strings.Join(row, string(t.separator)), "\n") {
+		if rows++; strings.Count(line, string(t.separator)) != len(row)-1 {
+			return 1
+		}
+	}
+	return rows
+}
+
 func (t *table) read(item *Item, row []string) (err error) {
 	if len(row) != len(t.header) { // even if the last are empty, since a stray separator may have moved the others
 		return fmt.Errorf("it has %d cells, and the header has %d", len(row), len(t.header))
+	}
+	if rows := t.rowsWithin(row); rows > 1 {
+		return fmt.Errorf("its quotes join %d lines that could each be a row: if the quotes belong to the texts, put quotes around those cells and double the ones within; otherwise import it as JSON Lines", rows)
 	}
 	size := 2
 	for i, cell := range row {
