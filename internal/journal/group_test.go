@@ -130,3 +130,39 @@ func TestColdHeadIsReadOnlyIfItMayHaveChanged(t *testing.T) {
 		})
 	}
 }
+
+// salvaged applies entries as the keeper of a recovery would whose disk has lost every row.
+type salvaged struct {
+	journal.Machine
+	disk.Reader
+	lost *atomic.Bool
+}
+
+func (m salvaged) Apply(tx *replication.Tx, command []byte) (any, error) {
+	if m.lost.Load() {
+		d := *tx.Descriptor
+		d.Epoch++
+		m.Reader = tx.Read
+		tx.Read, tx.Descriptor = m, &d
+	}
+	return m.Machine.Apply(tx, command)
+}
+
+func (salvaged) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, disk.ErrNotFound }
+
+func TestRecoveredLogRevivesNoActorWhoseRowsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lost atomic.Bool
+		w := world{rig.New(t, rig.Config{Nodes: 1, Replicas: 1, Machine: salvaged{lost: &lost}}), t}
+		s, _ := w.host(w.Nodes[0], week)
+		w.Must(<-w.begin(w.activate(s, box), fee("first")))
+		s, _ = w.host(w.Nodes[0], week)
+		w.Nodes[0].Store.DropCaches()
+		w.Must(<-w.begin(w.activate(s, acme), fee("other")))
+		cold := w.activate(s, box)
+		lost.Store(true)
+		if err := <-w.begin(cold, fee("second")); !errors.Is(err, journal.ErrPosition) {
+			t.Errorf("the second turn of an actor with no rows got %v", err)
+		}
+	})
+}

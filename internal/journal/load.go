@@ -33,6 +33,15 @@ func Load(ctx context.Context, log Log, l api.Cargo) error {
 	return result.(*Verdict).Rejected
 }
 
+// Begun implements [replication.Beginner]. Loads come in the order of their rows' kinds, so only a fence shows that none is missing.
+func (Machine) Begun(meta []byte, unapplied [][]byte) bool {
+	var m pb.Meta
+	return m.UnmarshalVT(meta) == nil && m.Token != 0 || slices.ContainsFunc(unapplied, func(command []byte) bool {
+		var e pb.Entry
+		return e.UnmarshalVTUnsafe(command) == nil && e.Fence != nil
+	})
+}
+
 // restoredEra is the era in which a restored shard begins. Each ring is then at the very start
 // of its first partition, so no row of the backup is taken for older than it is.
 const restoredEra = ringEras
@@ -59,7 +68,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		}
 		rest = after
 	}
-	if recovering := tx.Descriptor.Epoch > 0 && len(tx.Descriptor.Replicas) == 1; rejection != nil && !recovering {
+	if rejection != nil && !recovering(tx.Descriptor) {
 		return rejection
 	}
 	for _, row := range rows {

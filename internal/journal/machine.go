@@ -194,6 +194,10 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	return nil
 }
 
+// recovering reports whether a replica may be applying the log that a forced recovery has kept. It is its group's
+// only one until it has done so, and may lack rows that the entries' host had.
+func recovering(d *replication.Descriptor) bool { return d.Epoch > 0 && len(d.Replicas) == 1 }
+
 // owner parses the address of an actor of this shard.
 func (a *appender) owner(address string) (owner, bool) {
 	actor, ok := ident.ParseActor(address)
@@ -211,7 +215,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	key := a.tips.key(o.address)
 	last, known := a.tips.get(key)
-	if !known && a.tips.reachesBackTo(t.ReadAt) { // nothing has changed the head since the host read it
+	if !known && a.tips.reachesBackTo(t.ReadAt) && !recovering(a.Descriptor) { // nothing has changed the head since the host read it
 		if last, known = (tip{t.Position, t.Follows}), true; !t.Aside {
 			last.position--
 		}

@@ -10,6 +10,9 @@ import (
 func (l *life) rewound() {
 	l.witness.Rewound()
 	l.store.Vouch()
+	b := l.disk.DB.NewBatch()
+	defer b.Close()
+	_ = l.disk.Sync(b) // saves the new boot before the operator is answered; an error has failed the disk
 }
 
 // hostAboveFloor hosts a shard until the lead ends. It fences again whenever a recovery has

@@ -12,9 +12,12 @@ import (
 // callHold says whether a shard's calls may leave. A replica that has been recovered
 // more often than the table knows is of a history that nobody can have released.
 func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
-	t := l.directory.Table()
+	return l.losses.holdOf(l.directory.Table(), shard)
+}
+
+func (l *losses) holdOf(t *placement.Table, shard replication.Descriptor) journal.CallHold {
 	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
-	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, AfterLoss: held || t.CallsReleasedMs != 0 || l.losses.in(t)}
+	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, AfterLoss: held || t.CallsReleasedMs != 0 || l.in(t)}
 }
 
 // losses remembers of one table whether any shard has been recovered or restored, since every turn asks.

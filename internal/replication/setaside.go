@@ -49,6 +49,7 @@ type Salvageable struct {
 	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
 	// one slice, so leaving these out whole keeps every other actor as it was.
 	Unreadable []ident.Range
+	Begun      bool // see [Beginner]
 	trail      savedTrail
 }
 
@@ -70,7 +71,7 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		if err == nil && !isRemnant {
 			s.trail, err = readTrail(r, s.Descriptor, s.Applied)
 		}
-		s.Log = remains.outline(applied)
+		s.Log, s.Begun = remains.outline(applied), remains.begun(actors)
 		found = append(found, s)
 		return err
 	}

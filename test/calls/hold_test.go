@@ -3,6 +3,7 @@ package calls_test
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,8 +31,10 @@ func TestNoCallLeavesAfterLostTurnsUntilItIsReleased(t *testing.T) {
 		if len(list.Calls) != 3 || !list.Held || list.Hold != get[api.Cluster](s, "/v1/cluster").CallsHeld || s.finding("calls_held") == "" {
 			s.t.Fatalf("the list is %+v, and doctor says %q", list, s.finding("calls_held"))
 		}
+		// A backup has only committed turns. A recovery may keep one whose place another had taken.
+		mayDiffer := map[string]bool{`{"Cents":100}`: true, `{"Cents":1}`: strings.HasSuffix(s.t.Name(), "/recovery")}
 		for _, call := range list.Calls {
-			if !call.Held || !call.MayRepeat || call.KeyMayDiffer != (string(call.Request) == `{"Cents":100}`) {
+			if !call.Held || !call.MayRepeat || call.KeyMayDiffer != mayDiffer[string(call.Request)] {
 				s.t.Errorf("the list has %+v", call)
 			}
 		}

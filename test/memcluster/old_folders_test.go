@@ -259,3 +259,27 @@ func TestOldFolderIsNotClearedByAnEarlierRecovery(t *testing.T) {
 		}
 	})
 }
+
+// The later copies remember syncs of the first that it has lost.
+func TestKeeperMayBeKilledAsSoonAsOldFoldersAreRecovered(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 2`)
+		keeper := c.Nodes[0]
+		payEachShipment(t, c, keeper, "first")
+		var copies []vfs.FS
+		for _, n := range c.Nodes {
+			twinsPay(t, c, keeper, shipmentsPutBack, n.Config.Name)
+			time.Sleep(6 * time.Second)
+			copies = append(copies, n.CopyDisk())
+		}
+		payEachShipment(t, c, keeper, "given up")
+		restartOnCopies(c, c.Nodes, copies)
+		plan := post[api.Recovery](t, c, keeper, "/v1/cluster/recover", `{"old_folders": true}`)
+		post[api.Recovery](t, c, keeper, "/v1/cluster/recover", fmt.Sprintf(`{"old_folders": true, "confirm": %q}`, plan.Confirm))
+		keeper.Kill()
+		keeper.Start()
+		time.Sleep(time.Minute)
+		payEachShipment(t, c, keeper, "second")
+		wantWhole(t, c, keeper, 3)
+	})
+}

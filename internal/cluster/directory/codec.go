@@ -138,7 +138,7 @@ func decodeRange(r *pb.Range) ident.Range {
 func encodeHolding(h placement.Holding) *pb.Holding {
 	return &pb.Holding{
 		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
-		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted,
+		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted, Unhosted: h.Unhosted,
 		Log: encodeOutline(h.Log),
 		Bridges: mapped(h.Bridges, func(b ident.Bridge) *pb.Bridge {
 			return &pb.Bridge{Range: encodeRange(b.Range), Since: &pb.Mark{Index: b.Since.Index, Term: b.Since.Term}, Until: b.Until}
@@ -153,7 +153,7 @@ func encodeHolding(h placement.Holding) *pb.Holding {
 func decodeHolding(h *pb.Holding) placement.Holding {
 	return placement.Holding{
 		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
-		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted,
+		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted, Unhosted: h.Unhosted,
 		Log: decodeOutline(h.Log),
 		Bridges: mapped(h.Bridges, func(b *pb.Bridge) ident.Bridge {
 			return ident.Bridge{Range: decodeRange(b.Range), Since: ident.Entry{Index: b.Since.GetIndex(), Term: b.Since.GetTerm()}, Until: b.Until}

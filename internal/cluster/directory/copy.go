@@ -200,6 +200,10 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 			base = 0
 		}
 		copied.write(b, diff(base, t))
+		rewinds := entered && t.History != 0 && d.rewindsTo.Load() == uint64(t.History)
+		if rewinds { // with the table, since the operator's word on the peers' disks does not outlast their processes
+			d.Disk.ForgetMarks()
+		}
 		var err error
 		if old == nil {
 			err = d.enrol(b, t)
@@ -218,7 +222,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		if entered {
 			d.greeter.obey(meetings)
 		}
-		if entered && t.History != 0 && d.rewindsTo.Load() == uint64(t.History) {
+		if rewinds {
 			d.Rewound()
 		}
 		if base == 0 || !leadsTo(base, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {

@@ -63,7 +63,7 @@ type keptReplica struct {
 func (r keptReplica) holding() placement.Holding {
 	return placement.Holding{
 		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied, Log: r.Log, Parents: r.Parents, Bridges: r.Bridges(),
-		Remnant: r.Remnant, SetAside: true, Cut: r.Cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(),
+		Remnant: r.Remnant, SetAside: true, Cut: r.Cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(), Unhosted: !r.Begun,
 	}
 }
 

@@ -210,8 +210,15 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request 
 		return err
 	}
 	for i, r := range slices.Concat(replicas, remnants) {
+		begun := true
+		if !request.OnlyRunning && d.Table().Backup != "" {
+			if begun, err = d.store.Begun(r.Descriptor, i >= len(replicas)); err != nil {
+				return err
+			}
+		}
 		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{
 			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Log: r.Log, SplitTo: r.SplitTo, Remnant: i >= len(replicas),
+			Unhosted: !begun,
 		}))
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)

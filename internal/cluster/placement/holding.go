@@ -25,6 +25,8 @@ type Holding struct {
 	SplitTo ident.Shard
 	// Remnant says that it is only some slices of a replica, and takes part in no group.
 	Remnant bool
+	// Unhosted says that it has not seen its shard get a first host. In a restored cluster it may then have only some of the backup's rows.
+	Unhosted bool
 
 	// SetAside says that it is on a condemned store, and so counts for no majority. Such a
 	// store may be Cut short of its last writes, and may have lost some slices altogether.

@@ -150,10 +150,18 @@ func (p *Plan) checkForks() error {
 }
 
 // checkRestoring refuses since a restore that still runs would go on from where it was, and not load the lost rows again.
+// And a part of the rows is no earlier state of a shard, even if the restore has ended on other nodes.
 func (p *Plan) checkRestoring() error {
 	if p.survey.Table.Restoring && len(p.shards()) > 0 {
 		return conflict("the nodes that are left have not seen the restore finish, and so have nothing that its backup lacks; " +
 			"bring the others back, or restore again into empty data folders")
+	}
+	for _, r := range p.shards() {
+		// A sole voter has missed nothing.
+		if log := cmp.Or(r.Donor, r.From); p.survey.Table.Backup != "" && log != nil && log.Unhosted && len(log.Voters) > 1 {
+			return conflict("shard %d would restart from %s, which missed the end of its restore, and may have actors without their ids, timers and mail; "+
+				"bring the others back, or restore again into empty data folders, or stop %[2]s to go without what it has", r.Shard, p.Name(r.Keeper))
+		}
 	}
 	return nil
 }

@@ -73,6 +73,17 @@ func (d *Disk) Mark(peer ident.Node) uint64 {
 	return d.marks.highest[peer]
 }
 
+// ForgetMarks gives up what is known of all peers' disks, as of the next sync.
+func (d *Disk) ForgetMarks() {
+	d.marks.mu.Lock()
+	defer d.marks.mu.Unlock()
+	for peer := range d.marks.highest {
+		d.marks.hasten(peer)
+	}
+	clear(d.marks.highest)
+	clear(d.marks.unowned)
+}
+
 // Unowned is the oldest mark that an unannounced boot of the peer has replaced, and for which
 // [Disk.Owned] was not called. It is zero if there is none.
 func (d *Disk) Unowned(peer ident.Node) uint64 {

@@ -2202,6 +2202,7 @@ type Holding struct {
 	Log           []*Mark                `protobuf:"bytes,11,rep,name=log,proto3" json:"log,omitempty"`         // its outline
 	Parents       []*ParentLog           `protobuf:"bytes,12,rep,name=parents,proto3" json:"parents,omitempty"` // heeded from cluster version 8 on
 	Bridges       []*Bridge              `protobuf:"bytes,140,rep,name=bridges,proto3" json:"bridges,omitempty"`
+	Unhosted      bool                   `protobuf:"varint,141,opt,name=unhosted,proto3" json:"unhosted,omitempty"` // an earlier release neither says nor heeds it, and plans as it did
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2326,13 @@ func (x *Holding) GetBridges() []*Bridge {
 		return x.Bridges
 	}
 	return nil
+}
+
+func (x *Holding) GetUnhosted() bool {
+	if x != nil {
+		return x.Unhosted
+	}
+	return false
 }
 
 type Bridge struct {
@@ -2739,7 +2747,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xe6\x03\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\x83\x04\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2757,7 +2765,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x01(\bR\adoubted\x12*\n" +
 	"\x03log\x18\v \x03(\v2\x18.keelhaul.directory.MarkR\x03log\x127\n" +
 	"\aparents\x18\f \x03(\v2\x1d.keelhaul.directory.ParentLogR\aparents\x125\n" +
-	"\abridges\x18\x8c\x01 \x03(\v2\x1a.keelhaul.directory.BridgeR\abridges\"\x7f\n" +
+	"\abridges\x18\x8c\x01 \x03(\v2\x1a.keelhaul.directory.BridgeR\abridges\x12\x1b\n" +
+	"\bunhosted\x18\x8d\x01 \x01(\bR\bunhosted\"\x7f\n" +
 	"\x06Bridge\x12/\n" +
 	"\x05range\x18\x01 \x01(\v2\x19.keelhaul.directory.RangeR\x05range\x12.\n" +
 	"\x05since\x18\x02 \x01(\v2\x18.keelhaul.directory.MarkR\x05since\x12\x14\n" +
