@@ -30,7 +30,7 @@ func secret(place string) string {
 	return base32.StdEncoding.EncodeToString(sum[:25])
 }
 
-var places = []string{"state", "index", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "receipt"}
+var places = []string{"state", "index", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "large sequel", "receipt"}
 
 func secretsIn(text string) []string {
 	return slices.DeleteFunc(slices.Clone(places), func(place string) bool {
@@ -80,8 +80,10 @@ func (m tell) Answer(t *actor.Turn[person]) (string, error) {
 	for i := range m.Timers {
 		t.SetTimer(strings.Repeat("x", 100)+m.Note+string(rune(0x10000+i)), time.Hour, mail{})
 	}
-	if m.Call {
-		actor.Call(t, office, secret("request"), filed{secret("sequel")})
+	if m.Call && len(m.Note) > 1000 {
+		actor.Call(t, office, "", filed{Unread: secret("large sequel") + m.Note})
+	} else if m.Call {
+		actor.Call(t, office, secret("request"), filed{Note: secret("sequel")})
 	}
 	if m.Erase {
 		t.Erase()
@@ -105,7 +107,10 @@ func (m mail) Apply(t *actor.Turn[person]) error {
 	return err
 }
 
-type filed struct{ Note string }
+type filed struct {
+	Note   string
+	Unread string `json:",omitempty"`
+}
 
 func (m filed) Resume(t *actor.Turn[person], _ string, _ error) error {
 	t.State.Name, t.State.Sequels = m.Note, t.State.Sequels+1

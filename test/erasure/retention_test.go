@@ -156,3 +156,25 @@ func TestIDsOutlastTheClustersRetentionWhateverATypeSays(t *testing.T) {
 		r.wantRepeat("0", false)
 	}, actor.KeepIDsAfterEnd[person](time.Second))
 }
+
+func TestLargeSequelsBodyLeavesTheFilesWithItsTypesRetention(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.closed.Store(true)
+		r.tell("1", tell{Call: true, Note: strings.Repeat(".", 2000)})
+		time.Sleep(time.Second)
+		for _, n := range r.Nodes { // which writes its buffers out
+			r.Must(n.Stop())
+			n.Start()
+			time.Sleep(3 * time.Second)
+		}
+		r.closed.Store(false)
+		time.Sleep(70 * time.Second)
+		r.restartAll() // for a purge before the partition expires
+		time.Sleep(55 * time.Second)
+		for _, n := range r.Nodes {
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); found["large sequel"] != "" {
+				r.t.Errorf("%s still has %v", n.Config.Name, found)
+			}
+		}
+	}, actor.ShortenRetention[person](30*time.Second))
+}
