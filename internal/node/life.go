@@ -131,7 +131,7 @@ func begin(cfg Config) (*life, error) {
 		Roster:    l.roster,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
-		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
+		Leased: l.leased, LeaseSpell: l.members.LeaseSpell, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})

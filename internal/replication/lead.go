@@ -26,9 +26,10 @@ var ErrTooLarge = errors.New("the command is too large to replicate")
 //
 // Commands commit in the order proposed, and none commits after one that did not.
 type Lead struct {
-	g      *group
-	ctx    context.Context
-	cancel context.CancelFunc
+	g          *group
+	ctx        context.Context
+	cancel     context.CancelFunc
+	leaseSpell uint64 // in which it began
 
 	// Guarded by g.mu.
 	proposals []proposal // in log order
@@ -52,7 +53,7 @@ func (g *group) reviewLead() {
 		g.endLead()
 	} else if g.lead == nil && (s.LeaseEnding == nil || !s.LeaseEnding()) {
 		// Leases on the smaller side of a cut lapse moments apart, and the first to go hands its shards to the next.
-		l := &Lead{g: g}
+		l := &Lead{g: g, leaseSpell: s.leaseSpell()}
 		l.barriers.lead = l
 		l.ctx, l.cancel = context.WithCancel(context.Background())
 		g.lead = l
@@ -65,10 +66,19 @@ func (g *group) reviewLead() {
 // checkLease ends the Lead if the node has lost the majority lease. The next tick would too, but
 // on a starved or paused node that may come seconds late, and after any amount of other work.
 // So the lease is read whenever something is begun or acknowledged.
+//
+// A lapse that is over ends it too. A Lead's time counts as time served, by which history and ids expire.
 func (g *group) checkLease() {
-	if leased := g.store.Leased; g.lead != nil && leased != nil && !leased() {
+	if s := g.store; g.lead != nil && (s.Leased != nil && !s.Leased() || s.leaseSpell() != g.lead.leaseSpell) {
 		g.endLead()
 	}
+}
+
+func (s *Store) leaseSpell() uint64 {
+	if s.LeaseSpell == nil {
+		return 0
+	}
+	return s.LeaseSpell()
 }
 
 func (g *group) endLead() {

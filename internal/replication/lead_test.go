@@ -95,3 +95,19 @@ func TestNothingIsBegunOrAcknowledgedOnceTheLeaseHasEnded(t *testing.T) {
 		}
 	}
 }
+
+// After a pause the lease may be back before the group looks. Its host would count the pause as time served.
+func TestNoLeadOutlastsALapseOfTheLease(t *testing.T) {
+	var spell atomic.Uint64
+	config := three
+	config.Tune = func(c *replication.Config) { c.LeaseSpell = spell.Load }
+	inWorld(t, config, func(t *testing.T, w *world) {
+		l := w.Prefer(w.Nodes[0], rig.Shard)
+		w.set(l, 1, []byte("before"))
+		spell.Add(1)
+		if _, err := l.Commit(t.Context(), cellKey(1)); !errors.Is(err, replication.ErrLeadOver) {
+			t.Errorf("got %v", err)
+		}
+		w.set(w.Prefer(w.Nodes[0], rig.Shard), 2, []byte("after"))
+	})
+}

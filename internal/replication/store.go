@@ -30,6 +30,8 @@ type Config struct {
 	// Leased, unless nil, reports whether the node holds the majority lease at this instant.
 	// See [group.checkLease].
 	Leased func() bool
+	// LeaseSpell, unless nil, changes before Leased reports true again after any lapse.
+	LeaseSpell func() uint64
 	// LeaseAge, unless nil, is how long ago the node was last known to be in touch with a majority of all nodes.
 	LeaseAge func() time.Duration
 	// LeaseEnding, unless nil, reports whether the lease has only a moment left, unless it is renewed.

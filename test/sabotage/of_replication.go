@@ -145,7 +145,7 @@ var _ = guard([]safeguard{
 	{
 		name: "lease between ticks",
 		file: "internal/replication",
-		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",
+		find: "s.Leased != nil && !s.Leased()", put: "!BROKEN && s.Leased != nil && !s.Leased()",
 		test:   "TestNothingIsBegunOrAcknowledgedOnceTheLeaseHasEnded",
 		unseen: "no tick is late in virtual time",
 	},

@@ -31,6 +31,9 @@ const (
 // reads the clock itself, so it is right in the first instant after a pause.
 func (m *Membership) InMajority() bool { return m.clock.now() < instant(m.leaseEnd.Load()) }
 
+// LeaseSpell counts how often the lease has been gained. Read after [Membership.InMajority], it shows a lapse that is over already.
+func (m *Membership) LeaseSpell() uint64 { return m.leaseSpell.Load() }
+
 // LeaseAge is how long ago the contact with a majority was, on which the lease rests.
 func (m *Membership) LeaseAge() time.Duration {
 	return m.clock.now().since(instant(m.leaseEnd.Load()).add(-leaseTerm))
@@ -98,6 +101,9 @@ func (m *Membership) renew(now instant) {
 		end = now.add(24 * time.Hour)
 	default:
 		end = max(end, m.contacts.majority(now).add(leaseTerm))
+	}
+	if lapsed && now < end {
+		m.leaseSpell.Add(1)
 	}
 	m.leaseEnd.Store(int64(end))
 

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,4 +203,16 @@ func TestAProvisionalSeatMakesNoMajority(t *testing.T) {
 		c.net.Cut(c.nodes[:2].ips(), c.nodes[2:].ips())
 		c.within(leaseTerm, "none does", c.nodes.unleased)
 	})
+}
+
+func TestALapseThatNobodySawEndsTheLeasesSpell(t *testing.T) {
+	var slept atomic.Int64
+	settled(t, 1, func(c *cluster) {
+		n := c.nodes[0]
+		spell := n.LeaseSpell()
+		c.throughout(10*time.Second, "renewals keep the spell", func() bool { return n.LeaseSpell() == spell })
+		slept.Add(int64(leaseTerm))
+		time.Sleep(time.Second)
+		c.within(0, "the lease is back, in another spell", func() bool { return n.InMajority() && n.LeaseSpell() != spell })
+	}, func(c *Config) { c.Env.Slept = func() time.Duration { return time.Duration(slept.Load()) } })
 }

@@ -109,10 +109,11 @@ type Membership struct {
 	log     *logger
 	metrics *metrics
 
-	view     atomic.Pointer[View]
-	changed  atomic.Pointer[chan struct{}]
-	leaseEnd atomic.Int64 // an instant; written under mu
-	refusal  atomic.Pointer[refusal]
+	view       atomic.Pointer[View]
+	changed    atomic.Pointer[chan struct{}]
+	leaseEnd   atomic.Int64  // an instant; written under mu
+	leaseSpell atomic.Uint64 // likewise, and first
+	refusal    atomic.Pointer[refusal]
 
 	wallClocks wallClocks // written under mu
 	distances  distances  // likewise
