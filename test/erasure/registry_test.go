@@ -30,7 +30,7 @@ func secret(place string) string {
 	return base32.StdEncoding.EncodeToString(sum[:25])
 }
 
-var places = []string{"state", "index", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "large sequel", "receipt"}
+var places = []string{"state", "index", "body", "reply", "item", "item's key", "timer", "timer's name", "reason", "parked", "request", "sequel", "receipt"}
 
 func secretsIn(text string) []string {
 	return slices.DeleteFunc(slices.Clone(places), func(place string) bool {
@@ -81,7 +81,7 @@ func (m tell) Answer(t *actor.Turn[person]) (string, error) {
 		t.SetTimer(strings.Repeat("x", 100)+m.Note+string(rune(0x10000+i)), time.Hour, mail{})
 	}
 	if m.Call && len(m.Note) > 1000 {
-		actor.Call(t, office, "", filed{Unread: secret("large sequel") + m.Note})
+		actor.Call(t, office, "", filed{Unread: secret("sequel") + m.Note})
 	} else if m.Call {
 		actor.Call(t, office, secret("request"), filed{Note: secret("sequel")})
 	}

@@ -172,7 +172,7 @@ func TestLargeSequelsBodyLeavesTheFilesWithItsTypesRetention(t *testing.T) {
 		r.restartAll() // for a purge before the partition expires
 		time.Sleep(55 * time.Second)
 		for _, n := range r.Nodes {
-			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); found["large sequel"] != "" {
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); found["sequel"] != "" {
 				r.t.Errorf("%s still has %v", n.Config.Name, found)
 			}
 		}
