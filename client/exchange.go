@@ -28,6 +28,8 @@ const (
 	// longUpload is the most that this gives an attempt at a node that may be silent; see [requester.hail].
 	longUpload    = 5 * time.Second
 	maxRetryAfter = 60 // seconds
+	// maxPathBytes leaves room for a header that repeats the path. Beyond its limit a node gives no answer that is surely a node's.
+	maxPathBytes = 7 << 10
 )
 
 var (
@@ -57,12 +59,15 @@ func adviceOf(h http.Header) advice {
 }
 
 // exchange makes one request, and has decode read the body of a 200. The error is an
-// *api.Error, unwrapped, if and only if a Keelhaul node gave it; any other means that
+// *api.Error, unwrapped, if and only if it is a Keelhaul node's verdict; any other means that
 // the node is not to be counted on.
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
 func (q *requester) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, header http.Header, decode func([]byte) error) (advice, error) {
+	if len(path) > maxPathBytes {
+		return advice{}, api.Errorf(api.CodeInvalid, "the call's arguments take %d bytes in a URL, and the most is %d", len(path), maxPathBytes)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := q.patience(n)

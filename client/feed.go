@@ -22,6 +22,8 @@ const (
 	feedWait = 4 * time.Second
 	// feedWork is the time that a page gets beyond an attempt's usual time.
 	feedWork = 2 * time.Second
+	// feedStart takes its place for [FromNow], which has one attempt, and should outlast a failover.
+	feedStart = 8 * time.Second
 )
 
 // FeedStart is where a reader that has no cursor begins.
@@ -59,6 +61,8 @@ type FeedPage = api.FeedPage
 //
 // It ends at an error. That is one with [CodeExpired] if turns may have been missed: the cursor is older than
 // the retention, or from before a restore or a forced recovery. Begin again then, with [FromCopy].
+//
+// [FromNow] is fixed as a watch's start is. If no node answers that attempt the feed fails, since to begin later could skip turns.
 func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.Seq2[FeedPage, error] {
 	return func(yield func(FeedPage, error) bool) {
 		request := api.FeedRequest{Types: types, Part: o.Part, Cursor: o.Cursor, Start: o.Start, States: o.States, Limit: new(cmp.Or(o.Limit, api.MaxFeedLimit))}

@@ -26,6 +26,14 @@ type feedPager struct {
 
 // next returns the page after the request's cursor. ctx must end when the reader does.
 func (p *feedPager) next(ctx context.Context) (page FeedPage, err error) {
+	if p.request.Start == FromNow && p.request.Cursor == "" {
+		const orElse = "no node said where the feed is as its reader began, and to begin later could skip turns; begin with a copy"
+		request := p.request
+		return askAtOnce(ctx, p.client, p.near, "reading the feed", orElse, func(ctx context.Context, n *node) (first FeedPage, err error) {
+			_, err = p.client.postFeed(ctx, n, request, feedStart, func(answer []byte) error { return decodeFeedPage(answer, &first) })
+			return first, err
+		})
+	}
 	take := func(answer []byte) error {
 		p.readAhead(ctx, answer)
 		return decodeFeedPage(answer, &page)
@@ -60,13 +68,16 @@ func (p *feedPager) readAhead(ctx context.Context, answer []byte) {
 }
 
 func (c *Client) fetchFeed(ctx context.Context, near ident.Slice, request api.FeedRequest, take func(answer []byte) error) error {
+	return c.persist(ctx, near, "reading the feed", func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
+		return c.postFeed(ctx, n, request, feedWork+time.Duration(request.WaitMs)*time.Millisecond, take)
+	})
+}
+
+func (c *Client) postFeed(ctx context.Context, n *node, request api.FeedRequest, extra time.Duration, take func(answer []byte) error) (retryAfter time.Duration, _ error) {
 	body, err := api.Encode(request)
 	if err != nil {
-		return err
+		return 0, api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	extra := feedWork + time.Duration(request.WaitMs)*time.Millisecond
-	return c.persist(ctx, near, "reading the feed", func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
-		advice, err := c.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, take)
-		return advice.retryAfter, err
-	})
+	advice, err := c.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, take)
+	return advice.retryAfter, err
 }

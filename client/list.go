@@ -29,7 +29,7 @@ func (c *Client) ListPrefix(ctx context.Context, actorType, prefix string) iter.
 		var page api.ActorList
 		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after) + "&prefix=" + url.QueryEscape(prefix)
 		err := c.persist(ctx, 0, "listing "+actorType, c.fetch(path, nil, &page))
-		return page.Actors, page.Next, err
+		return page.Within(prefix), page.Next, err
 	})
 }
 

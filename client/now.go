@@ -13,7 +13,7 @@ import (
 
 // A watch without a position starts where the first node to answer says that the actor is. Any turn before
 // that is left out, and nothing shows it. So the question cannot be retried at leisure, as others are. It
-// goes to several nodes at once, and if none of them answers, the watch fails.
+// goes to several nodes at once, and if none of them answers, the watch fails. So does a feed from now.
 const (
 	askedAtOnce = 5
 	// Attempts that fail at once, as on a connection that was dead, are repeated for so long.
@@ -25,34 +25,47 @@ const (
 )
 
 // nextTurn returns the place of an actor's next turn.
-func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (next place, err error) {
+func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (place, error) {
+	orElse := fmt.Sprintf("no node said where %v is as the watch began, and to begin later could skip turns; read the actor, and watch after that read", of)
+	return askAtOnce(ctx, c, of.Slice(), "watching "+of.String(), orElse, func(ctx context.Context, n *node) (place, error) {
+		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
+		_, err := w.follow(ctx, n, false)
+		return w.place, err
+	})
+}
+
+// question is one attempt at having a node say how things are now.
+type question[T any] func(context.Context, *node) (T, error)
+
+// askAtOnce returns the first node's answer. If none has one, its error says orElse.
+func askAtOnce[T any](ctx context.Context, c *Client, slice ident.Slice, doing, orElse string, q question[T]) (none T, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // which ends the attempts that have lost
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	if next, err = c.askSeveral(ctx, of); err == nil || isVerdict(err) || err == ErrClosed {
+	next, err := q.askSeveral(ctx, c, slice)
+	if err == nil || isVerdict(err) || err == ErrClosed {
 		return next, err
 	}
 	if ctx.Err() != nil {
-		return place{}, fmt.Errorf("watching %v: %w", of, context.Cause(ctx))
+		return none, fmt.Errorf("%s: %w", doing, context.Cause(ctx))
 	}
-	return place{}, api.Errorf(api.CodeUnavailable, "no node said where %v is as the watch began, and to begin later could skip turns; "+
-		"read the actor, and watch after that read (the last error: %v)", of, err)
+	return none, api.Errorf(api.CodeUnavailable, "%s (the last error: %v)", orElse, err)
 }
 
 // askSeveral returns the first answer or verdict, or else the last failure.
-func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next place, err error) {
+func (q question[T]) askSeveral(ctx context.Context, c *Client, slice ident.Slice) (next T, err error) {
 	type answer struct {
-		next place
+		next T
 		err  error
 	}
 	answers := make(chan answer, askedAtOnce)
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
-		return place{}, ErrClosed
+		return next, ErrClosed
 	}
-	nodes := c.several(c.route(of.Slice()))
+	nodes := c.several(c.route(slice))
 	up := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.up })
 	first := nodes[c.jitter(int64(max(len(up), 1)))] // those lead the list
 	for _, n := range nodes {
@@ -66,7 +79,7 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next place, er
 				case <-ctx.Done():
 				}
 			}
-			next, err := c.ask(ctx, n, of)
+			next, err := q.ask(ctx, n)
 			if isVerdict(err) && !trusted { // from here, its address may lead to some other cluster
 				err = fmt.Errorf("%s said: %v", n.url, err)
 			}
@@ -84,12 +97,11 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next place, er
 	return next, err
 }
 
-// ask has one node say where an actor is. It repeats its own attempts, so that a silent node holds up no other's.
-func (c *Client) ask(ctx context.Context, n *node, of ident.Actor) (next place, err error) {
+// ask repeats one node's attempts on their own, so that a silent node holds up no other's.
+func (q question[T]) ask(ctx context.Context, n *node) (T, error) {
 	for began := time.Now(); ; wake.After(ctx, askAgainAfter) {
-		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
-		if _, err := w.follow(ctx, n, false); err == nil || isVerdict(err) || ctx.Err() != nil || time.Since(began) > askAgainWithin {
-			return w.place, err
+		if next, err := q(ctx, n); err == nil || isVerdict(err) || ctx.Err() != nil || time.Since(began) > askAgainWithin {
+			return next, err
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 func (c *cli) findCommand() *cobra.Command {
@@ -30,7 +31,7 @@ func (c *cli) findCommand() *cobra.Command {
 					query.Set(f.Name, f.Value.String())
 				}
 			}
-			path := fmt.Sprintf("/v1/indexes/%s/%s?%s", url.PathEscape(args[0]), url.PathEscape(args[1]), query.Encode())
+			path := fmt.Sprintf("/v1/indexes/%s/%s?%s", url.PathEscape(args[0]), url.PathEscape(args[1]), app.ShortenConditions(query).Encode())
 			switch {
 			case limit < 1:
 				return usagef("--limit must be at least 1")

@@ -72,5 +72,6 @@ func (j *bulkJob) toEach(ctx context.Context, prefix string, m client.Message) b
 
 func (c *cli) listPage(ctx context.Context, actorType, prefix, after string, limit int) (page api.ActorList, err error) {
 	err = c.get(ctx, fmt.Sprintf("/v1/actors/%s?prefix=%s&after=%s&limit=%d", url.PathEscape(actorType), url.QueryEscape(prefix), url.QueryEscape(after), limit), &page)
+	page.Actors = page.Within(prefix)
 	return page, err
 }

@@ -48,6 +48,10 @@ func (*quietShards) Turns(context.Context, api.FeedRead) (api.FeedTurns, error) 
 	panic("there are no turns to read")
 }
 
+func (*quietShards) NextAgo(context.Context, ident.Slice, time.Duration) (uint64, error) {
+	return 0, nil
+}
+
 func (*quietShards) Actors(context.Context, api.FeedCopyRead) (api.FeedActors, error) {
 	panic("nobody copies")
 }

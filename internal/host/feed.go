@@ -67,6 +67,15 @@ func (f *Feeds) Bounds(ctx context.Context, slice ident.Slice) (api.FeedBounds, 
 	return bounds, feedError(err)
 }
 
+// NextAgo returns the number of the first turn that this host has fed within so long, or 0 if there is none.
+func (f *Feeds) NextAgo(slice ident.Slice, ago time.Duration) (uint64, error) {
+	sh := f.host.shardOf(slice)
+	if sh == nil {
+		return 0, ErrNotHost
+	}
+	return sh.session.FeedNextAt(time.Now().Add(-ago)), nil
+}
+
 // Await returns the bounds once they differ from the known ones, or else when patience runs out.
 func (f *Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBounds, patience time.Duration) (api.FeedBounds, error) {
 	sh := f.host.shardOf(slice)

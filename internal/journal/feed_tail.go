@@ -26,6 +26,7 @@ type feedTail struct {
 	mu     sync.Mutex
 	runs   []*feedRun
 	bytes  atomic.Int64 // of those; every turn that leaves its actor idle asks
+	marks  feedMarks    // kept whether or not anybody reads
 	wanted time.Time
 	grown  chan struct{} // if not nil, closed when the feed next grows
 }
@@ -63,6 +64,9 @@ func (t *feedTail) settle(b *batch, v *Verdict, budget func() int64) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if b.fed > 0 {
+		t.marks.note(v.Meta.Fed + 1 - min(uint64(b.fed), v.Meta.Fed))
+	}
 	if b.fed > 0 && t.grown != nil {
 		close(t.grown)
 		t.grown = nil

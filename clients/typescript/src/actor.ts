@@ -1,4 +1,5 @@
 import { entries, type Item, type Pending } from "./browse.js";
+import { actorPath, type CallOptions, limitOf, needString, segment } from "./call.js";
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { Problem, problemOf, retryable, Unknown } from "./errors.js";
 import { ackMembers } from "./exchange.js";
@@ -8,13 +9,6 @@ import { checkSizes } from "./limits.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
 import { lastTokenHeader, peek, recoveriesHeader, type Stream } from "./stream.js";
-
-export interface CallOptions {
-  /** How long to keep trying, in place of the client's time-out. */
-  timeoutMs?: number;
-  /** Ends the call with the signal's reason, or with {@link Unknown} if a message may be applied. */
-  signal?: AbortSignal;
-}
 
 export interface SendOptions extends CallOptions {
   /**
@@ -35,10 +29,10 @@ export class Actor<T extends ActorType = ActorType> {
     private readonly timeoutMs: number,
     readonly type: string,
     readonly key: string,
+    /** Its sends have come through {@link Lines.arrive} already. */
+    private readonly arrived = false,
   ) {
-    needString("an actor's type", type);
-    needString("a key", key);
-    this.#path = `/v1/actors/${segment(type)}/${segment(key)}`;
+    this.#path = actorPath(type, key);
     this.#slice = sliceOf(type, key);
   }
 
@@ -58,14 +52,15 @@ export class Actor<T extends ActorType = ActorType> {
       members: ackMembers,
       attempts: [],
       slice: this.#slice,
-      path: `${this.#path}/${segment(message)}`,
+      path: `${this.#path}/${segment("a message's name", message)}`,
       body: encoded,
       entry: `${envelope.slice(0, -1)},"body":${encoded}}`,
       headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
     };
     try {
       type Answer = Ack<T["messages"][M]["reply"]> & { taken_in?: number };
-      const { taken_in: takenIn, ...ack }: Answer = await this.lines.send(this.#path, request, this.#limit(options));
+      const sent = this.lines.send<Answer>(this.#path, request, this.#limit(options), this.arrived ? undefined : this.type);
+      const { taken_in: takenIn, ...ack } = await sent;
       return takenIn && request.attempts?.includes(takenIn) ? { ...ack, duplicate: false } : ack;
     } catch (error) {
       throw request.uncertain || request.repeat ? new Unknown(id, error) : error;
@@ -90,8 +85,8 @@ export class Actor<T extends ActorType = ActorType> {
    *
    * It also frees an id that has got "expired", whose next use is then a new message. For any other it does nothing.
    */
-  forget(id: string, options: CallOptions = {}): Promise<void> {
-    return this.lines.forget(this.#path, id, this.#limit(options));
+  async forget(id: string, options: CallOptions = {}): Promise<void> {
+    return this.lines.forget(this.#path, needString("an id", id), this.#limit(options));
   }
 
   /** Returns the state, with every turn that was committed before the call. */
@@ -101,9 +96,8 @@ export class Actor<T extends ActorType = ActorType> {
 
   /** Yields a collection's items, in the order of their keys. Each page is as of one turn, and has the time-out. */
   items<V = unknown>(collection: string, options: CallOptions & { after?: string } = {}): AsyncGenerator<Item<V>, void> {
-    const path = `${this.#path}/collections/${segment(collection)}?`;
-    const timeoutMs = options.timeoutMs ?? this.timeoutMs;
-    return entries(this.nodes, { path, member: "items", slice: this.#slice }, { ...options, timeoutMs });
+    const path = `${this.#path}/collections/${segment("a collection's name", collection)}?`;
+    return entries(this.nodes, { path, member: "items", slice: this.#slice }, () => this.#limit(options), options.after ?? "");
   }
 
   /** Returns the timers, the open questions and calls, and the undelivered mail. */
@@ -161,7 +155,7 @@ export class Actor<T extends ActorType = ActorType> {
     if (after !== undefined && after?.position === undefined) throw new TypeError("after is what read() has returned");
     let recoveries = 0;
     if (after) [from, recoveries] = [Number(after.position) + 1, after.recoveries ?? 0];
-    if (from === undefined) ({ next: from, recoveries } = await this.nodes.nextTurn(this.#get(peek), options.signal));
+    if (from === undefined) ({ next: from, recoveries } = await this.nodes.nextTurn(this.#get(peek), this.#limit(options)));
     for (let token = lastToken ? String(lastToken) : null; ; ) {
       const request = this.#get(`/watch?from=${from}`);
       request.headers = { [recoveriesHeader]: String(recoveries), ...(token && { [lastTokenHeader]: token }) };
@@ -187,21 +181,9 @@ export class Actor<T extends ActorType = ActorType> {
     return { path: this.#path + view, members, slice: this.#slice };
   }
 
-  #limit({ timeoutMs = this.timeoutMs, signal }: CallOptions): Limit {
-    return { deadline: performance.now() + timeoutMs, signal };
+  #limit(options: CallOptions): Limit {
+    return limitOf(options, this.timeoutMs);
   }
-}
-
-/** The compiler cannot see into an `any`. Turned into text, every null or object would be one and the same. */
-function needString(what: string, value: unknown): void {
-  if (typeof value !== "string") throw new TypeError(`${what} is a string, not ${value === null ? null : typeof value}`);
-}
-
-function segment(text: string): string {
-  if (text === "." || text === "..") {
-    throw new TypeError(`fetch takes "${text}" for a folder, however it is escaped; use another key`);
-  }
-  return encodeURIComponent(text);
 }
 
 /**

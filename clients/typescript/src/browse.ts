@@ -1,7 +1,7 @@
 // Lists a type's actors, and what one keeps beside its state.
 
-import type { CallOptions } from "./actor.js";
-import type { Nodes } from "./nodes.js";
+import { escaped } from "./call.js";
+import type { Limit, Nodes } from "./nodes.js";
 
 /** An actor's key, and the position of its latest turn. */
 export interface Listed {
@@ -53,13 +53,14 @@ export interface Pending {
 export async function* entries<T>(
   nodes: Nodes,
   { path, member, slice }: { path: string; member: "actors" | "items"; slice: number },
-  { after = "", timeoutMs, signal }: CallOptions & { after?: string; timeoutMs: number },
+  limit: () => Limit,
+  after = "",
+  wanted: (entry: T) => boolean = () => true,
 ): AsyncGenerator<T, void> {
   do {
-    const request = { path: `${path}after=${encodeURIComponent(after)}`, members: [member], slice };
-    const limit = { deadline: performance.now() + timeoutMs, signal };
-    const page = await nodes.document<Record<typeof member, T[]> & { next?: string }>(request, limit);
-    yield* page[member];
+    const request = { path: `${path}after=${escaped("after", after)}`, members: [member], slice };
+    const page = await nodes.document<Record<typeof member, T[]> & { next?: string }>(request, limit());
+    yield* page[member].filter(wanted);
     after = page.next ?? "";
   } while (after);
 }

@@ -1,6 +1,7 @@
 import { defaultFetch } from "#fetch";
-import { Actor, type CallOptions } from "./actor.js";
+import { Actor } from "./actor.js";
 import { entries, type Listed } from "./browse.js";
+import { type CallOptions, escaped, limitOf, segment } from "./call.js";
 import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
@@ -30,6 +31,7 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #lines: Lines;
   readonly #timeoutMs: number;
+  readonly #webhooks = new Map<string, Webhook>();
 
   constructor({ urls, token, fetch = defaultFetch(), timeoutMs = 30_000, attemptTimeoutMs = 2000 }: ClientOptions) {
     if (urls.length === 0) throw new TypeError("urls is empty; give the address of at least one node");
@@ -57,7 +59,10 @@ export class Client {
 
   /** Addresses a kind of message whose bodies have their own ids, or their actors' keys. */
   webhook(type: string, message: string): Webhook {
-    return new Webhook(this.#nodes, (key) => this.actor(type, key), this.#timeoutMs, type, message);
+    const name = JSON.stringify([type, message]);
+    const webhook = this.#webhooks.get(name) ?? new Webhook(this.#nodes, this.#lines, this.#timeoutMs, type, message);
+    this.#webhooks.set(name, webhook);
+    return webhook;
   }
 
   /**
@@ -65,10 +70,11 @@ export class Client {
    * One that has state throughout comes exactly once. The time-out is for each page.
    */
   list(type: string, options: CallOptions & { prefix?: string } = {}): AsyncGenerator<Listed, void> {
-    const { prefix = "", timeoutMs = this.#timeoutMs, signal } = options;
-    const path = `/v1/actors/${encodeURIComponent(type)}?prefix=${encodeURIComponent(prefix)}&`;
+    const { prefix = "" } = options;
+    const path = `/v1/actors/${segment("an actor's type", type)}?prefix=${escaped("a prefix", prefix)}&`;
     const slice = Math.floor(Math.random() * 2 ** 14); // any node will do
-    return entries(this.#nodes, { path, member: "actors", slice }, { timeoutMs, signal });
+    const wanted = ({ key }: Listed) => key.startsWith(prefix); // nodes of earlier releases list all
+    return entries(this.#nodes, { path, member: "actors", slice }, () => limitOf(options, this.#timeoutMs), "", wanted);
   }
 
   /**
@@ -78,7 +84,7 @@ export class Client {
    * come under each. The time-out is for each page, and covers the wait while the index is being built.
    */
   find(type: string, index: string, where: Where = {}, options: CallOptions = {}): Query {
-    return new Query(this.#nodes, type, index, where, { ...options, timeoutMs: options.timeoutMs ?? this.#timeoutMs });
+    return new Query(this.#nodes, type, index, where, () => limitOf(options, this.#timeoutMs));
   }
 
   /**
@@ -87,11 +93,14 @@ export class Client {
    *
    * It ends with the `Problem` "expired" if turns may have been missed: the cursor is older than the retention, or from
    * before a restore or a forced recovery. Begin again then, with `start: "copy"`.
+   *
+   * A start "now" is fixed as a watch's is. If no node answers that attempt it ends with `Unavailable`, since to begin
+   * later could skip turns.
    */
   feed<T extends ActorType = ActorType>(
     types: string | readonly string[],
-    { timeoutMs = this.#timeoutMs, ...options }: FeedOptions = {},
+    options: FeedOptions = {},
   ): AsyncGenerator<FeedPage<T["state"]>, void> {
-    return pages(this.#nodes, typeof types === "string" ? [types] : types, { ...options, timeoutMs });
+    return pages(this.#nodes, typeof types === "string" ? [types] : types, options, () => limitOf(options, this.#timeoutMs));
   }
 }

@@ -1,11 +1,13 @@
 // Follows the turns of whole types.
 
-import type { CallOptions } from "./actor.js";
+import type { CallOptions } from "./call.js";
 import type { Turn } from "./documents.js";
-import type { Nodes } from "./nodes.js";
+import type { Limit, Nodes } from "./nodes.js";
 
 const longestWaitMs = 4000; // for which a node may hold a request back. One that has died is noticed only after that.
 const workMs = 2000; // that a page gets beyond an attempt's usual time
+const startMs = 8000; // in place of that for a start "now", which has one attempt, and should outlast a failover
+const late = 'no node said where the feed is as its reader began, and to begin later could skip turns; use start: "copy"';
 
 export interface FeedOptions extends CallOptions {
   /** That of the last page that was dealt with. */
@@ -52,7 +54,8 @@ interface Answer<State> {
 export async function* pages<State>(
   nodes: Nodes,
   types: readonly string[],
-  { cursor, start, part, states, limit = 10_000, untilCaughtUp, signal, timeoutMs }: FeedOptions & { timeoutMs: number },
+  { cursor, start, part, states, limit = 10_000, untilCaughtUp }: FeedOptions,
+  pageLimit: () => Limit,
 ): AsyncGenerator<FeedPage<State>, void> {
   // Any node will do. To keep to one spares the others from watching every shard.
   const slice = Math.floor(Math.random() * 2 ** 14);
@@ -61,8 +64,10 @@ export async function* pages<State>(
   for (let waitMs = 0; ; waitMs = untilCaughtUp ? 0 : longestWaitMs) {
     const body = JSON.stringify({ types, cursor, start, part, states, limit, wait_ms: waitMs });
     const request = { path: "/v1/feed", body, headers, members: ["turns", "cursor"], slice };
-    const deadline = performance.now() + waitMs + timeoutMs;
-    const answer = await nodes.poll<Answer<State>>(request, waitMs + workMs, { deadline, signal });
+    const { deadline, signal } = pageLimit();
+    const answer = await (start === "now" && !cursor
+      ? nodes.pollAtOnce<Answer<State>>(request, startMs, { deadline, signal }, late)
+      : nodes.poll<Answer<State>>(request, waitMs + workMs, { deadline: deadline + waitMs, signal }));
     const changes = answer.actors ?? [];
     for (const { type, key, state, state_position, ended, ...turn } of answer.turns) {
       changes.push(state_position ? { type, key, turn, state, state_position, ended } : { type, key, turn });

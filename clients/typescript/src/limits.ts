@@ -7,6 +7,7 @@ import { Problem } from "./errors.js";
 
 const [maxId, maxKey, maxName] = [128, 256, 256]; // bytes
 export const maxBody = 1 << 20;
+const maxPath = 7 << 10; // a header may repeat it
 
 export function checkSizes(type: string, key: string, message: string, id: string, body: string): void {
   for (const [what, text, least, most] of [
@@ -27,3 +28,9 @@ export function checkSizes(type: string, key: string, message: string, id: strin
 /** A unit of UTF-16 takes three bytes at most, so a short text need not be encoded. */
 const exceeds = (text: string, most: number) => 3 * text.length > most && bytes(text) > most;
 const bytes = (text: string) => new TextEncoder().encode(text).length;
+
+export function checkPath(path: string): void {
+  if (path.length > maxPath) {
+    throw new Problem(400, "invalid", `the call's arguments take ${path.length} bytes in a URL, and the most is ${maxPath}`);
+  }
+}

@@ -8,14 +8,16 @@
 // The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old its
 // doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs to
 // the id: a call that repeats it takes the age over, even once the first call is settled or given up.
+//
+// A webhook's call knows its actor only once it has read its body, and perhaps asked a node. It does that in a line for
+// the whole type, which the type's other messages pass through for as long as it exists.
 
 import { Blocked, Problem, Unavailable } from "./errors.js";
 import { type Moment, moment } from "./exchange.js";
-import type { ActorRequest, Limit, Nodes } from "./nodes.js";
+import { type ActorRequest, atDeadline, type Limit, type Nodes } from "./nodes.js";
 
 // These speak for every attempt with the id, and not only for the last.
 const final = ["refused", "id_reused", "id_unverified"];
-const longestTimerMs = 2 ** 31 - 1;
 const maxDoubtStarts = 2 ** 16;
 
 /** The request that carries a message. */
@@ -23,6 +25,8 @@ export interface Send extends ActorRequest {
   id: string;
   /** An earlier call with its id was unsettled when it came, so "not applied" may be untrue even if it never left. */
   repeat?: boolean;
+  /** Shared by the calls with its id that are under way. `told` says that one has left with `Unknown`. */
+  calls?: { count: number; told?: boolean };
 }
 
 interface Line {
@@ -65,27 +69,43 @@ class DoubtStarts {
 export class Lines {
   readonly #lines = new Map<string, Line>();
 
-  /** How many calls are under way for each message, by its actor and id. */
-  readonly #calls = new Map<string, number>();
+  /** The calls that are under way for each message, by its actor and id. */
+  readonly #calls = new Map<string, Send["calls"]>();
 
   readonly #starts = new DoubtStarts();
 
   constructor(private readonly nodes: Nodes) {}
 
-  /** Sends in turn. After an error it may be applied all the same, if it is `uncertain` or a `repeat`. */
-  async send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
+  /** Runs `join` while a type's later messages wait. It must not wait for the message's answer. */
+  arrive<T>(type: string, limit: Limit, join: () => Promise<{ sent: Promise<T> }>): Promise<T> {
+    return this.#inTurn(type, limit, join).then(({ sent }) => sent);
+  }
+
+  /** Returns one of the ids that is in doubt or under way. */
+  unsettled(actor: string, ids: readonly string[]): string | undefined {
+    const line = this.#lines.get(actor);
+    return line && ids.find((id) => line.doubt?.id === id || this.#calls.has(`${actor} ${id}`));
+  }
+
+  /**
+   * Sends in turn, and after the calls that are arriving for the type, if that is given. After an error it may be applied
+   * all the same, if it is `uncertain` or a `repeat`.
+   */
+  async send<T>(actor: string, request: Send, limit: Limit, type?: string): Promise<T> {
     const message = `${actor} ${request.id}`;
-    const earlier = this.#calls.get(message) ?? 0;
-    request.repeat = earlier > 0 || this.#lines.get(actor)?.doubt?.id === request.id;
+    const calls = (request.calls = this.#calls.get(message) ?? { count: 0 });
+    request.repeat = calls.count++ > 0 || this.#lines.get(actor)?.doubt?.id === request.id;
     if (request.repeat) request.repeats = moment();
     this.#starts.share(message, request);
-    this.#calls.set(message, earlier + 1);
+    this.#calls.set(message, calls);
+    const send = () => this.#send<T>(actor, message, request, limit);
     try {
-      return await this.#send<T>(actor, message, request, limit);
+      return await (type && this.#lines.has(type) ? this.arrive(type, limit, async () => ({ sent: send() })) : send());
+    } catch (error) {
+      calls.told ||= request.repeat;
+      throw error;
     } finally {
-      const left = this.#calls.get(message)! - 1;
-      if (left > 0) this.#calls.set(message, left);
-      else this.#calls.delete(message);
+      if (--calls.count === 0) this.#calls.delete(message);
     }
   }
 
@@ -150,6 +170,8 @@ export class Lines {
       return ack;
     } catch (error) {
       if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
+      // Whoever is told Unknown may send the next message, and repeat this one later. So it keeps its place.
+      if (!(error instanceof Problem)) request.uncertain ||= request.repeat || request.calls?.told;
       expired = error instanceof Problem && error.code === "expired";
       request.repeat ||= expired; // it may be applied, even if not by this call
       throw error;
@@ -174,8 +196,8 @@ function waitIn(line: Line, { deadline, signal }: Limit): Promise<void> {
     };
     const wake = leaving(resolve);
     const abort = leaving(() => reject(signal?.reason));
-    const expire = leaving(() => reject(new Unavailable("the time ran out behind earlier messages to this actor")));
-    const timer = setTimeout(expire, Math.min(deadline - performance.now(), longestTimerMs));
+    const expire = leaving(() => reject(new Unavailable("the time ran out behind earlier messages")));
+    const timer = atDeadline(deadline, expire);
     signal?.addEventListener("abort", abort);
     line.waiting.add(wake);
   });

@@ -4,11 +4,13 @@ import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
 import { answerWithin, nextNumber, Rejected, standingPath, timeDoubt } from "./exchange.js";
 import type { Node, Patience, Request } from "./exchange.js";
+import { checkPath } from "./limits.js";
 import type { Host, Routes } from "./routes.js";
 import { Stream } from "./stream.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
+const longestTimerMs = 2 ** 31 - 1;
 const batchMs = 500; // for which a stuck actor holds up the first attempts in its batch
 const maxHandlerFailures = 3; // or a message that always fails would be sent until its time-out
 // A send gets time to upload at this many bytes a millisecond, halved for each of its attempts that ran out of time.
@@ -102,12 +104,19 @@ export class Nodes {
   }
 
   /** Returns the JSON that answers a request which may take so much longer. Its wait takes no place in a window. */
-  poll<T>(request: ActorRequest, extraMs: number, { deadline, signal }: Limit): Promise<T> {
-    return this.#persist(request, { deadline, signal }, async (_, choose) => {
-      const ms = Math.min(this.attemptTimeoutMs + extraMs, deadline - performance.now());
-      const answerWithinMs = ms - Math.min(ms, this.attemptTimeoutMs) * (1 - answerWithin);
-      return (await choose().document<T>(request, { ms, answerWithinMs, deadline, signal })).body;
-    });
+  poll<T>(request: ActorRequest, extraMs: number, limit: Limit): Promise<T> {
+    return this.#persist(request, limit, (_, choose) => this.#poll(choose(), request, extraMs, limit));
+  }
+
+  /** Does as {@link poll}, for an answer that must be of this moment. */
+  pollAtOnce<T>(request: ActorRequest, extraMs: number, limit: Limit, orElse: string): Promise<T> {
+    return this.#atOnce(request, limit, (node, signal) => this.#poll(node, request, extraMs, { ...limit, signal }), orElse);
+  }
+
+  async #poll<T>(node: Node, request: ActorRequest, extraMs: number, { deadline, signal }: Limit): Promise<T> {
+    const ms = Math.min(this.attemptTimeoutMs + extraMs, deadline - performance.now());
+    const answerWithinMs = ms - Math.min(ms, this.attemptTimeoutMs) * (1 - answerWithin);
+    return (await node.document<T>(request, { ms, answerWithinMs, deadline, signal })).body;
   }
 
   /** Opens a stream of turns from a position. */
@@ -116,20 +125,37 @@ export class Nodes {
     return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));
   }
 
+  /** Returns where a watch without a position starts. */
+  nextTurn(request: ActorRequest, limit: Limit): Promise<{ next: number; recoveries: number }> {
+    const peek = async (node: Node, signal: AbortSignal) => {
+      const stream = await Stream.open(node, request, this.#heartbeat(signal));
+      await stream.close();
+      return stream;
+    };
+    const orElse =
+      "no node said where the actor is as the watch began, and to begin later could skip turns; " +
+      "read it, and watch after that read";
+    return this.#atOnce(request, limit, peek, orElse);
+  }
+
   /**
-   * Returns where a watch without a position starts. Any turn before the answer is left out, and nothing shows it. So
-   * this is not retried at leisure.
+   * Returns the first of several nodes' answers about the present. Any turn before the answer is left out, and nothing
+   * shows it. So this is not retried at leisure.
    */
-  async nextTurn(request: ActorRequest, signal?: AbortSignal): Promise<{ next: number; recoveries: number }> {
+  async #atOnce<T>(
+    request: ActorRequest,
+    { deadline, signal }: Limit,
+    attempt: (node: Node, signal: AbortSignal) => Promise<T>,
+    orElse: string,
+  ): Promise<T> {
+    checkPath(request.path);
     const over = new AbortController(); // for the attempts that have lost
     const end = () => over.abort();
     // Each node's attempts are repeated on their own, so that a silent node holds up no other's.
-    const ask = async (node: Node): Promise<Stream | Problem> => {
+    const ask = async (node: Node): Promise<T | Problem> => {
       for (const began = performance.now(); ; ) {
         try {
-          const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
-          await stream.close();
-          return stream;
+          return await attempt(node, over.signal);
         } catch (error) {
           const failure = error instanceof Rejected ? error.failure : error;
           if (failure instanceof Problem && !retryable(failure) && this.routes.trusts(node)) return failure;
@@ -141,20 +167,18 @@ export class Nodes {
     };
     signal?.throwIfAborted();
     signal?.addEventListener("abort", end);
+    const timer = atDeadline(deadline, end);
     try {
       const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
       const first = this.routes.anyUp(nodes);
       const asks = nodes.map((node) => (node === first ? ask(node) : node.spareAsks.run(() => ask(node), over.signal)));
       const answer = await Promise.any(asks).catch((all: AggregateError) => all);
-      if (answer instanceof Stream) return answer;
       if (answer instanceof Problem) throw answer;
+      if (!(answer instanceof AggregateError)) return answer;
       signal?.throwIfAborted();
-      throw new Unavailable(
-        "no node said where the actor is as the watch began, and to begin later could skip turns; " +
-          `read it, and watch after that read: ${answer.errors[0]}`,
-        { cause: answer.errors[0] },
-      );
+      throw new Unavailable(`${orElse}: ${answer.errors[0]}`, { cause: answer.errors[0] });
     } finally {
+      clearTimeout(timer);
       signal?.removeEventListener("abort", end);
       end();
     }
@@ -178,6 +202,7 @@ export class Nodes {
   }
 
   async #persist<T>(request: ActorRequest, limit: Limit, attempt: Attempt<T>): Promise<T> {
+    checkPath(request.path);
     let over: AbortController | undefined; // a measurement that outlived its call would keep the process from ending
     try {
       return await this.#retry(request, limit, attempt, (node) => node.measure((over ??= new AbortController()).signal));
@@ -217,7 +242,8 @@ export class Nodes {
         // A batch's answer ends no doubt.
         if (failure.code === "not_yet" && request.uncertain && !request.settle) request.settle = true;
         else if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
-        if (request.abandoned && failure.settled) throw failure; // one more attempt could only put it in doubt again
+        // One more attempt could only put it in doubt again.
+        if (request.abandoned && failure.settled && !request.uncertain) throw failure;
       }
       signal?.throwIfAborted();
       if (failure instanceof Unavailable) throw failure; // which is no node's fault
@@ -232,6 +258,10 @@ export class Nodes {
       await sleep(pause, signal);
     }
   }
+}
+
+export function atDeadline(deadline: number, then: () => void): ReturnType<typeof setTimeout> {
+  return setTimeout(then, Math.min(deadline - performance.now(), longestTimerMs));
 }
 
 /** Waits for a time, or until the signal. */

@@ -1,10 +1,12 @@
 // Sends bodies that have their own ids and keys.
 
-import type { Actor, SendOptions } from "./actor.js";
+import { Actor, type SendOptions } from "./actor.js";
+import { actorPath, limitOf, segment } from "./call.js";
 import type { Ack } from "./documents.js";
-import { Problem } from "./errors.js";
+import { Problem, Unknown } from "./errors.js";
 import { parse, stringify, Verbatim } from "./json.js";
 import { maxBody } from "./limits.js";
+import type { Lines } from "./lines.js";
 import type { Limit, Nodes } from "./nodes.js";
 
 export interface WebhookOptions extends SendOptions {
@@ -17,51 +19,68 @@ interface Pointers {
   key_from: string;
 }
 
-/** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it. */
+/** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. */
 export class Webhook {
+  readonly #path: string;
   #pointers?: Pointers;
-  /** Settles once every call so far has joined its actor's line, or has failed. */
-  #queued: Promise<unknown> = Promise.resolve();
 
   constructor(
     private readonly nodes: Nodes,
-    private readonly actor: (key: string) => Actor,
+    private readonly lines: Lines,
     private readonly timeoutMs: number,
     readonly type: string,
     readonly message: string,
-  ) {}
+  ) {
+    this.#path = `/v1/webhooks/${segment("an actor's type", type)}/${segment("a message's name", message)}`;
+  }
 
   /**
    * Does as `Actor.send`, with the key and the id that the body has. Give one only if the message does not declare it.
    * Bytes are sent as the JSON that they are, with every digit. They may be gzipped, or have a byte-order mark.
    */
-  async send(body: unknown, { key, id, timeoutMs = this.timeoutMs, signal }: WebhookOptions = {}): Promise<Ack> {
-    const limit = { deadline: performance.now() + timeoutMs, signal };
+  async send(body: unknown, { key, id, ...options }: WebhookOptions = {}): Promise<Ack> {
+    const limit = limitOf(options, this.timeoutMs);
     const given = body instanceof Uint8Array || body instanceof ArrayBuffer ? new Blob([new Uint8Array(body)]) : stringify(body);
-    const queued = this.#queued.then(async () => {
-      const [text, tree] = await read(given);
-      const pointers = (this.#pointers ??= await this.#lookUp(limit));
-      if (key === undefined && !pointers.key_from) {
-        throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);
-      }
-      if (key === undefined) key = textAt(tree, pointers.key_from, "key");
-      if (id === undefined && pointers.id_from) id = textAt(tree, pointers.id_from, "id");
-      const options = { id, signal, timeoutMs: limit.deadline - performance.now() };
-      return { ack: this.actor(key).send(this.message, new Verbatim(text), options) };
-    });
-    this.#queued = queued.catch(() => {});
+    let addressed = false;
     try {
-      return await (await queued).ack;
+      return await this.lines.arrive(this.type, limit, async () => {
+        const [text, tree] = await read(given);
+        const pointers = (this.#pointers ??= await this.#lookUp(limit));
+        addressed = true;
+        if (key === undefined && !pointers.key_from) {
+          throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);
+        }
+        if (key === undefined) key = textAt(tree, pointers.key_from, "key");
+        if (id === undefined && pointers.id_from) id = textAt(tree, pointers.id_from, "id");
+        const actor = new Actor(this.nodes, this.lines, limit.deadline - performance.now(), this.type, key, true);
+        return { sent: actor.send(this.message, new Verbatim(text), { id, signal: limit.signal }) };
+      });
     } catch (error) {
-      if (error instanceof Problem && error.code === "invalid") this.#pointers = undefined; // a release may have moved them
-      throw error;
+      const repeated = addressed ? undefined : await this.#repeated(given, key, id);
+      const cause = error instanceof Unknown ? error.cause : error;
+      if (cause instanceof Problem && cause.code === "invalid") this.#pointers = undefined; // a release may have moved them
+      throw repeated ? new Unknown(repeated, error) : error;
     }
   }
 
-  #lookUp(limit: Limit): Promise<Pointers> {
-    const path = `/v1/webhooks/${encodeURIComponent(this.type)}/${encodeURIComponent(this.message)}`;
-    return this.nodes.document({ path, members: ["id_from", "key_from"], slice: 0 }, limit);
+  /** Returns an unsettled id that a call may have repeated. Without pointers, any text of its body may be its key or its id. */
+  async #repeated(body: Blob | string, key?: string, id?: string): Promise<string | undefined> {
+    const all = texts((await read(body))[1]);
+    const keys = key === undefined ? all.filter((text) => !/^\.\.?$|\p{Surrogate}/u.test(text)) : [key];
+    return keys.map((some) => this.lines.unsettled(actorPath(this.type, some), id === undefined ? all : [id])).find(Boolean);
   }
+
+  #lookUp(limit: Limit): Promise<Pointers> {
+    return this.nodes.document({ path: this.#path, members: ["id_from", "key_from"], slice: 0 }, limit);
+  }
+}
+
+function texts(tree: unknown): string[] {
+  const parts = new Set([tree]);
+  for (const part of parts) {
+    if (typeof part === "object" && part) Object.values(part).forEach((value) => parts.add(value));
+  }
+  return [...parts].filter((part) => typeof part !== "object").map(String);
 }
 
 /** Checks a body, since one that is not JSON would spoil a whole batch. */

@@ -162,7 +162,7 @@ func Check(ctx context.Context, f *config.File, s *config.Sink, status *job.Stat
 		return err
 	}
 	defer session.Close()
-	for _, err = range session.Feed(ctx, s.Types, client.FeedOptions{Start: client.FromNow, Limit: 1}) {
+	for _, err = range session.Feed(ctx, s.Types, client.FeedOptions{Limit: 1}) {
 		break
 	}
 	if err != nil {

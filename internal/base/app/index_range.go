@@ -2,6 +2,8 @@ package app
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -48,6 +50,15 @@ func (x Index) Range(conditions url.Values) (r IndexRange, _ error) {
 
 func (x Index) condition(name string, texts []string) (from, to IndexValue, _ error) {
 	switch {
+	case name == eqHashed && len(texts) == 1 && x.Kind == IndexText:
+		v, err := hex.DecodeString(texts[0])
+		if err != nil || len(v) != limits.IndexText+sha256.Size {
+			return nil, nil, fmt.Errorf("it must be a longer text's first %d bytes and then its SHA-256, in hex", limits.IndexText)
+		}
+		v = slices.Clip(v[:longestValue])
+		return v, append(v, 0), nil
+	case name == eqHashed:
+		return nil, nil, errors.New("only a text can be so long, and it must be given once")
 	case !slices.Contains([]string{"eq", "gt", "gte", "lt", "lte", "prefix"}, name):
 		return nil, nil, errors.New("a condition is eq, gt, gte, lt, lte or prefix")
 	case len(texts) != 1:
@@ -109,5 +120,17 @@ func (w Where) Conditions() (url.Values, error) {
 			return nil, fmt.Errorf("the condition %s is a %T: give it a string, a number, a bool or a time.Time", name, value)
 		}
 	}
-	return conditions, nil
+	return ShortenConditions(conditions), nil
+}
+
+// eqHashed takes the place of eq for a text of more than longText bytes, which may not fit a URL.
+const eqHashed, longText = "eq_hashed", 2048
+
+// ShortenConditions gives a long text as the index keeps it.
+func ShortenConditions(conditions url.Values) url.Values {
+	if text := conditions.Get("eq"); len(text) > longText {
+		conditions.Del("eq")
+		conditions.Set(eqHashed, fmt.Sprintf("%x%x", text[:limits.IndexText], sha256.Sum256([]byte(text))))
+	}
+	return conditions
 }

@@ -26,6 +26,8 @@ type Shards interface {
 	Layout() (ident.History, []ident.Range, error)
 	// Bounds counts every turn that was acknowledged before the call.
 	Bounds(ctx context.Context, slice ident.Slice) (api.FeedBounds, error)
+	// NextAgo returns the number of the first turn that the shard's host has fed within so long, or 0 if there is none.
+	NextAgo(ctx context.Context, slice ident.Slice, ago time.Duration) (uint64, error)
 	// Await returns the bounds once they differ from the known ones, or else before ctx ends.
 	Await(ctx context.Context, slice ident.Slice, known api.FeedBounds) (api.FeedBounds, error)
 	Turns(ctx context.Context, q api.FeedRead) (api.FeedTurns, error)

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -197,6 +198,31 @@ func TestShardThatIsDownHoldsUpOnlyItsOwnTurns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		r.drain(s.Nodes...)
 		s.wantAll(r)
+	})
+}
+
+func TestReaderFromNowSkipsNoTurnBehindASilentNode(t *testing.T) {
+	tell(t, fed, func(t *testing.T, s *story) {
+		s.Found(3, `"shards": 6`)
+		s.round(30)
+		time.Sleep(time.Second)
+		s.Nodes[2].PowerOff()
+		ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+		defer stop()
+		var readers sync.WaitGroup
+		for range 12 {
+			readers.Go(func() {
+				turns := 0
+				for page, err := range s.Client.Feed(ctx, []string{"box"}, client.FeedOptions{Start: client.FromNow}) {
+					if turns += len(page.Turns); err != nil && turns != 30 {
+						t.Errorf("a reader got %d of 30 turns, and then: %v", turns, err)
+					}
+				}
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		s.round(30)
+		readers.Wait()
 	})
 }
 

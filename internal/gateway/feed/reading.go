@@ -22,8 +22,10 @@ const (
 	// maxHelpers bounds the questions of all a node's pages, beyond one each, and so their memory.
 	maxHelpers = 16 * fanOut
 	// maxBeginnings is how many new readers fix their places at a time. Each needs an answer from every shard, so
-	// in a crowd all would fail together. The others wait for beginningWait at most.
-	maxBeginnings, beginningWait = 8, time.Second
+	// in a crowd all would fail together. The others wait for half of their time at most.
+	maxBeginnings = 8
+	// promptStart is how long after a reader's request its shards may say what "now" is.
+	promptStart = 50 * time.Millisecond
 	// placesPerShard bounds what a forged cursor can have a page ask. A true one has one, but this node may not have heard of some splits.
 	placesPerShard = 8
 	// fullShare is enough turns to be worth the seeks of a read from the disk. A larger page has several hosts work at once.
@@ -61,9 +63,10 @@ type place struct {
 
 // begin fixes a new reader's place in every shard. Were one left open until its first read, turns could expire unnoticed before that.
 func (r *reading) begin(ctx context.Context) error {
+	came := time.Now()
 	select {
 	case r.beginnings <- struct{}{}:
-	case <-time.After(min(beginningWait, time.Until(halfway(ctx)))):
+	case <-time.After(time.Until(halfway(ctx))):
 		return api.Errorf(api.CodeOverloaded, "too many readers of the feed are beginning on this node; retry")
 	}
 	defer func() { <-r.beginnings }()
@@ -92,8 +95,26 @@ func (r *reading) begin(ctx context.Context) error {
 	if r.start == api.FeedCopy {
 		r.cursor.copyFrom = journal.CursorAt(r.part.Start)
 	}
+	if r.start == api.FeedNow && time.Since(came) > promptStart {
+		if err := r.rewind(ctx, came); err != nil {
+			return err
+		}
+	}
 	r.moved = true
 	return nil
+}
+
+// rewind takes each place back to where its shard was at a time. Sends that have waited
+// for a failover beside the reader may have been served first, and it would skip their turns.
+func (r *reading) rewind(ctx context.Context, to time.Time) error {
+	errs := make([]error, len(r.places))
+	r.each(r.inTurn(func(*place) bool { return true }), func(i int, p *place) {
+		var next uint64
+		if next, errs[i] = r.shards.NextAgo(ctx, p.Range.Start, time.Since(to)); next != 0 {
+			p.Next = min(p.Next, max(next, p.bounds.Oldest))
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // unrecorded is the error for a type that one shard does not feed. Shards of other parts may show that a deploy is under way.

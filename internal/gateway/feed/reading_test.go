@@ -79,6 +79,10 @@ func (s *scriptedShards) Turns(ctx context.Context, q api.FeedRead) (read api.Fe
 	return read, nil
 }
 
+func (*scriptedShards) NextAgo(context.Context, ident.Slice, time.Duration) (uint64, error) {
+	return 0, nil
+}
+
 func (*scriptedShards) Actors(context.Context, api.FeedCopyRead) (api.FeedActors, error) {
 	panic("nobody copies")
 }

@@ -27,6 +27,7 @@ func (d *document) addIndexes(t *app.Type) {
 			inQuery("cursor", "That of the page before. Only a page without one is the last.", text),
 		}
 		if x.Kind == app.IndexText {
+			query = append(query, inQuery("eq_hashed", "In place of eq, for a text that is too long for a URL: its first 256 bytes and then its SHA-256, in hex.", text))
 			query = append(query, inQuery("prefix", "The value begins with this.", text))
 		}
 		answer := &jsonschema.Schema{AnyOf: []*jsonschema.Schema{ref("IndexPage"), ref("IndexCount")}}

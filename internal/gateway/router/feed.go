@@ -40,6 +40,17 @@ func (f Feeds) Bounds(ctx context.Context, slice ident.Slice) (api.FeedBounds, e
 	return boundsFrom(answer.GetFeedPage().GetBounds()), err
 }
 
+// NextAgo returns the number of the first turn that the shard's host has fed within so long, or 0 if there is none.
+func (f Feeds) NextAgo(ctx context.Context, slice ident.Slice, ago time.Duration) (uint64, error) {
+	if ago > journal.FeedMarksLast {
+		return 0, api.Errorf(api.CodeUnavailable, "a shard took %v to say where its feed is, and to begin there could skip turns", ago.Round(time.Second))
+	} else if f.Router.Table().ClusterVersion < journal.VersionFeedMarks {
+		return 0, nil
+	}
+	answer, err := f.ask(ctx, slice, &pb.Feed{AgoMs: uint32(ago.Milliseconds())})
+	return answer.GetFeedPage().GetNext(), err
+}
+
 // Await returns those bounds once they differ from the known ones, or else shortly before the deadline.
 func (f Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBounds) (api.FeedBounds, error) {
 	answer, err := f.ask(ctx, slice, &pb.Feed{Known: boundsTo(known)})
@@ -77,7 +88,7 @@ func (f Feeds) ask(ctx context.Context, slice ident.Slice, work *pb.Feed) (*pb.A
 
 // serveFeed is the host's end of [Feeds].
 func (r *Router) serveFeed(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
-	slice, work := sliceOf(request), request.GetFeed()
+	slice, work, came := sliceOf(request), request.GetFeed(), time.Now()
 	if ident.History(work.History) != r.Table().History {
 		done(final(api.Errorf(api.CodeUnavailable, "not every node has heard of the last forced recovery yet; retry")))
 		return
@@ -89,6 +100,9 @@ func (r *Router) serveFeed(request *pb.Request, deadline time.Time, done func(*p
 			patience := time.Until(deadline) * 3 / 4 // the rest is for the way back
 			bounds, err := r.feeds.Await(ctx, slice, boundsFrom(work.Known), patience)
 			return answerOf(&pb.Answer{FeedPage: &pb.FeedPage{Bounds: boundsTo(bounds)}}, err)
+		case work.AgoMs > 0:
+			next, err := r.feeds.NextAgo(slice, time.Duration(work.AgoMs)*time.Millisecond+time.Since(came))
+			return answerOf(&pb.Answer{FeedPage: &pb.FeedPage{Next: next}}, err)
 		case len(work.Types) == 0 || end <= slice:
 			bounds, err := r.feeds.Bounds(ctx, slice)
 			return answerOf(&pb.Answer{FeedPage: &pb.FeedPage{Bounds: boundsTo(bounds)}}, err)

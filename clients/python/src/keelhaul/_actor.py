@@ -15,6 +15,7 @@ from ._errors import Problem, Unknown, problem_of
 from ._exchange import ACK, Request
 from ._hash import slice_of
 from ._limits import check_sizes
+from ._lines import Joined
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
 from ._stream import LAST_TOKEN, PEEK, RECOVERIES
@@ -29,7 +30,7 @@ class Actor:
     def __init__(self, process: PerProcess, timeout: float, type: str, key: str) -> None:
         self.type, self.key = type, key
         self._process, self._timeout = process, timeout
-        self._path = f"/v1/actors/{_segment(type)}/{_segment(key)}"
+        self._path = path_of(type, key)
         self._slice = slice_of(type, key)
 
     def __repr__(self) -> str:
@@ -47,6 +48,9 @@ class Actor:
         Raises Refused, NotYet, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be
         applied, or after an interruption that is no Exception, such as KeyboardInterrupt.
         """
+        return self._send(message, body, id, self._deadline(timeout))
+
+    def _send(self, message: str, body: Any, id: str | None, deadline: float, joined: Joined | None = None) -> Ack:
         if id is None:
             id = str(uuid.uuid4())
         elif not isinstance(id, str):
@@ -66,7 +70,7 @@ class Actor:
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
         try:
-            ack = self._process.get().lines.send(self._path, request, self._deadline(timeout))
+            ack = self._process.get().lines.send(self.type, self._path, request, deadline, joined)
             return decode(Ack, {**ack, "duplicate": False} if request.took(ack.get("taken_in")) else ack)
         except Exception as error:  # the token's function, or a signal's handler, may raise anything
             if request.uncertain or request.undeniable:
@@ -160,7 +164,8 @@ class Actor:
         if after is not None:
             start, recoveries = after.position + 1, after.recoveries
         elif start is None:
-            start, recoveries = self._process.get().nodes.next_turn(self._get(PEEK))
+            peek = Request(self._path + PEEK, slice=self._slice, deadline=self._deadline(timeout))
+            start, recoveries = self._process.get().nodes.next_turn(peek)
         while True:
             local, request = self._process.get(), self._get(f"/watch?from={start}")
             request.headers[RECOVERIES] = b"%d" % recoveries
@@ -196,6 +201,10 @@ class Actor:
 
     def _deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self._timeout if timeout is None else timeout)
+
+
+def path_of(type: str, key: str) -> str:
+    return f"/v1/actors/{_segment(type)}/{_segment(key)}"
 
 
 def _segment(text: str) -> str:

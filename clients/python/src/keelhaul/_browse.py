@@ -72,4 +72,5 @@ def actors(process: PerProcess, timeout: float, type: str, prefix: str) -> Itera
         request = Request(f"{path}&{query}", members=("actors",), slice=random.getrandbits(14))  # any node will do
         return process.get().nodes.document(request, time.monotonic() + timeout)
 
-    return (decode(Found, actor) for actor in entries(fetch, "actors"))
+    # Nodes of earlier releases list all.
+    return (decode(Found, actor) for actor in entries(fetch, "actors") if actor["key"].startswith(prefix))

@@ -51,6 +51,7 @@ class Client:
         self._process = PerProcess(new_nodes)
         self._process.get()  # which checks the addresses
         self._timeout = timeout
+        self._webhooks: dict[tuple[str, str], Webhook] = {}
 
     def actor(self, type: str, key: str) -> Actor:
         """Address an actor. There is no need to create one."""
@@ -58,7 +59,7 @@ class Client:
 
     def webhook(self, type: str, message: str) -> Webhook:
         """Address a kind of message whose bodies have their own ids, or their actors' keys."""
-        return Webhook(self._process, self._timeout, type, message)
+        return self._webhooks.setdefault((type, message), Webhook(self._process, self._timeout, type, message))
 
     def feed(
         self,
@@ -85,6 +86,9 @@ class Client:
 
         It ends with the Problem "expired" if turns may have been missed: the cursor is older than the
         retention, or from before a restore or a forced recovery. Begin again then, with start="copy".
+
+        A start "now" is fixed as a watch's is. If no node answers that attempt it ends with Unavailable, since to begin
+        later could skip turns.
         """
         query = dict(types=types, cursor=cursor or "", start=start, part=part, states=states, limit=limit)
         return pages(self._process, query, until_caught_up, self._timeout if timeout is None else timeout)

@@ -13,6 +13,9 @@ from ._process import PerProcess
 
 WAIT = 4.0  # seconds for which a node may hold a request back. One that has died is noticed only after that.
 WORK = 2.0  # seconds that a page gets beyond an attempt's usual time
+START = 8.0  # in place of that for a start "now", which has one attempt, and should outlast a failover
+
+_LATE = 'no node said where the feed is as its reader began, and to begin later could skip turns; use start="copy"'
 
 
 @dataclass(frozen=True)
@@ -50,7 +53,11 @@ def pages(process: PerProcess, query: dict[str, Any], until_caught_up: bool, tim
     while True:
         body = json.dumps({**query, "wait_ms": int(wait * 1000)}).encode()
         request = Request("/v1/feed", body, {"Content-Type": b"application/json"}, ("turns", "cursor"), near)
-        document = process.get().nodes.poll(request, wait + WORK, time.monotonic() + wait + timeout)
+        nodes, deadline = process.get().nodes, time.monotonic() + wait + timeout
+        if query["start"] == "now" and not query["cursor"]:
+            document = nodes.poll_at_once(request, START, deadline, _LATE)
+        else:
+            document = nodes.poll(request, wait + WORK, deadline)
         changes = [_change(actor, None) for actor in document.get("actors", ())]
         changes += [_change(turn, decode(Turn, turn)) for turn in document["turns"]]
         page = FeedPage(changes, document["cursor"], document.get("caught_up", False))

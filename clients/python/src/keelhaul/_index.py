@@ -1,5 +1,6 @@
 """Finds actors by their values in an index."""
 
+import hashlib
 import json
 import random
 import time
@@ -13,6 +14,7 @@ from ._exchange import Request
 from ._process import PerProcess
 
 WORK = 8.0  # seconds that a query gets beyond an attempt's usual time. A count may have to read every entry.
+LONG_TEXT, SORTED_BYTES = 2048, 256  # A text of more bytes goes as its first so many and its hash, so that it fits a URL.
 
 Value = str | int | float | bool | datetime
 
@@ -30,7 +32,11 @@ class Query:
     """The actors that have some values in an index. Iterate over it, or `count` it: each asks the cluster anew."""
 
     def __init__(self, process: PerProcess, timeout: float, type: str, index: str, conditions: dict[str, Value]) -> None:
-        query = urlencode({name: _spell(value) for name, value in conditions.items()})
+        spelt = {name: _spell(value) for name, value in conditions.items()}
+        if len(text := spelt.get("eq", "").encode()) > LONG_TEXT:
+            del spelt["eq"]
+            spelt["eq_hashed"] = (text[:SORTED_BYTES] + hashlib.sha256(text).digest()).hex()
+        query = urlencode(spelt)
         self._path = f"/v1/indexes/{quote(type, safe='')}/{quote(index, safe='')}?{query}"
         self._process, self._timeout = process, timeout
 

@@ -9,13 +9,16 @@ bar that copy, if it is asked to.
 The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old
 its doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs
 to the id: a call that repeats it takes the age over, even once the first call is settled or given up.
+
+A webhook's call may have to ask a node before it knows its actor. It does that in a line for the whole type, which
+the type's other messages pass through for as long as it exists.
 """
 
 import queue
 import threading
 import time
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -27,6 +30,8 @@ from ._nodes import Nodes
 # These speak for every attempt with the id, and not only for the last.
 FINAL = {"refused", "id_reused", "id_unverified"}
 MAX_DOUBT_STARTS = 1 << 16
+
+Joined = Callable[[], None]  # says that a message has its place in its actor's line
 
 
 class _DoubtStarts:
@@ -71,6 +76,7 @@ class _Line:
     turns: "deque[queue.SimpleQueue[None]]" = field(default_factory=deque)
     ids: Counter[str] = field(default_factory=Counter)  # of their messages
     doubt: Request | None = None
+    kept: set[str] = field(default_factory=set)  # those ids of which a repeat has left with Unknown
 
 
 class Lines:
@@ -83,10 +89,35 @@ class Lines:
         self._lines: dict[str, _Line] = {}
         self._starts = _DoubtStarts()
 
-    def send(self, actor: str, request: Request, deadline: float) -> Any:
-        """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
+    def arrive(self, type: str, deadline: float, use: Callable[[Joined], Any], request: Request | None = None) -> Any:
+        """Run `use` while a type's later messages wait, until it calls its argument."""
+        return self._in_turn(type, deadline, lambda _, leave: use(leave), request)
 
-        def send(line: _Line) -> Any:
+    def unsettled(self, actor: str, ids: Collection[str]) -> str | None:
+        """Return one of the ids that is in doubt or under way."""
+        with self._lock(actor):
+            if line := self._lines.get(actor):
+                return next((id for id in ids if id in line.ids or line.doubt and line.doubt.id == id), None)
+        return None
+
+    def send(self, type: str, actor: str, request: Request, deadline: float, joined: Joined | None = None) -> Any:
+        """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
+        if joined or type not in self._lines:
+            return self._send(actor, request, deadline, joined)
+        arrival = Request(actor, id=f"{actor} {request.id}")
+
+        def send(joined: Joined) -> Any:
+            arrival.undeniable = False  # it is for the actor's line to say
+            return self._send(actor, request, deadline, joined)
+
+        request.undeniable = self.unsettled(actor, [request.id]) is not None
+        try:
+            return self.arrive(type, deadline, send, arrival)
+        finally:
+            request.undeniable |= arrival.undeniable
+
+    def _send(self, actor: str, request: Request, deadline: float, joined: Joined | None) -> Any:
+        def send(line: _Line, _: Joined) -> Any:
             if doubt := line.doubt:
                 if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
                     request.uncertain = True  # the caller is settling it
@@ -112,12 +143,12 @@ class Lines:
             self._starts.end(actor, request)
             return ack
 
-        return self._in_turn(actor, deadline, send, request)
+        return self._in_turn(actor, deadline, send, request, joined)
 
     def forget(self, actor: str, id: str, deadline: float) -> None:
         """Drop the message in doubt, if it has this id."""
 
-        def forget(line: _Line) -> None:
+        def forget(line: _Line, _: Joined) -> None:
             if line.doubt and line.doubt.id == id:
                 line.doubt = None
             self._starts.free(actor, id)
@@ -136,12 +167,34 @@ class Lines:
             expired = problem.code == "expired"
             request.undeniable |= expired  # it may be applied, even if not by this call
             raise
+        except Unavailable:
+            # Whoever is told Unknown may send the next message, and repeat this one later. So it keeps its place.
+            request.uncertain |= request.undeniable or request.id in line.kept
+            raise
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain and not expired else None
 
-    def _in_turn(self, actor: str, deadline: float, use: Callable[[_Line], Any], request: Request | None = None) -> Any:
-        """Run `use` with the line to itself. A context manager could be interrupted before its exit had begun."""
-        lock = self._locks[hash(actor) % len(self._locks)]
+    def _lock(self, actor: str) -> threading.Lock:
+        return self._locks[hash(actor) % len(self._locks)]
+
+    def _in_turn(
+        self,
+        actor: str,
+        deadline: float,
+        use: Callable[[_Line, Joined], Any],
+        request: Request | None = None,
+        joined: Joined | None = None,
+    ) -> Any:
+        """Run `use` with the line to itself, and a way to leave it early.
+
+        A context manager could be interrupted before its exit had begun.
+        """
+
+        def leave() -> None:
+            with lock:
+                self._leave(actor, turn, id)
+
+        lock = self._lock(actor)
         turn: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
         id = request.id if request else ""
         try:
@@ -154,19 +207,21 @@ class Lines:
                     request.undeniable = line.ids[id] > 1 or doubt is not None and doubt.id == id
                     request.repeats = moment() if request.undeniable else None
                     self._starts.share(actor, request)
+            if joined:
+                joined()
             while line.turns[0] is not turn:
                 if (left := deadline - time.monotonic()) <= 0:
-                    raise Unavailable("the time ran out behind earlier messages to this actor")
+                    if request and request.undeniable:
+                        line.kept.add(id)
+                    raise Unavailable("the time ran out behind earlier messages")
                 with suppress(queue.Empty):
                     turn.get(timeout=min(left, threading.TIMEOUT_MAX))
-            return use(line)
+            return use(line, leave)
         finally:
             try:
-                with lock:
-                    self._leave(actor, turn, id)
+                leave()
             except BaseException:  # from a signal's handler; the line would stay taken for good
-                with lock:
-                    self._leave(actor, turn, id)
+                leave()
                 raise
 
     def _leave(self, actor: str, turn: "queue.SimpleQueue[None]", id: str) -> None:
@@ -178,6 +233,7 @@ class Lines:
             line.ids[id] -= 1
             if line.ids[id] <= 0:
                 del line.ids[id]
+                line.kept.discard(id)
         if line.turns:
             line.turns[0].put(None)
         elif line.doubt is None:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
 from ._exchange import ANSWER_WITHIN, BROKEN, SPARE_ASK_WAIT, STANDING, Node, Rejected, Request
+from ._limits import check_path
 from ._routes import Host, Routes
 from ._stream import Stream
 
@@ -112,13 +113,17 @@ class Nodes:
 
     def poll(self, request: Request, extra: float, deadline: float) -> Any:
         """Return the JSON that answers a request which may take so many seconds more. Its wait takes no place in a window."""
+        return self._persist(request, lambda call: self._poll(call.choose(call.host()), request, extra), deadline)
 
-        def attempt(call: _Call) -> Any:
-            patience = min(self._attempt_timeout + extra, max(deadline - time.monotonic(), 0.001))
-            spare = min(patience, self._attempt_timeout) * (1 - ANSWER_WITHIN)
-            return call.choose(call.host()).fetch(request, patience, patience - spare).document
+    def poll_at_once(self, request: Request, extra: float, deadline: float, or_else: str) -> Any:
+        """Do as `poll`, for an answer that must be of this moment."""
+        request.deadline = deadline
+        return self._at_once(request, lambda node: self._poll(node, request, extra), or_else)
 
-        return self._persist(request, attempt, deadline)
+    def _poll(self, node: Node, request: Request, extra: float) -> Any:
+        patience = min(self._attempt_timeout + extra, max(request.deadline - time.monotonic(), 0.001))
+        spare = min(patience, self._attempt_timeout) * (1 - ANSWER_WITHIN)
+        return node.fetch(request, patience, patience - spare).document
 
     def stream(self, request: Request, start: int, deadline: float) -> Stream:
         """Open a stream of turns from a position."""
@@ -127,20 +132,34 @@ class Nodes:
         )
 
     def next_turn(self, request: Request) -> Place:
-        """Return where a watch without a position starts.
+        """Return where a watch without a position starts."""
+
+        def peek(node: Node) -> Place:
+            with closing(Stream(node, request, self._beat, None)) as stream:
+                return stream.next, stream.recoveries
+
+        return self._at_once(
+            request,
+            peek,
+            "no node said where the actor is as the watch began, and to begin later could skip turns; "
+            "read it, and watch after that read",
+        )
+
+    def _at_once(self, request: Request, attempt: Callable[[Node], _T], or_else: str) -> _T:
+        """Return the first of several nodes' answers about the present.
 
         Any turn before the answer is left out, and nothing shows it. So this is not retried at leisure.
         """
-        answers: queue.SimpleQueue[tuple[Place | Exception, bool]] = queue.SimpleQueue()  # each with whether it is final
+        check_path(request.path)
+        answers: queue.SimpleQueue[tuple[_T | Exception, bool]] = queue.SimpleQueue()  # each with whether it is final
         over = threading.Event()
 
-        def ask(node: Node) -> tuple[Place | Exception, bool]:
+        def ask(node: Node) -> tuple[_T | Exception, bool]:
             """Repeat one node's attempts on their own, so that a silent node holds up no other's."""
             began, trusted = time.monotonic(), self._routes.trusts(node)
             while True:
                 try:
-                    with closing(Stream(node, request, self._beat, None)) as stream:
-                        return (stream.next, stream.recoveries), True
+                    return attempt(node), True
                 except Exception as error:
                     failure = error.failure if isinstance(error, Rejected) else error
                     if isinstance(error, BROKEN):
@@ -163,18 +182,18 @@ class Nodes:
             threading.Thread(target=ask_in_turn, args=(node,), name="keelhaul-watch", daemon=True).start()
         try:
             for _ in nodes:
-                answer, final = answers.get()
+                left = min(max(request.deadline - time.monotonic(), 0), threading.TIMEOUT_MAX)
+                answer, final = answers.get(timeout=left)
                 if not isinstance(answer, Exception):
                     return answer
                 if final:
                     raise answer
-                last = answer
+                last: Exception = answer
+        except queue.Empty:
+            last = TimeoutError("timed out")
         finally:
             over.set()
-        raise Unavailable(
-            "no node said where the actor is as the watch began, and to begin later could skip turns; "
-            f"read it, and watch after that read: {last}"
-        ) from last
+        raise Unavailable(f"{or_else}: {last}") from last
 
     def _batcher(self, host: Host, node: Node, retry: bool) -> Batcher:
         """Retries have batches of their own, with all the time there is: they may well be slow again."""
@@ -186,6 +205,7 @@ class Nodes:
     def _persist(self, request: Request, attempt: Callable[[_Call], _T], deadline: float) -> _T:
         call, longest, handler_failures = _Call(self._routes, request), FIRST_PAUSE, 0
         request.deadline = deadline
+        check_path(request.path)
         while True:
             try:
                 result = attempt(call)
@@ -202,8 +222,8 @@ class Nodes:
                     request.settle = True  # a batch's answer ends no doubt
                 elif failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure
-                if request.abandoned and failure.settled:  # one more attempt could only put it in doubt again
-                    raise failure
+                if request.abandoned and failure.settled and not request.uncertain:
+                    raise failure  # one more attempt could only put it in doubt again
             if not isinstance(failure, Problem) or failure.code == "minority":
                 self._routes.lost(call.node)
             call.tried.add(call.node)

@@ -4,16 +4,18 @@ import time
 from typing import Any
 from urllib.parse import quote
 
-from ._actor import Actor
+from ._actor import Actor, path_of
 from ._body import Members, encode, read
 from ._documents import Ack
-from ._errors import Problem
+from ._errors import Problem, Unknown
 from ._exchange import Request
+from ._limits import MAX_KEY
+from ._lines import Joined
 from ._process import PerProcess
 
 
 class Webhook:
-    """A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it."""
+    """A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`."""
 
     def __init__(self, process: PerProcess, timeout: float, type: str, message: str) -> None:
         self.type, self.message = type, message
@@ -24,23 +26,51 @@ class Webhook:
         """Do as `Actor.send`, with the key and the id that the body has. Give one only if the message does not declare it."""
         deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
         encoded, tree = read(body if isinstance(body, bytes) else encode(body))
-        if (pointers := self._pointers) is None:
-            path = f"/v1/webhooks/{quote(self.type, safe='')}/{quote(self.message, safe='')}"
-            request = Request(path, members=("id_from", "key_from"), slice=0)
-            pointers = self._pointers = self._process.get().nodes.document(request, deadline)
-        try:
+        lines, addressed = self._process.get().lines, False
+
+        def send(pointers: dict[str, str], joined: Joined | None = None) -> Ack:
+            nonlocal key, id, addressed
+            addressed = True
             if key is None and not pointers["key_from"]:
                 raise Problem(400, "invalid", f"{self.message!r} does not take its actor's key from its body: give one")
             if key is None:
                 key = _text_at(tree, pointers["key_from"], "key")
             if id is None and pointers["id_from"]:
                 id = _text_at(tree, pointers["id_from"], "id")
-            actor = Actor(self._process, deadline - time.monotonic(), self.type, key)
-            return actor.send(self.message, encoded, id=id)
-        except Problem as problem:
-            if problem.code == "invalid":  # another release may have moved them
-                self._pointers = None
+            return Actor(self._process, self._timeout, self.type, key)._send(self.message, encoded, id, deadline, joined)
+
+        try:
+            if pointers := self._pointers:
+                return send(pointers)
+            ack: Ack = lines.arrive(self.type, deadline, lambda joined: send(self._look_up(deadline), joined))
+            return ack
+        except Exception as error:
+            if not addressed:  # so any text of the body may be its key, and any its id
+                texts = _texts(tree)
+                for some_key in texts if key is None else [key]:
+                    if repeated := lines.unsettled(path_of(self.type, some_key), texts if id is None else [id]):
+                        raise Unknown(repeated) from error
+            elif getattr(error.__cause__ if isinstance(error, Unknown) else error, "code", "") == "invalid":
+                self._pointers = None  # another release may have moved them
             raise
+
+    def _look_up(self, deadline: float) -> dict[str, str]:
+        if (pointers := self._pointers) is None:
+            path = f"/v1/webhooks/{quote(self.type, safe='')}/{quote(self.message, safe='')}"
+            request = Request(path, members=("id_from", "key_from"), slice=0)
+            pointers = self._pointers = dict(self._process.get().nodes.document(request, deadline))
+        return pointers
+
+
+def _texts(tree: Any) -> set[str]:
+    """Return all that could be a key or an id."""
+    texts, parts = set[str](), [tree]
+    for part in parts:
+        if isinstance(part, list):
+            parts += [value for _, value in part] if isinstance(part, Members) else part
+        elif isinstance(part, str) and 0 < len(part) <= MAX_KEY:
+            texts.add(part.encode(errors="replace").decode())
+    return texts
 
 
 def _text_at(tree: Any, pointer: str, what: str) -> str:

@@ -1559,6 +1559,11 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgoMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgoMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.CopyFrom) > 0 {
 		i -= len(m.CopyFrom)
 		copy(dAtA[i:], m.CopyFrom)
@@ -2922,6 +2927,9 @@ func (m *Feed) SizeVT() (n int) {
 	l = len(m.CopyFrom)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AgoMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgoMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6784,6 +6792,25 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 				m.CopyFrom = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgoMs", wireType)
+			}
+			m.AgoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgoMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12045,6 +12072,25 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopyFrom = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgoMs", wireType)
+			}
+			m.AgoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgoMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

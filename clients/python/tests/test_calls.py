@@ -1,0 +1,170 @@
+"""The rules that hold for every call, each over a table of them."""
+
+import hashlib
+import json
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import product
+from typing import Any
+from unittest import mock
+
+import keelhaul
+from keelhaul import Client
+from keelhaul._batcher import Batcher
+from keelhaul._errors import problem_of
+from keelhaul._exchange import Rejected
+
+ACK = {"status": 200, "position": 1, "token": 1, "duplicate": False, "reply": None}
+
+Call = Callable[[Client, str, float], object]  # with a text and a time-out
+SENDS: dict[str, Call] = {
+    "send": lambda c, id, timeout: c.actor("t", "k").send("m", {"id": id, "key": "k"}, id=id, timeout=timeout),
+    "erase": lambda c, id, timeout: c.actor("t", "k").erase(id=id, timeout=timeout),
+    "webhook": lambda c, id, timeout: c.webhook("t", "m").send({"id": id, "key": "k"}, timeout=timeout),
+    "another": lambda c, id, timeout: c.webhook("t", "other").send({"id": id, "key": "k"}, timeout=timeout),
+}
+READS: dict[str, Call] = {
+    "read": lambda c, text, timeout: c.actor("t", text).read(timeout=timeout),
+    "pending": lambda c, text, timeout: c.actor(text, "k").pending(timeout=timeout),
+    "items": lambda c, text, timeout: list(c.actor("t", "k").items("c", after=text, timeout=timeout)),
+    "history": lambda c, text, timeout: list(c.actor("t", text).history(timeout=timeout)),
+    "watch": lambda c, text, timeout: next(c.actor("t", text).watch(timeout=timeout)),
+    "list": lambda c, text, timeout: list(c.list("t", prefix=text, timeout=timeout)),
+    "find": lambda c, text, timeout: c.find("t", "i", gt=text, timeout=timeout).count(),
+    "look-up": lambda c, text, timeout: c.webhook("t", text).send({}, timeout=timeout),
+}
+
+
+def problem(status: int, code: str, **more: object) -> dict[str, Any]:
+    return {"status": status, "code": code, "detail": "", **more}
+
+
+class CallsTest(unittest.TestCase):
+    def client(self) -> Client:
+        """Start a node that applies whatever is sent, unless the test says otherwise. After a 429 a call gives up."""
+        self.applied, self.paths = list[str](), list[str]()
+        self.before: Callable[[str], object] = lambda path: None
+        self.results: list[dict[str, Any]] = []  # of the next sends
+        self.document: dict[str, Any] = dict(status=200, id_from="/id", key_from="/key", count=0, turns=[], cursor="c")
+        test = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                test.paths.append(self.path)
+                test.before(self.path)
+                result = test.document
+                if id := self.headers["Idempotency-Key"]:
+                    result = test.results.pop(0) if test.results else ACK
+                    test.applied += [id] if result is ACK else []
+                with suppress(OSError):
+                    self.send_response(result["status"])
+                    self.send_header("Retry-After", "60")
+                    self.end_headers()
+                    self.wfile.write(json.dumps(result).encode())
+
+            do_GET = do_POST
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return Client(f"http://127.0.0.1:{server.server_port}", attempt_timeout=30)
+
+    def test_no_send_overtakes_a_webhook_that_is_looked_up(self) -> None:
+        for name, send in SENDS.items():
+            with self.subTest(name), ThreadPoolExecutor() as pool:
+                client, asked = self.client(), threading.Event()
+
+                def slowly(path: str, asked: threading.Event = asked) -> None:
+                    if not asked.is_set():
+                        asked.set()
+                        time.sleep(0.1)
+
+                self.before = slowly
+                first = pool.submit(SENDS["webhook"], client, "a", 30)
+                asked.wait()
+                send(client, "b", 30)
+                first.result()
+                self.assertEqual(self.applied, ["a", "b"])
+
+    def test_every_kind_of_repeat_shares_the_doubt(self) -> None:
+        for first, repeat in product(SENDS, SENDS):
+            with self.subTest(first=first, repeat=repeat):
+                client = self.client()
+                self.results = [problem(503, "unavailable"), *[problem(429, "overloaded")] * 3]
+                self.assertRaises(keelhaul.Unknown, SENDS[first], client, "a", 30)
+                self.document = problem(429, "overloaded")
+                self.assertRaises(keelhaul.Unknown, SENDS[repeat], client, "a", 30)
+                self.assertRaises(keelhaul.Unavailable, SENDS[repeat], client, "b", 30)
+
+    def test_a_message_keeps_its_place_once_a_repeat_is_told_unknown(self) -> None:
+        client, send, errors = self.client(), SENDS["send"], list[type]()
+
+        def repeat(_: str) -> None:
+            try:
+                send(client, "a", 0.01)
+            except keelhaul.Error as error:
+                errors.append(type(error))
+
+        self.before, self.results = repeat, [problem(429, "overloaded")]
+        self.assertRaises(keelhaul.Error, send, client, "a", 30)
+        self.before = lambda path: None
+        send(client, "b", 30)
+        self.assertEqual((errors, self.applied), ([keelhaul.Unknown], ["a", "b"]))
+
+    def test_every_call_ends_at_its_time_out(self) -> None:
+        over = threading.Event()
+        self.addCleanup(over.set)
+        feed: Call = lambda c, type, timeout: next(c.feed(type, start="now", timeout=timeout))
+        for name, call in {**SENDS, **READS, "feed": feed}.items():
+            with self.subTest(name):
+                client, began = self.client(), time.monotonic()
+                self.before = lambda path: over.wait(20)
+                self.assertRaises(keelhaul.Error, call, client, "a", 0.02)
+                self.assertLess(time.monotonic() - began, 15)
+
+    def test_an_argument_that_fits_no_url_is_refused(self) -> None:
+        client = self.client()
+        for name, call in READS.items():
+            with self.subTest(name):
+                self.assertRaisesRegex(keelhaul.Problem, "invalid.*URL", call, client, "я" * 8000, 1)
+
+    def test_a_long_text_is_sought_by_its_hash(self) -> None:
+        text = ("x" + "я" * 8000).encode()
+        self.client().find("t", "i", eq=text.decode()).count()
+        self.assertIn(f"?eq_hashed={text[:256].hex()}{hashlib.sha256(text).hexdigest()}&", self.paths[0])
+
+    def test_a_listing_keeps_to_its_prefix_on_a_node_that_ignores_it(self) -> None:
+        client = self.client()
+        self.document["actors"] = [{"key": key, "position": 1} for key in ("other/1", "acme/1")]
+        self.assertEqual([actor.key for actor in client.list("t", prefix="acme/")], ["acme/1"])
+
+    def test_a_feed_from_now_begins_at_once_or_not_at_all(self) -> None:
+        client = self.client()
+        self.assertEqual(next(client.feed("t", start="now")).cursor, "c")
+        self.document = problem(503, "unavailable")
+        self.assertRaisesRegex(keelhaul.Unavailable, "could skip turns", next, client.feed("t", start="now", timeout=5))
+
+    def test_an_early_message_in_doubt_blocks_nothing_though_it_is_retried_in_a_batch(self) -> None:
+        actor, early = self.client().actor("t", "k"), problem(409, "not_yet", settled=True)
+        self.results = [problem(503, "unavailable"), problem(429, "overloaded"), early]
+        self.assertRaises(keelhaul.Unknown, actor.send, "m", id="early")
+        alone = Batcher.send
+
+        def batched(batcher: Batcher, request: Any, *times: float) -> Any:
+            if request.id == "early":
+                raise Rejected(409, problem_of(early), 0)
+            return alone(batcher, request, *times)
+
+        with mock.patch.object(Batcher, "send", batched):
+            actor.send("m", id="open")
+        self.assertEqual((self.applied, self.results), (["open"], []))

@@ -1,0 +1,158 @@
+// The rules that hold for every call, each over a table of them.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { gzipSync } from "node:zlib";
+import { type CallOptions, Client, type Fetch, Unavailable, Unknown } from "keelhaul";
+
+const ack = { status: 200, position: 1, token: 1, duplicate: false, reply: null };
+const problem = (status: number, code: string, more = {}) => ({ status, code, detail: "", ...more });
+
+/** Nodes that apply whatever is sent, unless a test says otherwise. */
+class Cluster {
+  readonly applied: string[] = [];
+  readonly urls: URL[] = [];
+  silent = (_: URL) => false;
+  judge = (_id: string): { status: number } => ack;
+  document: object = { id_from: "/id", key_from: "/key", actors: [], items: [], turns: [], cursor: "", count: 0 };
+
+  client = (...urls: string[]) => new Client({ urls: urls.length ? urls : ["http://n1"], fetch: this.#fetch });
+
+  #fetch: Fetch = async (address, { headers, body, signal }) => {
+    const url = new URL(address);
+    this.urls.push(url);
+    await sleep(this.silent(url) ? 600_000 : 1, null, { signal });
+    const take = (id: string) => {
+      const result = this.judge(id);
+      if (result === ack && !this.applied.includes(id)) this.applied.push(id);
+      return result;
+    };
+    if (url.pathname === "/v1/batch") {
+      return Response.json({ results: JSON.parse(body!).sends.map(({ id }: { id: string }) => take(id)) });
+    }
+    const result = headers["Idempotency-Key"] ? take(headers["Idempotency-Key"]) : { status: 200, ...this.document };
+    return Response.json(result, { status: result.status });
+  };
+}
+
+const event = (id: string) => ({ id, key: "k" });
+const sends: Record<string, (client: Client, id: string, options?: CallOptions) => Promise<unknown>> = {
+  send: (client, id, options) => client.actor("t", "k").send("m", event(id), { id, ...options }),
+  erase: (client, id, options) => client.actor("t", "k").erase({ id, ...options }),
+  webhook: (client, id, options) => client.webhook("t", "m").send(event(id), options),
+  gzipped: (client, id, options) => client.webhook("t", "other").send(gzipSync(JSON.stringify(event(id))), options),
+};
+
+/** Each takes a text as one of its arguments. */
+const reads: Record<string, (client: Client, text: string, options?: CallOptions) => Promise<unknown>> = {
+  read: (client, text, options) => client.actor("t", text).read(options),
+  pending: (client, text, options) => client.actor(text, "k").pending(options),
+  items: (client, text, options) => client.actor("t", "k").items(text, options).next(),
+  history: (client, text, options) => client.actor("t", text).history(options).next(),
+  watch: (client, text, options) => client.actor("t", text).watch(options).next(),
+  list: (client, text, options) => client.list(text, options).next(),
+  prefix: (client, text, options) => client.list("t", { prefix: text, ...options }).next(),
+  find: (client, text, options) => client.find("t", text, {}, options).count(),
+  bound: (client, text, options) => client.find("t", "i", { gt: text }, options).count(),
+  lookUp: (client, text, options) => client.webhook("t", text).send(event("a"), options),
+};
+
+test("every kind of send is applied in the order of the calls", async () => {
+  for (const [firstName, first] of Object.entries(sends)) {
+    for (const [secondName, second] of Object.entries(sends)) {
+      const cluster = new Cluster();
+      const client = cluster.client();
+      for (const [a, b] of ["ab", "cd"]) await Promise.all([first(client, a!), second(client, b!)]);
+      assert.equal(cluster.applied.join(""), "abcd", `${firstName}, then ${secondName}`);
+    }
+  }
+});
+
+test("every kind of repeat shares the doubt", async () => {
+  for (const first of Object.values(sends)) {
+    for (const [name, repeat] of Object.entries(sends)) {
+      const [cluster, leave] = [new Cluster(), new AbortController()];
+      const client = cluster.client();
+      cluster.judge = () => (leave.abort(), problem(503, "unavailable"));
+      await assert.rejects(first(client, "a", { signal: leave.signal }), Unknown);
+      cluster.silent = () => true;
+      await assert.rejects(repeat(client, "a", { timeoutMs: 10 }), { name: "Unknown", id: "a" }, name);
+      await assert.rejects(repeat(client, "b", { timeoutMs: 10 }), Unavailable, name);
+    }
+  }
+});
+
+test("a message keeps its place once a repeat is told Unknown", async () => {
+  const [cluster, leave] = [new Cluster(), new AbortController()];
+  const client = cluster.client();
+  cluster.judge = () => (setImmediate(() => setTimeout(() => leave.abort(), 5)), problem(429, "overloaded"));
+  const calls = await Promise.allSettled([1, 2].map(() => sends["send"]!(client, "a", { signal: leave.signal })));
+  assert.ok(calls[1]!.status === "rejected" && calls[1]!.reason instanceof Unknown);
+  cluster.judge = () => ack;
+  await sends["send"]!(client, "b");
+  assert.deepEqual(cluster.applied, ["a", "b"]);
+});
+
+test("every call ends at its own time-out or signal, beside one that has none", { timeout: 20_000 }, async () => {
+  const [cluster, over] = [new Cluster(), new AbortController()];
+  cluster.silent = () => true;
+  const client = cluster.client();
+  const patient = sends["webhook"]!(client, "z", { timeoutMs: 25_000, signal: over.signal }).catch(() => {});
+  const feeds = (["oldest", "now"] as const).map(
+    (start) => (client: Client, type: string, options?: CallOptions) => client.feed(type, { start, ...options }).next(),
+  );
+  for (const call of [...Object.values(sends), ...Object.values(reads), ...feeds]) {
+    await assert.rejects(call(client, "a", { timeoutMs: 10 }));
+    await assert.rejects(call(client, "a", { signal: AbortSignal.timeout(10) }));
+    await assert.rejects(call(client, "a", { timeoutMs: "10" as never }), TypeError);
+  }
+  over.abort();
+  await patient;
+});
+
+test("an argument that is null, or fits no URL, is refused", async () => {
+  const client = new Cluster().client();
+  for (const [name, call] of Object.entries(reads)) {
+    await assert.rejects(async () => call(client, null as never), TypeError, name);
+    await assert.rejects(call(client, "я".repeat(8000), { timeoutMs: 1000 }), { code: "invalid" }, name);
+  }
+});
+
+test("queries ask for what they were given", async () => {
+  const cluster = new Cluster();
+  const [client, text] = [cluster.client(), "x" + "я".repeat(8000)];
+  const asked = (name: string) => cluster.urls.at(-1)!.searchParams.get(name);
+  await client.actor("t", "k").items("c", { after: null as never }).next();
+  assert.equal(asked("after"), "");
+  await client.find("t", "i", { gte: 2 ** 62 }).count();
+  assert.equal(asked("gte"), "4611686018427387904");
+  await client.find("t", "i", { eq: text }).count();
+  assert.equal(asked("eq_hashed"), Buffer.from(text).toString("hex", 0, 256) + createHash("sha256").update(text).digest("hex"));
+});
+
+test("a listing keeps to its prefix on a node that ignores it", async () => {
+  const cluster = new Cluster();
+  cluster.document = { actors: [{ key: "other/1" }, { key: "acme/1" }] };
+  assert.deepEqual((await cluster.client().list("t", { prefix: "acme/" }).next()).value, { key: "acme/1" });
+});
+
+test("a feed from now begins at once or not at all", async () => {
+  const cluster = new Cluster();
+  const begin = () => cluster.client("http://n1", "http://n2").feed("t", { start: "now", timeoutMs: 5000 }).next();
+  await begin();
+  assert.deepEqual(cluster.urls.map(({ host }) => host).sort(), ["n1", "n2"]);
+  cluster.document = problem(503, "unavailable");
+  await assert.rejects(begin(), /could skip turns/);
+});
+
+test("early messages in doubt block nothing, though they are retried in a batch", async () => {
+  const [cluster, leave] = [new Cluster(), new AbortController()];
+  const client = cluster.client();
+  const toAll = (id: string, signal?: AbortSignal) => [..."xyz"].map((key) => client.actor("t", key).send("m", {}, { id, signal }));
+  cluster.judge = () => (leave.abort(), problem(503, "unavailable"));
+  await Promise.all(toAll("early", leave.signal).map((call) => assert.rejects(call, Unknown)));
+  cluster.judge = (id) => (id === "early" ? problem(409, "not_yet", { settled: true }) : ack);
+  await Promise.all(toAll("open"));
+});
