@@ -87,7 +87,7 @@ func TestAwkwardButSoundState(t *testing.T) {
 			Sums     map[string]*big.Int
 			Series   map[string][]big.Int
 			Anything any
-			Cache    chan int `json:"-"`
+			Cache    chan int `json:"-" store:"-"`
 		}
 	)
 	compile(t, actor.Define[tree]("gauge"))

@@ -104,8 +104,8 @@ func encodeForAnyReader(pointer any) ([]byte, error) {
 
 // encodeShown is for a state or an item, which needs no JSON beside it. But readers must be able to get it as JSON, in up to some number of bytes.
 func encodeShown(codec *values.Codec, swell int, pointer any, reuse *values.Reuse, shownLimit int) ([]byte, error) {
-	data, err := codec.EncodeReusing(reuse, pointer)
-	if err != nil || app.Counted(data) <= shownLimit/2/swell {
+	data, rejected, err := codec.EncodeReusing(reuse, pointer)
+	if err != nil || !rejected && app.Counted(data) <= shownLimit/2/swell {
 		return data, err
 	}
 	shown, err := clientjson.Show(pointer)

@@ -80,27 +80,33 @@ var (
 	decoders = sync.Pool{New: func() any { return new(decoder) }}
 )
 
-// encode lends the fields of a value to use.
-func (c *Codec) encode(pointer any, whole bool, reuse *Reuse, use func(fields []byte)) (err error) {
+// encode takes an encoder's settings, and lends use one that has written the fields of a value.
+func (c *Codec) encode(pointer any, settings encoder, use func(*encoder)) (err error) {
 	e := encoders.Get().(*encoder)
-	*e = encoder{b: e.b[:0], whole: whole, reuse: reuse}
+	settings.b = e.b[:0]
+	*e = settings
 	defer encoders.Put(e)
 	defer catch(&err)
 	e.value(c.forms[0].node, c.forms[0].address(pointer), 0)
-	use(e.b)
+	use(e)
 	return nil
 }
 
 // Encode returns the stored form of what a pointer points to, with some JSON to be kept beside that, which may be nil.
 func (c *Codec) Encode(json []byte, pointer any) (data []byte, err error) {
-	err = c.encode(pointer, false, nil, func(fields []byte) { data = frame(json, fields, c.stored) })
+	size := 0
+	keep := func(e *encoder) { data, size = frame(json, e.b, c.stored), len(e.b) }
+	if err = c.encode(pointer, encoder{}, keep); err == nil && json != nil && size > limits.Fields {
+		err = c.encode(pointer, encoder{lean: true}, keep)
+	}
 	return data, err
 }
 
-// EncodeReusing gives just what [Codec.Encode] does without JSON.
-func (c *Codec) EncodeReusing(reuse *Reuse, pointer any) (data []byte, err error) {
-	err = c.encode(pointer, false, reuse, func(fields []byte) { data = frame(nil, fields, c.stored) })
-	return data, err
+// EncodeReusing gives just what [Codec.Encode] does without JSON. It also reports whether the value has a zero
+// that its own methods reject, and that is not omitted. Then it may have no JSON.
+func (c *Codec) EncodeReusing(reuse *Reuse, pointer any) (data []byte, rejected bool, err error) {
+	err = c.encode(pointer, encoder{reuse: reuse}, func(e *encoder) { data, rejected = frame(nil, e.b, c.stored), e.rejected })
+	return data, rejected, err
 }
 
 // Forms returns the form that is to read a stored value. It looks only at the schema. If it returns a second, the schema
@@ -159,10 +165,11 @@ func (c *Codec) Fits(data []byte) error {
 	return err
 }
 
-// HasWords reports whether a schema has a word in any of its forms. No schema says which texts a word reads: an enum may have gained a name.
+// HasWords reports whether a schema has a word in any of its forms, or a sealed type, which may hold one.
+// No schema says which texts a word reads: an enum may have gained a name.
 func HasWords(stored []byte) bool {
 	s, _ := parseSchema(stored)
-	return slices.ContainsFunc(s.forms, func(f form) bool { return f.has(kindWord) })
+	return slices.ContainsFunc(s.forms, func(f form) bool { return f.hasLeaves() })
 }
 
 // Loaded calls the methods of that name within a value of the type itself, which has not come from [Codec.Decode].
@@ -238,7 +245,7 @@ func (s schema) reading(writer schema) *reading {
 // resolutions says how each form reads a writer's.
 func (s schema) resolutions(w form) (reads []resolution) {
 	for _, f := range s.forms {
-		if bytes.Equal(f.stored, w.stored) {
+		if f.is(w) {
 			reads = append(reads, resolve(f.node, f.node, "")) // which need not visit the fields that were left out
 		} else {
 			reads = append(reads, resolve(w.node, f.node, ""))
@@ -256,7 +263,7 @@ func (s schema) convertsFrom(other schema) bool {
 	reads := s.resolutions(other.forms[0])
 	i := s.choose(other, reads)[0]
 	// A later release, which has deleted the conversion, is no nearer to the earlier form, and has all the present fields.
-	return i > 0 && (bytes.Equal(s.forms[i].stored, other.forms[0].stored) || reads[i].distance()[0] < reads[0].distance()[0] || reads[0].gained > 0)
+	return i > 0 && (s.forms[i].is(other.forms[0]) || reads[i].distance()[0] < reads[0].distance()[0] || reads[0].gained > 0)
 }
 
 // choose returns the form that is just like the writer's. Failing that, it is the one with the fewest misfits, but never one that
@@ -264,7 +271,7 @@ func (s schema) convertsFrom(other schema) bool {
 // before the earliest. If all lose something, it came later, and the present one is nearest.
 func (s schema) choose(writer schema, reads []resolution) []int {
 	superseded, _ := s.supersededBy(writer, reads)
-	isWriter := func(i int) bool { return bytes.Equal(s.forms[i].stored, writer.forms[0].stored) }
+	isWriter := func(i int) bool { return s.forms[i].is(writer.forms[0]) }
 	best := 0
 	for i := 1; i < len(s.forms) && (best == 0 || !isWriter(best)); i++ {
 		distance := reads[i].distance()
@@ -291,24 +298,29 @@ func (s schema) choose(writer schema, reads []resolution) []int {
 func (s schema) mayRepeat(i int, writer schema, reads []resolution) bool {
 	_, unmatched := s.supersededBy(writer, reads)
 	return slices.ContainsFunc(unmatched, func(from form) bool {
-		return !bytes.Equal(s.forms[i].stored, writer.forms[0].stored) ||
+		return !s.forms[i].is(writer.forms[0]) ||
 			reads[0].distance()[0] == 0 && resolve(from.node, s.forms[i].node, "").distance()[0] == 0
 	})
 }
 
 // supersededBy finds the forms that a writer converted from. An earlier form changes too, when a type within it gains a
-// field. So each is known by being the nearest, and at least as near as the writer itself. It also returns the writer's that match none.
+// field. So each is known by being the nearest, and at least as near as the writer itself. One that is just like
+// the writer's is that, and no changed earlier one. It also returns the writer's that match none of the forms.
 func (s schema) supersededBy(writer schema, reads []resolution) (superseded []bool, unmatched []form) {
 	superseded = make([]bool, len(s.forms))
 	for _, from := range writer.forms[1:] {
 		nearest, least := 0, []int(nil)
 		for i := 1; i < len(s.forms); i++ {
+			if s.forms[i].is(writer.forms[0]) && !s.forms[i].is(from) {
+				continue
+			}
 			distance := resolve(from.node, s.forms[i].node, "").distance()
 			if !superseded[i] && slices.Compare(distance, reads[i].distance()) <= 0 && (least == nil || slices.Compare(distance, least) < 0) {
 				nearest, least = i, distance
 			}
 		}
-		if superseded[nearest] = nearest > 0; nearest == 0 {
+		goesBack := s.forms[0].is(from) && slices.ContainsFunc(s.forms[1:], writer.forms[0].is)
+		if superseded[nearest] = nearest > 0; nearest == 0 && !goesBack {
 			unmatched = append(unmatched, from)
 		}
 	}

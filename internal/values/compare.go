@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -18,8 +19,6 @@ import (
 // from [reflect.DeepEqual] in that an empty slice or map equals a nil one, and a type
 // that encodes itself may say what equal means, with a method Equal.
 type comparison struct {
-	// binary says that the form is not JSON, so json tags do not excuse a field.
-	binary bool
 	// sent says that the JSON is a client's body, which need not keep how raw JSON is spelled, nor a float's precision.
 	sent bool
 	// shared, if not nil, knows the tables that must not be entered. Each equals only itself.
@@ -53,6 +52,8 @@ func (c *comparison) check(was, is reflect.Value) error {
 func (c *comparison) differs(different bool) *difference {
 	if !different {
 		return nil
+	} else if c.sent {
+		return &difference{what: "a client sends JSON, so export it, do not hide it with a tag, and have any marshalers keep it"}
 	}
 	return &difference{what: "have its marshaler and unmarshaler keep it or, if it need not be kept, tag it `store:\"-\"`"}
 }
@@ -137,7 +138,7 @@ func nilIsZero(was, is reflect.Value, field int) bool {
 func (c *comparison) compareFields(was, is reflect.Value) *difference {
 	for i := range was.NumField() {
 		f := was.Type().Field(i)
-		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || !c.binary && f.Tag.Get("json") == "-") {
+		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || slices.Contains(locks, f.Type)) {
 			continue
 		}
 		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil && !nilIsZero(was, is, i) {

@@ -58,3 +58,28 @@ func TestValueIsNotConvertedAgainWhenItsEarlierTypeChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestFormThatIsJustTheWritersReadsItsValues(t *testing.T) {
+	type (
+		text    = two[string, int]
+		named   = two[port, int]
+		renamed struct {
+			V      port
+			Amount int
+		}
+	)
+	data := save(t, named{V: "OSL"}, text{})
+	for name, reader := range map[string][]any{ // the last is the writer's
+		"a conversion back":                {text{}, named{}},
+		"the same, beside the first":       {text{}, text{}, named{}},
+		"the next conversion":              {renamed{}, text{}, named{}},
+		"the same, with the first retired": {renamed{}, named{}},
+	} {
+		c := codecOf(t, reader[0], reader[1:]...)
+		forms, _ := c.Forms(data)
+		misfits, _ := Compare(codecOf(t, named{}, text{}).Schema(), c.Schema())
+		if err := c.Fits(data); len(forms) != 1 || forms[0] != len(reader)-1 || err != nil || misfits != nil {
+			t.Errorf("%s: got the forms %v, the error %v, and for the gate %v", name, forms, err, misfits)
+		}
+	}
+}

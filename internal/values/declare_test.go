@@ -123,7 +123,7 @@ func TestTypesThatNeedNoDeclaration(t *testing.T) {
 			Peer    netip.Addr
 			IP      net.IP
 			ByStage map[stage][]byte
-			Cache   chan int `json:"-"`
+			Cache   chan int `json:"-" store:"-"`
 		}
 	)
 	value := plain{At: time.Unix(7, 0).UTC(), For: 1, ID: uuid{1}, Total: *big.NewInt(9), Share: big.NewRat(1, 3), Rate: *big.NewFloat(0.1), IP: net.ParseIP("::1")}
@@ -157,6 +157,8 @@ func TestWhatCannotBeSeenThroughDoesNotStart(t *testing.T) {
 		{undeclared{}, `actor.ByFields[undeclared]()`},
 		{undeclared{}, `actor.ByMethods[undeclared]("form-1")`},
 		{undeclared{}, "no defaults"},
+		{cached{}, ".Sum is hidden from JSON"},
+		{of[map[string]*cached]{}, ".V.Sum is hidden from JSON"},
 		{shown[cached]{}, ".V.Sum is hidden from JSON: tag it `store:\"name\"`"},
 		{shown[unexported]{unexported{sum: 0}}, ".V.sum is hidden from JSON"},
 		{shown[[]any]{}, "actor.Kinds"},
@@ -282,12 +284,48 @@ func TestLoadedAttachesWhatIsNotStored(t *testing.T) {
 	}
 }
 
+// Taxed fills in its rate.
+type Taxed struct {
+	Net  int
+	rate int `store:"-"`
+}
+
+func (t *Taxed) Loaded() { t.rate = 20 }
+
+// ownLoader hides the method of the type that it embeds.
+type ownLoader struct{ Taxed }
+
+func (*ownLoader) Loaded() {}
+
+func TestEmbeddedTypeIsLoaded(t *testing.T) {
+	type (
+		line     struct{ Taxed }
+		pointing struct{ *Taxed }
+		lines    struct {
+			Plain     []line
+			Deep      struct{ line }
+			Some, Nil pointing
+			Own       ownLoader
+		}
+	)
+	ByFields(reflect.TypeFor[Taxed]())
+	ByFields(reflect.TypeFor[ownLoader]())
+	taxed := Taxed{100, 20}
+	all := lines{Plain: []line{{taxed}}, Deep: struct{ line }{line{taxed}}, Some: pointing{&taxed}, Own: ownLoader{taxed}}
+	change{"in a plain struct", all, all, admitted, reads}.check(t)
+	change{"beneath marshalers", shown[lines]{all}, shown[lines]{all}, admitted, reads}.check(t)
+}
+
 func TestWhatWouldNotComeBackIsNotSaved(t *testing.T) {
 	type (
 		chain  struct{ Next *chain }
 		loop   *loop
 		hollow struct{ *nothing }
+		secret struct {
+			Hash string `json:"-"`
+		}
 	)
+	ByMethods(reflect.TypeFor[wrapped[secret]](), "first")
 	cycle, self, wide := &chain{}, new(loop), []any{}
 	cycle.Next, *self = cycle, self
 	var deep chain
@@ -315,6 +353,7 @@ func TestWhatWouldNotComeBackIsNotSaved(t *testing.T) {
 		"does not list":              of[event]{bareFee{}},
 		"holds a nil":                of[event]{(*hold)(nil)},
 		"as it is":                   of[port]{"osl"},
+		"Hash would not":             wrapped[secret]{secret{"x"}},
 		"keep the instant":           millis(time.Unix(7, 1)),
 		"cannot be saved as ":        of[net.IP]{net.IP{10, 1, 2}},
 	} {

@@ -166,7 +166,7 @@ func (d *decoder) bitmap(w *node) bitmap { return d.take(uint64(bitmapSize(w))) 
 
 func (b bitmap) has(i int) bool { return b != nil && b[i>>3]&(1<<(i&7)) != 0 }
 
-// skip passes over a value, and reports whether it is zero or empty.
+// skip passes over a value, and reports whether it is zero. An empty list or map is not: a program can tell it from nil.
 func (d *decoder) skip(w *node) (blank bool) {
 	if d.absent {
 		return true
@@ -196,8 +196,10 @@ func (d *decoder) skip(w *node) (blank bool) {
 			d.skip(w.elem)
 		}
 	case kindList, kindMap:
-		for range d.count() {
-			if blank = false; w.kind == kindMap {
+		count := d.count()
+		blank = count < 0
+		for range count {
+			if w.kind == kindMap {
 				d.skip(w.key)
 			}
 			d.skip(w.elem)

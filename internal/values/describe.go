@@ -121,6 +121,7 @@ func (d *describer) node(t placed, path string) *node {
 		if n.kind = kindWord; t.Kind() == reflect.String {
 			n.size = 1
 		}
+		n.plainKey = !has[encoding.TextUnmarshaler](t.Type)
 	case hasMethods:
 		d.refuse("%s has marshalers, so say how it is stored. In an init function, call actor.ByFields[%s]() if they are only for clients "+
 			"(a stored value then gets no defaults from its unmarshaler), or actor.ByMethods[%[2]s](\"form-1\") if they encrypt it, or must run for another reason",
@@ -203,8 +204,8 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 		case option != "" && option != "json":
 			d.refuse("%s has the option %q in its tag store, whose only option is json", path, option)
 		case stored == "-" && (t.beneath || !hidden && (f.IsExported() || f.Anonymous)):
-			n.unstored = append(n.unstored, unstored{at, f.Type})
-		case f.Name == "_" || stored == "-" || stored == "" && (hidden && !t.beneath || slices.Contains(locks, f.Type)):
+			n.unstored = append(n.unstored, part{at, f.Type})
+		case f.Name == "_" || stored == "-" || stored == "" && (hidden && f.Type.Size() == 0 || slices.Contains(locks, f.Type)):
 		case embeds && d.flattens(inner):
 			direct = d.fields(n, inner, at, outer, path) || direct
 		case embeds && f.Type.Kind() == reflect.Pointer && d.flattens(inner.of(f.Type.Elem())):
@@ -230,6 +231,9 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 			n.fields, direct = append(n.fields, added), direct || added.kind != kindDropped
 		}
 	}
+	if _, isDeclared := declarationOf(t.Type); isDeclared && len(outer) > 1 && has[loader](t.Type) {
+		n.loaders = append(n.loaders, part{at, t.Type})
+	}
 	return direct
 }
 
@@ -239,7 +243,7 @@ func (d *describer) flattens(t placed) bool {
 		return false
 	}
 	said, isDeclared := declarationOf(t.Type)
-	if isDeclared { // its methods, and so its Loaded, are those of the outer type too
+	if isDeclared { // its marshalers may be those of the outer type too
 		return said.err == nil && said.forms == nil && t.beneath
 	}
 	return !hasJSONMethods(t.Type)

@@ -19,11 +19,13 @@ import (
 // or on a string's marshalers. Nor does it on the white space, the escapes and the order of keys within raw JSON.
 // It fails for a message that could not be saved, that has a value in a field which is not stored, or a word that is written differently each time.
 func (c *Codec) Digest(pointer any) (digest [16]byte, err error) {
-	err = c.encode(pointer, true, nil, func(fields []byte) {
-		sum := sha256.Sum256((&decoder{b: fields}).canonical(fields[len(fields):], c.forms[0].node)) // in the encoder's spare room
-		copy(digest[:], sum[:])
-	})
+	err = c.encode(pointer, encoder{whole: true}, func(e *encoder) { digest = c.digest(e.b) })
 	return digest, err
+}
+
+func (c *Codec) digest(fields []byte) [16]byte {
+	sum := sha256.Sum256((&decoder{b: fields}).canonical(fields[len(fields):], c.forms[0].node)) // in the encoder's spare room
+	return [16]byte(sum[:])
 }
 
 // canonical appends a value in a form of which none is the beginning of another of its type.
@@ -120,6 +122,9 @@ func (d *decoder) skipUngiven(n *node) bool {
 		// A number that has names may be renumbered, so its zero is one value in this release, and another in the next.
 		data, _ := d.leaf()
 		return data == nil
+	case n.kind == kindList || n.kind == kindMap:
+		empty := (&decoder{b: d.b, at: d.at}).count() <= 0
+		return d.skip(n) || empty
 	case n.kind == kindArray && n.size > 0 && !n.elem.isByte():
 		blank := true
 		for range n.size {

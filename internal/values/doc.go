@@ -11,6 +11,8 @@
 //	decode.go     the bytes of each kind
 //	resolve.go    the table
 //	leaf.go       words and sealed types, which their own methods write
+//	marks.go      what is stored of a word beside its text
+//	echo.go       whether a word is written again as it was read
 //	codec.go      a type with its earlier forms, and the choice among those
 //	beside.go     the fields of a message, beside its JSON
 //	digest.go     the fingerprint of a message
@@ -19,13 +21,14 @@
 //
 // Whoever keeps a value in memory in place of reading it again must know where the two differ. They do only here:
 //
-//   - A field that is not stored (`store:"-"`, or `json:"-"` in a type without marshalers) comes back zero, and Loaded runs.
+//   - A field that is not stored (`store:"-"`) comes back zero, and Loaded runs.
 //   - Pointers, slices and maps that share memory, with each other or with anything outside, come back as separate copies.
 //     A slice loses its spare capacity.
 //   - An empty slice, map or json.RawMessage under omitempty comes back nil.
 //   - A time loses its monotonic reading and its zone's name and rules. It comes back in UTC if its offset is 0, or else in
 //     the local zone if that has the offset, or else in a fixed zone.
 //   - A word or a sealed type comes back as its unmarshaler makes it. That is equal by its method Equal, if it has one.
+//     But an unset word stays unset, and so does a sealed type under omitempty or omitzero.
 //
 // A type that has only numbers, bools and strings, in structs and arrays, and no field that is left out, has none of these.
 //

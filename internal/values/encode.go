@@ -45,7 +45,11 @@ type encoder struct {
 	steps int
 	// whole says that the value must have nothing in a field that is not stored, and no word whose text varies.
 	whole bool
+	// lean says that a message is over its limit, so that the omitted zero of an array or a slice gets no text. Its JSON has none either.
+	lean  bool
 	reuse *Reuse
+	// rejected is set at a zero that its methods reject, and that is not omitted.
+	rejected bool
 }
 
 func (e *encoder) fail(format string, args ...any) {
@@ -241,6 +245,10 @@ func (e *encoder) fields(n *node, p unsafe.Pointer, depth int) {
 	}
 }
 
+// A pointer is 0 if it is nil, and otherwise 1 or toOmitted. That says that it embeds a struct, whose field is an omitted zero.
+// The schema does not tell such a field from a pointer of its own, whose zero has been given.
+const toOmitted = 2
+
 // otherField writes a struct's field, unless it is zero.
 func (e *encoder) otherField(n *node, i int, p unsafe.Pointer, depth int) (present bool) {
 	f, start, owner, outer := &n.fields[i], len(e.b), e.owner, e.field
@@ -251,6 +259,9 @@ func (e *encoder) otherField(n *node, i int, p unsafe.Pointer, depth int) (prese
 		e.value(f.node, p, depth)
 	}
 	e.owner, e.field = owner, outer
+	if f.embedded != nil && f.omits && f.elem.kind != kindPointer && e.b[start] != 0 && (&decoder{b: e.b[start+1:]}).skip(f.elem) {
+		e.b[start] = toOmitted
+	}
 	if isZeros(e.b[start:]) {
 		e.b = e.b[:start]
 	}
@@ -337,7 +348,7 @@ func (e *encoder) entries(n *node, m reflect.Value, depth int) {
 		key.Elem().SetIterKey(it)
 		elem.Elem().SetIterValue(it)
 		from := len(e.b)
-		if e.value(n.key, key.UnsafePointer(), depth); n.readKey != nil {
+		if e.key(n.key, key.UnsafePointer(), depth); n.readKey != nil {
 			back := reflect.New(n.key.typ)
 			if n.readKey(&decoder{b: e.b[from:]}, back.UnsafePointer()); !back.Elem().Equal(key.Elem()) {
 				e.fail("has a key that would come back as one that is not == to it: use strings or integers, or convert a time to UTC")

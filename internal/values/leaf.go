@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"net"
 	"reflect"
 	"slices"
 	"unicode/utf8"
@@ -57,7 +58,7 @@ func (n *node) roundTrip(p unsafe.Pointer) ([]byte, reflect.Value, error) {
 	} else if err := n.unmarshal(data, back.UnsafePointer()); err != nil {
 		return nil, back, errors.New("it cannot be read back from what its marshaler wrote: " + err.Error())
 	}
-	return data, back, (&comparison{binary: n.isBinary()}).check(n.at(p), back.Elem())
+	return data, back, (&comparison{}).check(n.at(p), back.Elem())
 }
 
 // roundTripOfZero takes a panic for a refusal. Under omitempty nothing else ever gives the methods a zero, so they need not expect one.
@@ -71,12 +72,15 @@ func (n *node) roundTripOfZero(p unsafe.Pointer) (data []byte, back reflect.Valu
 }
 
 // isEnum reports whether a node is a word that can be renumbered: a number or a bool, perhaps alone in a struct.
-func (n *node) isEnum() bool {
+func (n *node) isEnum() bool { return n.kind == kindWord && n.core().Kind() < reflect.Array }
+
+// core is the node's type, without the structs that have only that.
+func (n *node) core() reflect.Type {
 	t := n.typ
 	for t.Kind() == reflect.Struct && t.NumField() == 1 {
 		t = t.Field(0).Type
 	}
-	return n.kind == kindWord && t.Kind() < reflect.Array
+	return t
 }
 
 // namesZero reports whether a word's zero would be saved as some value. One that was saved as none would then not be written again as it was.
@@ -85,27 +89,54 @@ func (n *node) namesZero() bool {
 	return err == nil && string(data) != `""` && string(data) != "null"
 }
 
+// isZeroText reports whether a word's zero is saved as just that text.
+func (n *node) isZeroText(text []byte) bool {
+	data, _, err := n.roundTripOfZero(reflect.New(n.typ).UnsafePointer())
+	return err == nil && bytes.Equal(data, text)
+}
+
+// equalsZero is false if a method Equal expects no zero, and panics.
+func (n *node) equalsZero(p unsafe.Pointer) bool {
+	defer func() { _ = recover() }()
+	return Equal(reflect.New(n.typ).Interface(), n.at(p).Addr().Interface())
+}
+
+// omits reports whether a leaf is itself the field that is being written, and JSON leaves out its zero.
+func (e *encoder) omits(n *node) bool {
+	if e.owner == nil {
+		return false
+	}
+	f := e.owner.fields[e.field]
+	return f.omits && (f.node == n || f.embedded != nil && f.elem == n)
+}
+
 func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	flags, roundTrip := uint64(0), (*node).roundTrip
 	if n.at(p).IsZero() {
 		flags, roundTrip = wasZero, (*node).roundTripOfZero
 	}
 	data, back, err := roundTrip(n, p)
-	if err != nil && flags == wasZero {
-		e.b = append(e.b, 0)
+	if flags == wasZero && (err != nil || e.lean && e.omits(n) && (n.core().Kind() == reflect.Array || n.core().Kind() == reflect.Slice)) {
+		e.b, e.rejected = append(e.b, 0), e.rejected || !e.omits(n)
 		return
 	} else if err != nil {
 		e.fail("cannot be saved as a %v: %v", n.typ, err)
 	} else if !n.isBinary() {
 		e.checkDepth(data, depth)
 	}
-	if n.kind == kindWord {
+	if !e.whole && n.isIP() && len(*(*net.IP)(p)) == net.IPv4len {
+		data = append(data, shortIP)
+	} else if n.kind == kindWord {
 		if again, err := n.marshal(back.UnsafePointer()); err == nil && bytes.Equal(again, data) {
 			flags |= echoes
 		} else if e.whole && flags != wasZero {
 			e.fail("is written differently each time")
 		}
 	}
+	e.appendLeaf(data, flags)
+}
+
+func (e *encoder) appendLeaf(data []byte, flags uint64) {
 	e.uvarint(uint64(len(data)+1)<<2 | flags)
 	e.b = append(e.b, data...)
 }
@@ -120,15 +151,20 @@ func (d *decoder) leaf() (data []byte, flags uint64) {
 }
 
 func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer, path string) {
-	if d.inert {
+	if d.inert || flags&wasZero != 0 && n.kind == kindWord && n.isZeroText(data) { // its unmarshaler might make an empty value of an unset one
+		return
+	}
+	data, mark := n.cutMark(data)
+	if mark == plainKey && n.readPlainKey(data, p) {
 		return
 	} else if n.unmarshal(data, p) != nil { // its error may quote the value
 		Misfit{Path: path, Why: "holds a value that its unmarshaler refuses"}.raise()
 	}
 	// A zero is no exception: an unmarshaler may give one for a name that it has lost, and the next name may have moved up to 0.
-	if flags&echoes != 0 {
-		if again, err := n.marshal(p); err != nil || !bytes.Equal(again, data) {
-			Misfit{Path: path, Why: "holds a value that its type reads as another, or writes in another way"}.raise()
-		}
+	if (flags&echoes != 0 || mark != 0) && !n.writesAgain(data, p) {
+		Misfit{Path: path, Why: "holds a value that its type reads as another, or writes in another way"}.raise()
+	}
+	if mark == shortIP && n.isIP() {
+		*(*net.IP)(p) = (*net.IP)(p).To4()
 	}
 }

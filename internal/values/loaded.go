@@ -40,7 +40,7 @@ func noteLoaders(root *node) {
 	for changed := true; changed; {
 		changed = false
 		for _, n := range all {
-			loads := n.loaded
+			loads := n.loaded || len(n.loaders) > 0
 			for _, child := range n.children() {
 				loads = loads || child.loads
 			}
@@ -71,6 +71,11 @@ func (n *node) load(p unsafe.Pointer) {
 	case n.kind == kindStruct:
 		for _, f := range n.fields {
 			f.load(unsafe.Add(p, f.offset))
+		}
+		for _, embedded := range n.loaders {
+			if at := embedded.follow(p, false); at != nil {
+				reflect.NewAt(embedded.typ, at).Interface().(loader).Loaded()
+			}
 		}
 	case n.kind == kindPointer && n.target(p) != nil:
 		n.elem.load(n.target(p))

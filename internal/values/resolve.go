@@ -107,7 +107,13 @@ func (x *resolver) rule(w, r *node, path string) op {
 	case w.kind == kindPointer && r.kind == kindPointer:
 		elem := x.resolve(w.elem, r.elem, path)
 		return func(d *decoder, p unsafe.Pointer) {
-			if d.uvarint() != 0 {
+			switch to := d.uvarint(); {
+			case to == toOmitted && r.embedded == nil:
+				d.skip(w.elem)
+			case to == toOmitted && r.elem.kind == kindPointer:
+				d.skip(w.elem)
+				r.allocate(p)
+			case to != 0:
 				elem(d, r.allocate(p))
 			}
 		}
@@ -257,7 +263,7 @@ func (x *resolver) fields(w, r *node, path string) op {
 	}
 }
 
-// field adds the two rules that concern omitempty and omitzero, under which a zero means "not given", as a nil does.
+// field adds the rules that concern omitempty and omitzero, under which a zero means "not given", as a nil does.
 func (x *resolver) field(w, r field, path string) step {
 	read := x.resolve(w.node, r.node, path)
 	s := step{read: read, offset: r.offset, always: w.node != r.node || w.has(kindWord)}
@@ -272,20 +278,37 @@ func (x *resolver) field(w, r field, path string) step {
 				read(d, p)
 			}
 		}
-	case r.omits && w.kind == kindPointer && r.kind != kindPointer && r.kind != kindDropped:
+	case r.omits && w.kind == kindPointer && r.kind != kindDropped &&
+		(r.kind != kindPointer || r.embedded != nil && w.elem.kind == kindPointer && r.elem.kind != kindPointer):
 		leaves := w.hasLeaves() || r.hasLeaves()
 		s.read = func(d *decoder, p unsafe.Pointer) {
 			// It is the reader's value that counts, since that may have lost a pointer within, or dropped a field.
-			if read(d, p); d.inert && leaves {
-				return
-			}
-			var e encoder
-			if e.value(r.node, p, 0); (&decoder{b: e.b}).skip(r.node) {
+			if read(d, p); !(d.inert && leaves) && r.isOmitted(p) {
 				Misfit{Path: path, Why: "points to a zero, which this release would take for none: keep the pointer, or convert"}.raise()
+			}
+		}
+	case w.omits && w.kind == kindSealed && r.kind == kindSealed:
+		s.read = func(d *decoder, p unsafe.Pointer) {
+			unset := d.isBlank(w.node)
+			if read(d, p); unset && !d.inert && r.equalsZero(p) {
+				r.at(p).SetZero()
 			}
 		}
 	}
 	return s
+}
+
+// isOmitted reports whether a field that omits has such a value. One behind an embedded nil has none.
+func (f field) isOmitted(p unsafe.Pointer) bool {
+	n, e := f.node, encoder{}
+	if n.embedded != nil {
+		n, p = n.elem, n.target(p)
+	}
+	if p == nil || f.omitsEmpty && e.omitEmpty(n, p) {
+		return p != nil
+	}
+	e.value(n, p, 0)
+	return (&decoder{b: e.b}).skip(n)
 }
 
 // readUnion takes the reader of the pointers that an interface is stored as.

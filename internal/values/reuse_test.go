@@ -18,7 +18,7 @@ type (
 		Paid   bool
 		Kilos  [2]float32
 		At     time.Time
-		Cached int `json:"-"`
+		Cached int `json:"-" store:"-"`
 	}
 	deepLine struct {
 		Fees  []int
@@ -80,7 +80,7 @@ func TestReusedListsAreStoredAsIfEncodedAfresh(t *testing.T) {
 			edits[r.IntN(len(edits))](&m)
 		}
 		want, wantErr := c.Encode(nil, &m)
-		got, err := c.EncodeReusing(reuse, &m)
+		got, _, err := c.EncodeReusing(reuse, &m)
 		if !bytes.Equal(got, want) || fmt.Sprint(err) != fmt.Sprint(wantErr) {
 			t.Fatalf("turn %d stores\n%x, %v, and not\n%x, %v", turn, got, err, want, wantErr)
 		}

@@ -60,11 +60,15 @@ type layout struct {
 	// hollow has the pointers that a struct embeds, and that have no field of their own to show that they are not nil.
 	hollow []hollow
 	// unstored has the fields of a struct that are not stored, though a client may be able to set them.
-	unstored []unstored
+	unstored []part
+	// loaders has the structs with a method Loaded that a struct embeds, and whose fields count as its own. The innermost come first.
+	loaders []part
 	// loaded says that the type has a method Loaded, and loads that it or something within it has.
 	loaded, loads bool
 	// readKey reads a map's key back, unless that surely gives the same one.
 	readKey op
+	// plainKey says of a word that JSON passes over its methods where it is a map's key.
+	plainKey bool
 }
 
 type field struct {
@@ -76,7 +80,8 @@ type field struct {
 	omitsEmpty bool
 }
 
-type unstored struct {
+// part is something that lies within a struct.
+type part struct {
 	route
 	typ reflect.Type
 }
@@ -245,6 +250,8 @@ type form struct {
 	*node
 	stored []byte
 }
+
+func (f form) is(other form) bool { return slices.Equal(f.stored, other.stored) }
 
 const schemaFormat = 1
 

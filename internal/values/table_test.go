@@ -180,6 +180,12 @@ func TestTable(t *testing.T) {
 		{"a lost field", two[int, int]{1, 2}, of[int]{}, refused, waits},
 		{"a lost field that is zero", two[int, stage]{V: 1}, of[int]{1}, refused, reads},
 		{"a lost field that points to zero", two[int, *int]{1, new(0)}, of[int]{}, refused, waits},
+		{"a lost list that is nil", two[int, []int]{V: 1}, of[int]{1}, refused, reads},
+		{"a lost list that is empty", two[int, []int]{1, []int{}}, of[int]{}, refused, waits},
+		{"a lost map that is empty, within a struct", two[int, of[map[int]int]]{1, of[map[int]int]{map[int]int{}}}, of[int]{}, refused, waits},
+		{"a new pointer for an empty list", omittingZero[[]int]{[]int{}}, omittingZero[*[]int]{&[]int{}}, admitted, reads},
+		{"a lost pointer to one", omittingZero[*[]int]{&[]int{}}, omittingZero[[]int]{[]int{}}, refused, reads},
+		{"the same, and it would be omitted", omitting[*[]int]{&[]int{}}, omitting[[]int]{}, refused, waits},
 		{"a lost field in a map", of[map[string]two[int, int]]{map[string]two[int, int]{"a": {1, 2}}}, of[map[string]of[int]]{}, refused, waits},
 		{"a rename, even of a zero", of[int]{}, renamed{}, refused, waits},
 
@@ -439,4 +445,24 @@ func TestRecursiveTypesAreReadThroughTheirStoredSchemas(t *testing.T) {
 		}
 	}
 	change{"a new field", of[mail]{mail{then}}, two[deed, int]{V: deed{then}}, admitted, reads}.check(t)
+}
+
+func TestOmittedZeroBehindAnEmbeddedPointerIsNoValue(t *testing.T) {
+	type (
+		Terms      omitting[int]
+		LaterTerms omitting[*int]
+		card       struct{ *Terms }
+		laterCard  struct{ *LaterTerms }
+	)
+	for _, c := range []change{
+		{"as it is", card{&Terms{}}, card{&Terms{}}, admitted, reads},
+		{"an omitted 0", card{&Terms{}}, laterCard{&LaterTerms{}}, admitted, reads},
+		{"a number", card{&Terms{7}}, laterCard{&LaterTerms{new(7)}}, admitted, reads},
+		{"no terms", card{}, laterCard{}, admitted, reads},
+		{"an omitted 0 that is no longer embedded", card{&Terms{}}, LaterTerms{}, admitted, reads},
+		{"a given 0 that is now embedded", LaterTerms{new(0)}, laterCard{&LaterTerms{new(0)}}, admitted, reads},
+		{"a given 0 on an old host", laterCard{&LaterTerms{new(0)}}, card{}, refused, waits},
+	} {
+		c.check(t)
+	}
 }

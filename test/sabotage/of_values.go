@@ -55,7 +55,7 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a word is written again",
 		file: "internal/values",
-		find: "if flags&echoes != 0 {", put: "if !BROKEN && flags&echoes != 0 {",
+		find: "&& !n.writesAgain(", put: "&& !BROKEN && !n.writesAgain(",
 		test: "TestEnumIsReadByItsName", unseen: soundValues,
 	},
 	{
