@@ -21,7 +21,7 @@ type identifier[M any] struct {
 
 func newIdentifier[M any](message *place, ignoreUnknown bool) identifier[M] {
 	id := identifier[M]{message: message, present: message.codec.Identifier(), ignoreUnknown: ignoreUnknown}
-	id.unmarshals = slices.ContainsFunc(message.forms(), clientjson.HasUnmarshalers)
+	id.unmarshals = slices.ContainsFunc(message.forms(), clientjson.HasUnmarshalers) || values.HasWords(message.codec.Schema())
 	for _, c := range message.earlier {
 		codec, _ := values.For(c.From) // which the message's own codec has described already
 		id.earlier = append(id.earlier, codec.Identifier())
@@ -30,7 +30,11 @@ func newIdentifier[M any](message *place, ignoreUnknown bool) identifier[M] {
 }
 
 // read decodes a turn's message. A client's gets its identity now, before the handler can change it.
-func (id identifier[M]) read(in app.Input) (m M, identity app.Identity, err error) {
+func (id identifier[M]) read(in app.Input) (M, app.Identity, error) {
+	return id.readWith(id.present.Of, in)
+}
+
+func (id identifier[M]) readWith(digest func(any) app.Identity, in app.Input) (m M, identity app.Identity, err error) {
 	if in.BodyRead != nil {
 		defer in.BodyRead()
 	}
@@ -39,17 +43,19 @@ func (id identifier[M]) read(in app.Input) (m M, identity app.Identity, err erro
 	} else if err := decodeRequest(in.Body, &m, id.message.earlier, id.ignoreUnknown); err != nil {
 		return m, app.Identity{Schema: id.present.Schema}, &app.BadMessage{Err: err}
 	}
-	identity = id.of(id.present, in.Body, &m)
+	identity = id.of(id.present.Schema, digest, in.Body, &m)
 	id.message.codec.Loaded(&m)
 	return m, identity, nil
 }
 
 // of is the one way from a client's body to its digest. That runs the marshalers, which must not be given a vast number.
-func (id identifier[M]) of(form values.Identifier, body []byte, read any) app.Identity {
+func (id identifier[M]) of(schema uint32, digest func(any) app.Identity, body []byte, read any) app.Identity {
 	if id.unmarshals && clientjson.HasVastNumbers(body, read) {
-		return app.Identity{Schema: form.Schema}
+		return app.Identity{Schema: schema}
 	}
-	return form.Of(read)
+	identity := digest(read)
+	identity.Interpreted = id.unmarshals
+	return identity
 }
 
 // identify is [app.Handler.Identify].
@@ -62,11 +68,11 @@ func (id identifier[M]) identify(in app.Input, first uint32) app.Identity {
 		// A body that the present type takes may come from an upgraded client, which has left out a field that the first had.
 		if earlier.Schema == first && clientjson.DecodeRequest(in.Body, new(M)) != nil {
 			if old := reflect.New(id.message.earlier[i].From).Interface(); clientjson.DecodeRequest(in.Body, old) == nil {
-				return id.of(earlier, in.Body, old)
+				return id.of(first, earlier.OfRepeat, in.Body, old)
 			}
 		}
 	}
-	_, identity, err := id.read(in)
+	_, identity, err := id.readWith(id.present.OfRepeat, in)
 	identity.Misfit = err != nil && !values.HasWords(id.message.codec.Schema()) // another release may have had that name in its enum
 	return identity
 }

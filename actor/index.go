@@ -101,13 +101,18 @@ func (all indexes[S]) before(stored app.State, state *S) (was app.IndexChange) {
 }
 
 // after says what a turn has changed. To compare the two states' values spares most turns a read of the actor's rows.
-func (all indexes[S]) after(was app.IndexChange, t *Turn[S]) app.IndexChange {
+// It goes by the state as it is stored, as a build of the index does. The handler's copy may differ from that, as in a time's zone.
+func (all indexes[S]) after(was app.IndexChange, out app.Output, codec *stateCodec[S]) (app.IndexChange, error) {
 	var now []app.IndexEntry
-	if !t.ends {
-		now = all.entries(&t.State)
+	if len(all) > 0 && !out.Ends {
+		state := new(S)
+		if err := codec.load(out.State, state); err != nil {
+			return app.IndexChange{}, err
+		}
+		now = all.entries(state)
 	}
 	if !was.Changed && slices.EqualFunc(was.Entries, now, app.IndexEntry.Equal) {
-		return app.IndexChange{}
+		return app.IndexChange{}, nil
 	}
-	return app.IndexChange{Changed: true, Entries: now}
+	return app.IndexChange{Changed: true, Entries: now}, nil
 }

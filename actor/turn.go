@@ -221,10 +221,12 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	} else {
 		out.State, err = k.state.store(&t.State, reuse)
 	}
+	if err == nil {
+		out.Index, err = k.indexes.after(indexed, out, &k.state)
+	}
 	if err != nil {
 		return app.Output{}, err
 	}
-	out.Index = k.indexes.after(indexed, t)
 	if reply != nil {
 		if in.Stored { // an actor asked, whose sequel will read the reply back
 			out.Reply, err = k.program.replies[app.TypeOf(reply)].encodeMessage(reply)

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // Provide says what is behind the services that the actors call, in place of
@@ -20,6 +21,7 @@ func (w *World) Provide(providers ...actor.Provider) {
 	w.t.Helper()
 	services, err := actor.ServicesOf(w.types, providers...)
 	w.must(err)
+	w.admit(gate.ReleaseOf(nil, services, ""))
 	w.providers, w.services = providers, services
 }
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -84,15 +83,25 @@ func (l *lastWords) Fatalf(format string, args ...any) {
 	runtime.Goexit()
 }
 
+// The world fails a turn whose entries are not those of the stored state.
+func TestIndexGoesByTheStateAsItIsStored(t *testing.T) {
+	w := actortest.New(t, actor.With(reefers, actor.Index("seen", 1, func(r reefer) (bool, bool) { return r.Seen, true })))
+	for range 2 {
+		_ = actortest.Send(w, "a", report{})
+	}
+	if found := actortest.Find[reefer](w, "seen", actortest.Where{Eq: false}); len(found) != 1 {
+		t.Errorf("it finds %v", found)
+	}
+}
+
 func TestIndexOfWhatIsNotStoredFailsTheTest(t *testing.T) {
-	inner := &lastWords{TB: t}
-	var test sync.WaitGroup
-	test.Go(func() {
-		w := actortest.New(inner, actor.With(reefers, actor.Index("seen", 1, func(r reefer) (bool, bool) { return r.Seen, true })))
+	calls := 0
+	failure := failureOf(t, func(t testing.TB) {
+		w := actortest.New(t, actor.With(reefers, actor.Index("calls", 1, func(reefer) (int, bool) { calls++; return calls, true })))
 		_ = actortest.Send(w, "a", report{})
 	})
-	if test.Wait(); !strings.Contains(inner.words, "stored fields alone") {
-		t.Errorf("it has failed with %q", inner.words)
+	if !strings.Contains(failure, "stored fields alone") {
+		t.Errorf("it has failed with %q", failure)
 	}
 }
 

@@ -88,10 +88,7 @@ func (w *World) Deploy(types ...actor.Definition) {
 	w.t.Helper()
 	registry, err := actor.Registry(types...)
 	w.must(err)
-	release := gate.ReleaseOf(registry, nil, "")
-	w.schemas.Swept = true
-	w.must(w.schemas.Judge(release).Err(""))
-	w.schemas = w.schemas.With(release)
+	w.admit(gate.ReleaseOf(registry, nil, ""))
 	w.types, w.names = registry, registry.Names()
 	w.Provide(w.providers...)
 	for _, p := range w.Parked() {
@@ -99,6 +96,14 @@ func (w *World) Deploy(types ...actor.Definition) {
 			w.Retry(p)
 		}
 	}
+}
+
+// admit does what a cluster's gate would.
+func (w *World) admit(release gate.Release) {
+	w.t.Helper()
+	w.schemas.Swept = true
+	w.must(w.schemas.Judge(release).Err(""))
+	w.schemas = w.schemas.With(release)
 }
 
 // ForgetSchemas is "keelhaul schema forget --force" for every schema so far. The next

@@ -17,8 +17,8 @@ import (
 //
 // Its bytes need not be the first one's, since a sender may order keys as it likes, and a later release writes
 // other fields. So messages are compared by the digests of their decoded values. The receipt has the first one's,
-// made under the schema of that day. A digest cannot be converted, so after a rename only the first body can decide,
-// and the history does not keep that for ever. What cannot be decided is said to be so: id_unverified.
+// made under the schema of that day. A digest cannot be converted, so after a rename, or if the message has methods
+// that may have changed, only the first body can show it to be another. The history does not keep that for ever. What cannot be decided is said to be so: id_unverified.
 type redelivery struct {
 	w       *worker
 	a       *activation
@@ -97,25 +97,27 @@ func (r redelivery) compare() (likeness, error) {
 		return undecided, err
 	}
 	sameDigest := first.SameValue(journal.IdentityOf(j.message, again))
-	if hasDigest && again.Schema == schema && again.Known() {
+	sameSchema := hasDigest && again.Schema == schema && again.Known()
+	sameProgram := ident.Token(r.receipt.Token) == r.a.shard.session.Token()
+	if sameSchema && (sameDigest || !again.Interpreted) {
 		return sameIf(sameDigest, again), nil
-	} else if again.Misfit && ident.Token(r.receipt.Token) == r.a.shard.session.Token() {
+	} else if again.Misfit && sameProgram {
 		// This very program has read the first body. No schema says which bodies another release took.
 		return otherMessage, nil
 	}
 
-	if like, err := r.compareBodies(again); like != undecided || err != nil {
+	if like, err := r.compareBodies(again, sameSchema); like != undecided || err != nil {
 		return like, err
-	} else if sameDigest {
+	} else if sameDigest || first.SameValue(journal.IdentityOf(j.message, app.Identity{Schema: again.Schema, Digest: again.Loose})) {
 		return sameMessage, nil
-	} else if hasDigest && again.Known() && r.a.shard.SameDigests(r.a.typ.Name, j.message, schema) {
+	} else if sameSchema && sameProgram || hasDigest && again.Known() && !again.Interpreted && r.a.shard.SameDigests(r.a.typ.Name, j.message, schema) {
 		return sameIf(false, again), nil
 	}
 	return undecided, nil
 }
 
-// compareBodies reads the first body as this program would, with its conversions.
-func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
+// compareBodies reads the first body as this program would, with its conversions. It takes whether the receipt has another digest under the same schema.
+func (r redelivery) compareBodies(again app.Identity, differs bool) (_ likeness, err error) {
 	a, j := r.a, r.j
 	var turn *pb.Record
 	if s := a.unsavedSend(j.id); s != nil { // before the history, which it may reach meanwhile
@@ -130,10 +132,12 @@ func (r redelivery) compareBodies(again app.Identity) (_ likeness, err error) {
 		return undecided, nil
 	}
 	first, err := r.identify(turn.Body, 0)
-	if err != nil || !first.Known() {
+	if first.Misfit && differs { // so this is not that body in another spelling, and no word's text is in the digests
+		return sameIf(false, again), nil
+	} else if err != nil || !first.Known() {
 		return undecided, err
 	}
-	return sameIf(first.Digest == again.Digest, again), nil
+	return sameIf(first.Digest == again.Digest || first.Loose == again.Loose, again), nil
 }
 
 // repay has the caller wait for work on stored data of that size. Thousands of tiny

@@ -3,6 +3,9 @@ package host_test
 import (
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -208,4 +211,110 @@ func TestRedeliveryThatAStricterReleaseCannotReadIsUnverified(t *testing.T) {
 			})
 		})
 	}
+}
+
+// decimal is unset while it has no pointer, and then writes 0. laterDecimal writes two places.
+type (
+	decimal      struct{ value *float64 }
+	laterDecimal struct{ decimal }
+)
+
+func (d decimal) text(places int) []byte {
+	if d.value == nil {
+		d.value = new(0.0)
+	}
+	return strconv.AppendFloat(nil, *d.value, 'f', places, 64)
+}
+
+func (d decimal) Equal(other decimal) bool          { return slices.Equal(d.text(-1), other.text(-1)) }
+func (d decimal) MarshalText() ([]byte, error)      { return d.text(-1), nil }
+func (d laterDecimal) MarshalText() ([]byte, error) { return d.text(2), nil }
+func (d *decimal) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseFloat(string(text), 64)
+	d.value = &value
+	return err
+}
+
+// scopes turns its order round at every fourth writing.
+type scopes struct{ held map[string]bool }
+
+var scopesWritten atomic.Int32
+
+func (s scopes) MarshalText() ([]byte, error) {
+	names := slices.Sorted(maps.Keys(s.held))
+	if len(names) > 1 && scopesWritten.Add(1)&4 != 0 {
+		slices.Reverse(names)
+	}
+	return []byte(strings.Join(names, " ")), nil
+}
+
+func (s *scopes) UnmarshalText(text []byte) error {
+	s.held = map[string]bool{}
+	for name := range strings.FieldsSeq(string(text)) {
+		s.held[name] = true
+	}
+	return nil
+}
+
+type (
+	dueOf[T any] struct{ Sum T }
+	tippedDue    struct{ Sum, Tip decimal }
+	// taxedDue gives a field a default.
+	taxedDue struct{ Sum, Rate int }
+)
+
+func (dueOf[T]) Apply(*actor.Turn[dues]) error  { return nil }
+func (tippedDue) Apply(*actor.Turn[dues]) error { return nil }
+func (taxedDue) Apply(*actor.Turn[dues]) error  { return nil }
+
+func (m *taxedDue) UnmarshalJSON(data []byte) error {
+	type plain taxedDue
+	m.Rate = 25
+	return json.Unmarshal(data, (*plain)(m))
+}
+
+func init() { actor.ByFields[taxedDue]() }
+
+func TestRedeliveryIsNotJudgedByADigestThatOtherMethodsMade(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, later       actor.Part[dues]
+		body, again, other string
+	}{
+		"a retyped decimal": {actor.On[dueOf[decimal]]("due"), actor.On[dueOf[laterDecimal]]("due"), `{"Sum":"12.5"}`, `{"Sum":"12.50"}`, `{"Sum":"12.51"}`},
+		"an added decimal":  {actor.On[dueOf[decimal]]("due"), actor.On[tippedDue]("due"), `{"Sum":"9"}`, `{"Sum":"9","Tip":"0"}`, `{"Sum":"9","Tip":"1"}`},
+		"an added default":  {actor.On[dueOf[int]]("due"), actor.On[taxedDue]("due"), `{"Sum":9}`, `{ "Sum": 9 }`, `{"Sum":9,"Rate":7}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.retention = 70 * time.Second
+				w.moreTypes = []actor.Definition{actor.Define("dues", c.first)}
+				w.moveTo(w.Nodes[1])
+				w.Must((<-w.beginDue("due", "old", c.body)).err)
+				w.moreTypes = []actor.Definition{actor.Define("dues", c.later)}
+				w.moveTo(w.Nodes[2])
+				w.Must((<-w.beginDue("due", "old", c.again)).err)
+				w.wantCode(<-w.beginDue("due", "old", c.other), api.CodeIDReused)
+				time.Sleep(3 * w.retention)
+				if a := <-w.beginDue("due", "old", c.again); a.err != nil {
+					w.wantCode(a, api.CodeIDUnverified)
+				}
+			})
+		})
+	}
+}
+
+func TestRedeliveryOfASetInAnotherOrderIsNotCalledAnotherMessage(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.On[dueOf[scopes]]("due"))}
+		w.moveTo(w.Nodes[1])
+		for i := range int32(64) { // each pair of places in the cycle
+			id := strconv.Itoa(int(i))
+			scopesWritten.Store(i / 8)
+			w.Must((<-w.beginDue("due", id, `{"Sum":"a b"}`)).err)
+			scopesWritten.Store(i % 8)
+			if a := <-w.beginDue("due", id, `{"Sum": "a b"}`); a.err != nil {
+				w.wantCode(a, api.CodeIDUnverified)
+			}
+		}
+	})
 }

@@ -72,3 +72,20 @@ func TestDigestOutlivesARenumberedEnum(t *testing.T) {
 		t.Error("the digest goes by the number, and not by the name")
 	}
 }
+
+func TestDigestsAreNotComparedAcrossAFloatThatRounds(t *testing.T) {
+	for _, c := range []struct {
+		first, later any
+		same         bool
+	}{
+		{of[int32]{}, two[uint64, string]{}, true},
+		{of[float32]{}, two[float32, string]{}, true},
+		{of[float32]{}, of[float64]{}, false},
+		{of[float64]{}, of[float32]{}, false},
+		{of[int64]{}, of[float64]{}, false},
+	} {
+		if got := SameDigests(codecOf(t, c.first).Schema(), codecOf(t, c.later).Schema()); got != c.same {
+			t.Errorf("%T and %T have the same digests: %v", c.first, c.later, got)
+		}
+	}
+}

@@ -37,6 +37,24 @@ func (n *node) varies(text []byte, p unsafe.Pointer) bool {
 	return false
 }
 
+// steadiness finds out whether a message's words are written the same each time. Only then does another digest prove another message.
+type steadiness struct {
+	tried   map[string]bool
+	bytes   int
+	doubted bool
+}
+
+// maxTried bounds the work, in bytes of different texts. A message that has more stays in doubt.
+const maxTried = 1 << 10
+
+func (s *steadiness) try(n *node, text []byte, p unsafe.Pointer) {
+	if kind := n.core().Kind(); s.doubted || s.tried[string(text)] || kind == reflect.String || kind == reflect.Array {
+		return
+	}
+	s.tried[string(text)], s.bytes = true, s.bytes+len(text)
+	s.doubted = s.bytes > maxTried || n.varies(text, p)
+}
+
 var token, nonDigits = regexp.MustCompile(`[\pL\pN]+`), regexp.MustCompile(`\D+`)
 
 // tokens returns the names and numbers in a text, sorted.

@@ -45,6 +45,8 @@ type encoder struct {
 	steps int
 	// whole says that the value must have nothing in a field that is not stored, and no word whose text varies.
 	whole bool
+	// repeat is set for the loose digest of a redelivery.
+	repeat *steadiness
 	// lean says that a message is over its limit, so that the omitted zero of an array or a slice gets no text. Its JSON has none either.
 	lean  bool
 	reuse *Reuse

@@ -132,6 +132,11 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 		} else if e.whole && flags != wasZero {
 			e.fail("is written differently each time")
 		}
+		if e.repeat != nil && n.isZeroText(data) {
+			flags |= wasZero
+		} else if e.repeat != nil {
+			e.repeat.try(n, data, p)
+		}
 	}
 	e.appendLeaf(data, flags)
 }

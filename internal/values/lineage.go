@@ -49,8 +49,21 @@ func (i Identifier) Of(pointer any) (identity app.Identity) {
 	return identity
 }
 
+// OfRepeat is [Identifier.Of] for a message that is to be compared with another.
+func (i Identifier) OfRepeat(pointer any) (identity app.Identity) {
+	if identity = i.Of(pointer); !identity.Known() {
+		return identity
+	}
+	identity.Loose, identity.Varies = identity.Digest, true
+	defer func() { _ = recover() }()
+	_ = i.codec.encode(pointer, encoder{whole: true, repeat: &steadiness{tried: map[string]bool{}}}, func(e *encoder) {
+		identity.Loose, identity.Varies = i.codec.digest(e.b), i.sealed || e.repeat.doubted
+	})
+	return identity
+}
+
 // SameDigests reports whether a message has one [Codec.Digest] under both schemas, so that two digests
-// which differ are of two messages. That holds if the reader has only gained fields without words, or has other types of numbers.
+// which differ are of two messages. That holds if the reader has only gained fields without words, or has other types of integers.
 func SameDigests(written, reader []byte) bool {
 	w, err := parseSchema(written)
 	if err != nil {
@@ -61,7 +74,7 @@ func SameDigests(written, reader []byte) bool {
 }
 
 func sameDigests(w, r *node, seen map[[2]*node]bool) bool {
-	if w == nil || seen[[2]*node{w, r}] || w.isNumber() && r.isNumber() {
+	if w == nil || seen[[2]*node{w, r}] || w.isInteger() && r.isInteger() { // a float rounds what it is sent
 		return true
 	} else if w.kind != r.kind || w.size != r.size || w.form != r.form || w.outline != r.outline {
 		return false

@@ -2,11 +2,27 @@ package values
 
 import (
 	"reflect"
+	"sync"
 	"unsafe"
 )
 
 // loader is a type that fills in what is not stored. Only one that is declared [ByFields] counts, since any other may have such a method by chance.
 type loader interface{ Loaded() }
+
+var loaderCodecs sync.Map // of *Codec, by reflect.Type
+
+// Load is [Codec.Loaded] for a client, which has no codec. It passes over a type that cannot be stored.
+func Load(pointer any) {
+	t := reflect.TypeOf(pointer).Elem()
+	known, ok := loaderCodecs.Load(t)
+	if !ok {
+		c, _ := ForState(t)
+		known, _ = loaderCodecs.LoadOrStore(t, c)
+	}
+	if c := known.(*Codec); c != nil {
+		c.Loaded(pointer)
+	}
+}
 
 // children returns the nodes that lie directly within a node.
 func (n *node) children() (within []*node) {

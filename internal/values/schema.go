@@ -91,9 +91,10 @@ type hollow struct {
 	from, to int // its fields
 }
 
-func (n *node) isNumber() bool { return n.kind == kindInt || n.kind == kindUint || n.kind == kindFloat }
-func (n *node) isByte() bool   { return n.kind == kindUint && n.size == 1 }
-func (n *node) isString() bool { return n.kind == kindText || n.kind == kindWord && n.size == 1 }
+func (n *node) isNumber() bool  { return n.isInteger() || n.kind == kindFloat }
+func (n *node) isInteger() bool { return n.kind == kindInt || n.kind == kindUint }
+func (n *node) isByte() bool    { return n.kind == kindUint && n.size == 1 }
+func (n *node) isString() bool  { return n.kind == kindText || n.kind == kindWord && n.size == 1 }
 
 func (n *node) find(name string) int {
 	return slices.IndexFunc(n.fields, func(f field) bool { return f.name == name })

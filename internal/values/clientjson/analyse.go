@@ -165,6 +165,14 @@ type embedding struct {
 var validTag = regexp.MustCompile(`^[\pL\p{Nd}!#$%&()*+\-./:;<=>?@\[\]^_{|}~ ]+$`)
 
 func (a *analysis) addFields(object *node, e embedding, path string) {
+	for f := range e.Fields() {
+		withheld := f.Tag.Get("json") == "-"
+		if stored := f.Tag.Get("store"); stored != "" && stored != "-" && (withheld || !f.IsExported() && !f.Anonymous) {
+			if a.hides = true; !withheld {
+				a.unshown = cmp.Or(a.unshown, fmt.Errorf("%s.%s is unexported, so it would be zero: export it, or tag it `json:\"-\"` if readers are to do without it", path, f.Name))
+			}
+		}
+	}
 	for _, f := range savedFields(e.Type) {
 		options := strings.Split(f.Tag.Get("json"), ",")
 		tag, options := validTag.FindString(options[0]), options[1:]

@@ -13,6 +13,8 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // source is who wrote some JSON, which decides how closely it must fit a type.
@@ -27,10 +29,13 @@ const (
 // It fails where it would have to show a wrong value.
 func DecodeResponse(data []byte, into any) error {
 	s := targetOf(into)
-	if s.lossy != nil { // a binary state may be. What its type cannot read would pass for an added field, and be zero.
-		return fmt.Errorf("readers get JSON, from which the type cannot be filled; read the JSON itself, or mend this: %w", s.lossy)
+	if err := cmp.Or(s.lossy, s.unshown); err != nil { // a binary state may be. What its type cannot read would pass for an added field, and be zero.
+		return fmt.Errorf("readers get JSON, from which the type cannot be filled; read the JSON itself, or mend this: %w", err)
+	} else if err := s.decode(data, into, response); err != nil {
+		return err
 	}
-	return s.decode(data, into, response)
+	values.Load(into)
+	return nil
 }
 
 // DecodeRequest reads a client's body. It fails unless all of it has a place: for a field that

@@ -31,6 +31,7 @@ type schema struct {
 	unwritable error // why JSON cannot hold it at all
 	lossy      error // why it would not come back whole; includes unwritable
 	unreadable error // why JSON can show it, and not fill it
+	unshown    error // why a reader would get a zero for something that is stored
 }
 
 // traits are what a type has somewhere within it. They decide its values' checks.
@@ -41,13 +42,14 @@ type traits struct {
 	arrays    bool // an array of fixed length
 	custom    bool // code of its own has a say in its JSON
 	ambiguous bool // two of its values have the same JSON, as do nil and a pointer to nil
+	hides     bool // a stored field that JSON passes over
 	rounds    bool // a float
 	// irregular says that it has something else that [schema.decodePlain] is not trusted with: a
 	// map whose keys are not strings, or a tag or a method that encoding/json/v2 reads differently.
 	irregular bool
 }
 
-func (t traits) needsRoundTrip() bool { return t.custom || t.dynamic || t.ambiguous }
+func (t traits) needsRoundTrip() bool { return t.custom || t.dynamic || t.ambiguous || t.hides }
 
 func (t traits) plain() bool {
 	return !t.custom && !t.dynamic && !t.arrays && !t.rounds && !t.irregular

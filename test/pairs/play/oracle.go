@@ -74,6 +74,13 @@ func lostOfFields(path string, wrote, read fields) (loss string) {
 	return loss
 }
 
+// losesEmpty reports whether a reader has passed over a list or a map that was empty and not nil. Only the present form keeps those apart.
+func losesEmpty(wrote, read reflect.Value) bool {
+	return !drops(read.Type()) && hasField(wrote, func(w field) bool {
+		return w.keptEmpty() && !hasField(read, func(r field) bool { return r.id == w.id })
+	})
+}
+
 // optional reports whether v's type tells no value from zero.
 func optional(v reflect.Value) bool {
 	return v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface || v.Type() == reflect.TypeFor[Optional]()
@@ -178,7 +185,7 @@ func promisedFields(wrote, reader fields) bool {
 		case w.dropped() || ok && r.dropped():
 			return false
 		case !ok:
-			return gained || !omitted(w) && (version <= lastOldVersion || !w.value.IsZero()) // the first may be a rename
+			return gained || w.keptEmpty() || !omitted(w) && (version <= lastOldVersion || !w.value.IsZero()) // the first may be a rename
 		case w.name != r.name || w.quoted != r.quoted && version <= lastOldVersion:
 			return true
 		case optional(w.value) && !optional(r.value) && r.omit != "" && !absent(w.value) && empty(reflect.Indirect(w.value)):

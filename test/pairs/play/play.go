@@ -231,6 +231,9 @@ func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, o
 	} else if loss := lost("", want, read); loss != "" {
 		r.note(SilentLoss, "%s: %s", what, loss)
 		return read, false
+	} else if !byMethods && losesEmpty(want, read) {
+		r.note(SilentLoss, "%s: an empty list or map is gone", what)
+		return read, false
 	}
 	r.Verdicts[Read]++
 	return read, true
@@ -248,6 +251,10 @@ func (r *Report) passSwept(value reflect.Value, from, to side, want reflect.Valu
 		r.refuse(!from.converts, "%s: its own release cannot read it", what)
 		return
 	}
+	// The old form may have made an empty list of a nil, and that is then the value.
+	due = due && !hasField(reflect.ValueOf(got), func(is field) bool {
+		return is.keptEmpty() && hasField(value, func(was field) bool { return was.id == is.id && was.value.IsNil() })
+	})
 	before := app.Unstamped(*saved.value())
 	if saved, err = from.sweep(saved); err != nil || app.IsOld(*saved.value()) {
 		r.note(FalseRefusal, "%s: not rewritten: %v", what, err)

@@ -16,9 +16,16 @@ type field struct {
 	omit   string // "omitempty", "omitzero" or ""
 	quoted bool   // it has the option "string"
 	value  reflect.Value
+	json   string // its real tag, which a field of a binary form may lack
 }
 
 func (f field) dropped() bool { return f.value.Type() == reflect.TypeFor[actor.Dropped]() }
+
+// keptEmpty reports whether it is a list or a map that is empty, and that the present form tells from nil.
+func (f field) keptEmpty() bool {
+	kind := f.value.Kind()
+	return version > lastOldVersion && (kind == reflect.Slice || kind == reflect.Map) && f.value.Len() == 0 && !f.value.IsNil() && !strings.Contains(f.json, ",omitempty")
+}
 
 type fields []field
 
@@ -35,7 +42,7 @@ func fieldsOf(v reflect.Value) (all fields) {
 			all = append(all, fieldsOf(value)...)
 		} else {
 			tag := strings.Split(f.Tag.Get("pair"), ",")
-			all = append(all, field{tag[0], tag[1], tag[2], tag[3] == "true", value})
+			all = append(all, field{tag[0], tag[1], tag[2], tag[3] == "true", value, f.Tag.Get("json")})
 		}
 	}
 	return all
