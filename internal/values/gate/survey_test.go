@@ -2,12 +2,14 @@ package gate_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/values"
@@ -59,6 +61,23 @@ func TestSurveyFindsANameThatAnEnumLacks(t *testing.T) {
 	stages = stages[:2]
 	if s := must.Get(history(release).Survey(t.Context(), release, census)); len(s.Unreadable) != 1 || s.Unreadable[0].Count != 1 {
 		t.Errorf("the release before it finds %+v", s)
+	}
+}
+
+// sealed is stored by its methods.
+type sealed[V any] struct{ Held V }
+
+func (s sealed[V]) MarshalJSON() ([]byte, error)     { return json.Marshal(s.Held) }
+func (s *sealed[V]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &s.Held) }
+
+func init() { actor.ByMethods[sealed[stage]]("first") }
+
+func TestSurveyReadsWhatOnlyMethodsCanJudge(t *testing.T) {
+	defer func(was []string) { stages = was }(stages)
+	census, release := censusOf(sealed[stage]{1}, sealed[stage]{2}), state[sealed[stage]]()
+	stages = stages[:2]
+	if s := must.Get(history(release).Survey(t.Context(), release, census)); len(s.Unreadable) != 1 || s.Unreadable[0].Count != 1 {
+		t.Errorf("a release that lacks a name finds %+v", s)
 	}
 }
 
