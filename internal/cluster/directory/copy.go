@@ -247,7 +247,7 @@ func (d *Directory) seat(t *placement.Table) {
 	}
 	d.members.SetCluster(t.Cluster)
 	d.members.SetRetired(memberIDs(t.Retired))
-	d.members.SetRoster(seats)
+	d.members.SetRoster(seats, t.Version)
 
 	switch self := t.Member(d.Self.ID); {
 	case self == nil:

@@ -25,7 +25,7 @@ func (c *cluster) onMachines(machines ...string) {
 		c.roster[i].Machine = machine
 	}
 	for _, n := range c.nodes {
-		n.SetRoster(c.roster)
+		n.SetRoster(c.roster, 0)
 	}
 	time.Sleep(5 * time.Second)
 }

@@ -58,7 +58,7 @@ func simulate(t *testing.T, n int, test func(*cluster), options ...func(*Config)
 		}
 		for i, s := range c.roster {
 			c.nodes = append(c.nodes, c.start(i, s.ID, options...))
-			c.nodes[i].SetRoster(c.roster)
+			c.nodes[i].SetRoster(c.roster, 0)
 		}
 		test(c)
 	})
@@ -174,7 +174,7 @@ func (g group) ips() (ips []string) {
 
 func (g group) setRoster(seats []Seat) {
 	for _, n := range g {
-		n.SetRoster(seats)
+		n.SetRoster(seats, 0)
 	}
 }
 

@@ -45,6 +45,7 @@ type contacts struct {
 	sources []ident.Node       // by seat, the peer whose answer brought that contact
 	rows    []uint32           // a hash of the identities in each row of seats
 	index   map[ident.Node]int // the taken seats
+	table   uint64             // the version that the roster was taken from
 }
 
 // reseat changes the roster. A contact is with a node and not with a seat, so
@@ -79,6 +80,12 @@ func (c *contacts) reseat(seats []Seat) {
 func (c *contacts) seated() bool {
 	_, ok := c.index[c.self]
 	return ok
+}
+
+// outdatedBy reports whether a peer, by the version of its table and its rows, goes by a later roster.
+// Ours may be any number of changes behind, and a majority of it then need not overlap one of theirs.
+func (c *contacts) outdatedBy(table uint64, rows []uint32) bool {
+	return table > c.table && !slices.Equal(rows, c.rows)
 }
 
 // with returns the time of the last contact with a node.

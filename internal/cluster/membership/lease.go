@@ -54,12 +54,13 @@ func (m *Membership) HeardSince(id ident.Node, since time.Time) bool {
 	return m.clock.now().since(m.contacts.with(id)) < time.Since(since)
 }
 
-// SetRoster gives the admitted nodes, indexed by seat number. A lease gained
+// SetRoster gives the admitted nodes, indexed by seat number, as that version of the table has them. A lease gained
 // under the last roster runs its term, which leaves time to reach the new seats.
-func (m *Membership) SetRoster(seats []Seat) {
+func (m *Membership) SetRoster(seats []Seat, table uint64) {
 	m.mu.Lock()
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
+	m.contacts.table = table
 	m.links.keep(m.contacts.index)
 	m.census.dirty = m.census.dirty || m.twins.contested()
 	m.wallClocks.keep(seats, m.cfg.Self)
@@ -244,11 +245,13 @@ func (m *Membership) receive(packet []byte) {
 	}
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
-		m.contacts.touch(from, asked)
 		m.links[from] = link{answered: true}
 		m.distances.note(from, asked, now)
 		m.noteWallClock(from, b.Wall, b.Median, asked, now)
-		m.contacts.merge(from, asked, b.Ages, b.Rows)
+		if !m.contacts.outdatedBy(stamp.Table, b.Rows) { // or else its stamp leads to the new roster
+			m.contacts.touch(from, asked)
+			m.contacts.merge(from, asked, b.Ages, b.Rows)
+		}
 		m.renew(now)
 		m.compareLists(from, addr, b.Census, now)
 	}

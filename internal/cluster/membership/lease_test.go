@@ -136,7 +136,7 @@ func TestARosterChangeKeepsTheLease(t *testing.T) {
 		}
 		c.throughout(time.Second, "nodes without a seat have no lease", newcomers.unleased)
 		for _, n := range c.all { // and the news is slow
-			n.SetRoster(grown)
+			n.SetRoster(grown, 0)
 			time.Sleep(2 * time.Second)
 			c.within(0, "a node has the lease once it has a seat", n.InMajority)
 		}
@@ -151,7 +151,7 @@ func TestANewIdentityInheritsNoContact(t *testing.T) {
 		for i := 2; i < 5; i++ {
 			roster[i].ID = ident.Node(100 + i)
 		}
-		c.nodes[0].SetRoster(roster)
+		c.nodes[0].SetRoster(roster, 0)
 		c.within(leaseTerm, "the lease runs out", c.nodes[:1].unleased)
 		c.throughout(10*time.Second, "and stays out", c.nodes[:1].unleased)
 	})
@@ -186,7 +186,7 @@ func FuzzBeat(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		simulate(t, 1, func(c *cluster) {
 			n := c.start(1, 1)
-			n.SetRoster([]Seat{{ID: 1, Addr: addrOf(1)}, {ID: 2, Addr: addrOf(2)}, {ID: 3, Addr: addrOf(3)}})
+			n.SetRoster([]Seat{{ID: 1, Addr: addrOf(1)}, {ID: 2, Addr: addrOf(2)}, {ID: 3, Addr: addrOf(3)}}, 0)
 			n.receive(packet)
 			if n.InMajority() {
 				c.t.Error("a forged packet granted the lease")
@@ -215,4 +215,23 @@ func TestALapseThatNobodySawEndsTheLeasesSpell(t *testing.T) {
 		time.Sleep(time.Second)
 		c.within(0, "the lease is back, in another spell", func() bool { return n.InMajority() && n.LeaseSpell() != spell })
 	}, func(c *Config) { c.Env.Slept = func() time.Duration { return time.Duration(slept.Load()) } })
+}
+
+// It has missed the growth from three to five, and one old peer would make its majority.
+func TestPeersWithALaterRosterGiveNoLeaseUnderAnOldOne(t *testing.T) {
+	const old, later = 1, 2 // tables
+	settled(t, 5, func(c *cluster) {
+		small, large := c.nodes[:2], c.nodes[2:]
+		c.net.Cut(small.ips(), large.ips())
+		c.within(leaseTerm, "the smaller side loses the lease", small.unleased)
+		time.Sleep(leaseTerm)
+		c.net.Freeze(small[0].ip)
+		time.Sleep(2 * leaseTerm)
+		small[0].SetRoster(c.roster[:3], old)
+		c.net.Thaw(small[0].ip)
+		c.throughout(10*time.Second, "two of five have no lease", small.unleased)
+		small[0].SetRoster(c.roster, later)
+		c.net.Heal()
+		c.within(2*time.Second, "the heal brings it back", small.leased)
+	}, func(c *Config) { c.Stamp = func() Stamp { return Stamp{Table: later} } })
 }

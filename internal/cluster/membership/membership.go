@@ -227,7 +227,7 @@ func (m *Membership) Close() {
 		m.stop()
 		_ = m.list.Shutdown() // always nil
 		m.running.Wait()
-		m.SetRoster(nil)
+		m.SetRoster(nil, 0)
 		m.metrics.unregister(m.cfg.Env.Metrics)
 		// memberlist does not wait for a probe in flight, which ends only by its timer.
 		time.Sleep(time.Duration(m.list.GetHealthScore()+1) * probeInterval)

@@ -69,7 +69,7 @@ func TestARestartedNodeIsSoonBack(t *testing.T) {
 					c.kill(c.nodes[0])
 					time.Sleep(down)
 					c.nodes[0] = c.start(host, id, joining()) // the roster alone leads it back
-					c.nodes[0].SetRoster(c.roster)
+					c.nodes[0].SetRoster(c.roster, 0)
 					back := func() bool {
 						return c.nodes.whole() && c.nodes.every(func(n *node) bool {
 							m, _ := n.View().Member(id)
@@ -93,7 +93,7 @@ func TestALifeThatLeavesDoesNotReviveTheOneBefore(t *testing.T) {
 		c.kill(c.nodes[0])
 		time.Sleep(time.Millisecond)
 		c.nodes[0] = c.start(0, id, joining(addrOf(1)))
-		c.nodes[0].SetRoster(c.roster)
+		c.nodes[0].SetRoster(c.roster, 0)
 		unwilling := func() bool { return others.every(func(n *node) bool { return !n.View().Willing(id) }) }
 		c.within(time.Second, "all see its new life", unwilling)
 		c.nodes[0].Leave()
@@ -362,7 +362,7 @@ func TestHostNamesOnRealSockets(t *testing.T) {
 		nodes, addrs = append(nodes, m), append(addrs, addr)
 	}
 	for _, m := range nodes {
-		m.SetRoster([]Seat{{ID: 1, Addr: addrs[0]}, {ID: 2, Addr: addrs[1]}})
+		m.SetRoster([]Seat{{ID: 1, Addr: addrs[0]}, {ID: 2, Addr: addrs[1]}}, 0)
 	}
 	for _, m := range nodes {
 		for changed := m.Changed(); !m.InMajority() || len(m.View().Members()) < 2; changed = m.Changed() {

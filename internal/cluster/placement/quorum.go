@@ -12,6 +12,7 @@ import (
 //   - The roster changes by one member at a time, and the next change waits until a quorum has
 //     saved this one ([Settings.Changing]). So only two rosters can have a quorum that goes by them,
 //     and their majorities overlap.
+//   - A node counts no member towards its quorum that goes by a later roster than its own.
 //   - A replacement is two changes in one, so the new disk counts only afterwards ([Table.Provisional]).
 
 // Quorum reports whether the members for which ok holds would have the lease.
