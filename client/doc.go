@@ -35,6 +35,9 @@
 // Client: once most of [Config.URLs] have answered for another cluster, and its own has not
 // been heard from for 10 s, calls end with [CodeWrongCluster].
 //
+// A forced recovery may lose messages that were acknowledged. So that no later one passes them, the sends of a
+// Client that has sent before it end with that code too. Make a new Client, and send those messages again first.
+//
 // # Order
 //
 // One Client's messages to one actor are applied in the order in which it took

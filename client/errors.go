@@ -59,7 +59,7 @@ const (
 	CodeIDUnverified    = api.CodeIDUnverified  // this id has had its turn, and after a change of type nothing shows whether with this message. The Error's First is its answer
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running
 	CodeExpired         = api.CodeExpired       // a watch came too late; the Position is the oldest that it can have, or 0 after a forced recovery. Or a doubt has outlived its id
-	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore; make a new Client
+	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore, or a forced recovery may have lost its messages; make a new Client
 	CodeInvalid         = api.CodeInvalid
 	CodeTooLarge        = api.CodeTooLarge
 	CodeUnknownType     = api.CodeUnknownType

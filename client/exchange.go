@@ -198,7 +198,7 @@ func (q *requester) failureOf(n *node, resp *http.Response, answer []byte) error
 	switch problem := api.DecodeError(answer); {
 	case problem == nil || !problem.Genuine(resp.StatusCode):
 		return proxyError{fmt.Errorf("%s answered %q, and not as a Keelhaul node would", n.url, resp.Status), resp.StatusCode}
-	case problem.Code == api.CodeWrongCluster:
+	case problem.Code == api.CodeWrongCluster && resp.Header.Get(api.HeaderSeenHistory) == "": // or else it is of a recovery, and final
 		return q.identity.turnedAway(n, problem)
 	default:
 		return problem

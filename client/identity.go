@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sync"
@@ -9,6 +10,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
+// AnyHistory, as [Config.History], lets sends go on after a forced recovery, and pass those that it has lost.
+const AnyHistory = "any"
+
 // replacedAfter is how long only other clusters must answer before calls give up.
 const replacedAfter = 10 * time.Second
 
@@ -16,13 +20,15 @@ const replacedAfter = 10 * time.Second
 // that cluster, so a node of another, which may have been given an old address, applies nothing.
 //
 // The tie is for good. A cluster that was restored from a backup looks like any other
-// stranger, and it lacks turns that this Client has reported as saved.
+// stranger, and it lacks turns that this Client has reported as saved. So may one that was recovered by force,
+// and sends are therefore tied to the history in which the first were answered, too.
 type identity struct {
 	seeds   int
 	history string // see [Config.History]
 
 	mu        sync.Mutex
 	cluster   string
+	seen      string         // see [api.HeaderSeenHistory]
 	strangers map[*node]bool // the seeds that have answered for another since it last answered
 	since     time.Time      // when the first of them did
 }
@@ -41,9 +47,19 @@ func (i *identity) name(r *http.Request) {
 	if id := i.id(); id != "" {
 		r.Header.Set(api.HeaderCluster, id)
 	}
-	if i.history != "" {
+	if i.history != "" && i.history != AnyHistory {
 		r.Header.Set(api.HeaderHistory, i.history)
+	} else if seen := i.see(""); seen != "" && i.history == "" {
+		r.Header.Set(api.HeaderSeenHistory, seen)
 	}
+}
+
+// see notes the history of an answer, if it has one, and returns the first.
+func (i *identity) see(history string) string {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.seen = cmp.Or(i.seen, history)
+	return i.seen
 }
 
 // heard notes an answer from a cluster, and reports whether that is the Client's.
@@ -62,6 +78,9 @@ func (i *identity) heard(cluster string) bool {
 func (i *identity) check(n *node, resp *http.Response) error {
 	cluster := resp.Header.Get(api.HeaderCluster)
 	if cluster == "" || resp.StatusCode == http.StatusMisdirectedRequest || resp.StatusCode >= 500 && i.id() == "" || i.heard(cluster) {
+		if resp.StatusCode == http.StatusOK {
+			i.see(resp.Header.Get(api.HeaderSeenHistory))
+		}
 		return nil
 	}
 	return fmt.Errorf("%s answered for cluster %s, and this client is of %s", n.url, cluster, i.id())

@@ -66,6 +66,8 @@ type Config struct {
 	Indexes  Indexes
 	Stored   Stored
 	Calls    Calls
+	// Histories returns the cluster's history, or 0, and those that forced recoveries have given up for it. It may be nil.
+	Histories func() (ident.History, []ident.History)
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
 	Recoveries func(ident.Actor) uint32
 	// TokenFloor is where tokens began after the latest of those. It may be nil.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -49,13 +51,32 @@ func (g *Gateway) checkCluster(x *exchange) error {
 	return nil
 }
 
-// historyOf reads [api.HeaderHistory]. It is for the host to judge, since a send may wait here through a recovery.
-func historyOf(x *exchange) (ident.History, *api.Error) {
-	text, err := optionalHeader(x.r.Header, api.HeaderHistory)
+var errRecovered = api.Errorf(api.CodeWrongCluster, "a forced recovery may have lost messages that this client was told were saved, and its later ones must not pass them; "+
+	"make a new client, and send those again first, in their order and with their ids")
+
+// historyOf returns the one history in which a request's sends may be applied, or 0 for any.
+// The host judges that again, since a send may wait here through a recovery.
+func (g *Gateway) historyOf(x *exchange) (ident.History, *api.Error) {
+	named, badNamed := historyIn(x, api.HeaderHistory)
+	seen, badSeen := historyIn(x, api.HeaderSeenHistory)
+	if g.Histories != nil {
+		now, givenUp := g.Histories()
+		if now != 0 {
+			x.w.Header()[api.HeaderSeenHistory] = []string{strconv.FormatUint(uint64(now), 16)}
+		}
+		if seen != 0 && slices.Contains(givenUp, seen) {
+			return 0, errRecovered
+		}
+	}
+	return cmp.Or(named, seen), cmp.Or(badNamed, badSeen)
+}
+
+func historyIn(x *exchange, header string) (ident.History, *api.Error) {
+	text, err := optionalHeader(x.r.Header, header)
 	if text == "" || err != nil {
 		return 0, err
 	} else if history, err := strconv.ParseUint(text, 16, 64); err == nil && history != 0 {
 		return ident.History(history), nil
 	}
-	return 0, invalid("%s must be the history that /v1/cluster gives, and %.40q is none", api.HeaderHistory, text)
+	return 0, invalid("%s must be the history that /v1/cluster gives, and %.40q is none", header, text)
 }

@@ -73,7 +73,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	x.rejectForbidden(sends, results)
 	g.rejectOutlived(x, sends, results)
 	attempt, badAttempt := attemptOf(x)
-	history, badHistory := historyOf(x)
+	history, badHistory := g.historyOf(x)
 	bad := cmp.Or(badAttempt, badHistory)
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
 	if order != nil {

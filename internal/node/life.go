@@ -172,6 +172,7 @@ func begin(cfg Config) (*life, error) {
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
+		Histories:  l.histories,
 		TokenFloor: l.directory.TokenFloor,
 		Schemas:    schemas{l},
 		Stored:     l.router,

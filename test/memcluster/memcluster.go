@@ -80,10 +80,10 @@ func Run(t *testing.T, types []actor.Definition, story func(*testing.T, *Cluster
 	})
 }
 
-// connect makes the cluster's Client.
+// connect makes the cluster's Client, which serves a story through its forced recoveries.
 func (c *Cluster) connect() {
 	var err error
-	c.Client, err = client.New(client.Config{URLs: []string{"http://10.0.0.1:80"}, Types: c.types, Dial: c.Net.Host("10.0.1.1").Dial})
+	c.Client, err = client.New(client.Config{URLs: []string{"http://10.0.0.1:80"}, Types: c.types, Dial: c.Net.Host("10.0.1.1").Dial, History: client.AnyHistory})
 	c.Must(err)
 }
 

@@ -19,6 +19,7 @@ from keelhaul._batcher import Batcher
 from keelhaul._errors import problem_of
 from keelhaul._exchange import Rejected
 
+HISTORY = "Keelhaul-Seen-History"
 ACK = {"status": 200, "position": 1, "token": 1, "duplicate": False, "reply": None}
 
 Call = Callable[[Client, str, float], object]  # with a text and a time-out
@@ -51,6 +52,7 @@ class CallsTest(unittest.TestCase):
         self.before: Callable[[str], object] = lambda path: None
         self.results: list[dict[str, Any]] = []  # of the next sends
         self.document: dict[str, Any] = dict(status=200, id_from="/id", key_from="/key", count=0, turns=[], cursor="c")
+        self.history = "1"
         test = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -61,10 +63,14 @@ class CallsTest(unittest.TestCase):
                 result = test.document
                 if id := self.headers["Idempotency-Key"]:
                     result = test.results.pop(0) if test.results else ACK
+                    if self.headers.get(HISTORY, test.history) != test.history:
+                        result = problem(421, "wrong_cluster")
                     test.applied += [id] if result is ACK else []
                 with suppress(OSError):
                     self.send_response(result["status"])
                     self.send_header("Retry-After", "60")
+                    if id:
+                        self.send_header(HISTORY, test.history)
                     self.end_headers()
                     self.wfile.write(json.dumps(result).encode())
 
@@ -120,6 +126,14 @@ class CallsTest(unittest.TestCase):
         self.before = lambda path: None
         send(client, "b", 30)
         self.assertEqual((errors, self.applied), ([keelhaul.Unknown], ["a", "b"]))
+
+    def test_no_send_passes_those_that_a_forced_recovery_may_have_lost(self) -> None:
+        client = self.client()
+        SENDS["send"](client, "a", 30)
+        self.history = "2"
+        for send in SENDS.values():
+            self.assertRaisesRegex(keelhaul.Problem, "wrong_cluster", send, client, "b", 5)
+        self.assertEqual(self.applied, ["a"])
 
     def test_every_call_ends_at_its_time_out(self) -> None:
         over = threading.Event()

@@ -3,7 +3,7 @@
 import { SpareAsks } from "./asks.js";
 import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
-import { clusterHeader, type Identity } from "./identity.js";
+import { clusterHeader, historyHeader, type Identity } from "./identity.js";
 import { parse } from "./json.js";
 
 /** A node is told to answer in this much of our patience, and then silence means that it is lost. */
@@ -167,6 +167,7 @@ export class Node {
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
+    if (this.identity.history) headers[historyHeader] = this.identity.history;
 
     // The time that it takes to reach a far node is not silence.
     const began = performance.now();
@@ -233,6 +234,7 @@ export class Node {
     const number = (header: string) => Number(response.headers.get(header)) || 0;
     const retryAfterMs = Math.min(number("Keelhaul-Retry-Ms") || 1000 * number("Retry-After"), longestRetryAfterMs);
     if (response.status === 200) {
+      this.identity.history ??= response.headers.get(historyHeader);
       if (!isMeasurement) this.distance.answered(began);
       silenceMs = withDistance(); // a stream would keep a distance that this answer has corrected
       return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs, headers: response.headers };
@@ -240,7 +242,8 @@ export class Node {
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
     const { failure } = rejected;
     request.uncertain = (wasUncertain && !(failure instanceof Problem && failure.settled)) || rejected.uncertain;
-    if (failure instanceof Problem && failure.code === "wrong_cluster" && !this.identity.replaced(this.url)) {
+    const stranger = failure instanceof Problem && failure.code === "wrong_cluster" && !response.headers.has(historyHeader);
+    if (stranger && !this.identity.replaced(this.url)) {
       rejected.failure = new Error(failure.message); // only the address is at fault
     }
     throw rejected;

@@ -2,15 +2,18 @@
 //
 // Every later request names that cluster, so a node of another, which may have been given an old address, applies
 // nothing. The tie is for good. A cluster that was restored from a backup looks like any other stranger, and it lacks
-// turns that this client has reported as saved.
+// turns that this client has reported as saved. So may one that was recovered by force, and sends are therefore tied to
+// the history in which the first were answered, too.
 
 export const clusterHeader = "Keelhaul-Cluster";
+export const historyHeader = "Keelhaul-Seen-History";
 /** How long only other clusters must answer before calls give up. */
 const replacedAfterMs = 10_000;
 
 export class Identity {
   /** Its id, once one has answered. */
   cluster?: string;
+  history: string | null = null;
   readonly #seeds: Set<string>;
   /** The seeds that have answered for another cluster since ours last answered, and when the first did. */
   readonly #strangers = new Set<string>();

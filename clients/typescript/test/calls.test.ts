@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { type CallOptions, Client, type Fetch, Unavailable, Unknown } from "keelhaul";
 
+const historyHeader = "Keelhaul-Seen-History";
 const ack = { status: 200, position: 1, token: 1, duplicate: false, reply: null };
 const problem = (status: number, code: string, more = {}) => ({ status, code, detail: "", ...more });
 
@@ -14,6 +15,7 @@ const problem = (status: number, code: string, more = {}) => ({ status, code, de
 class Cluster {
   readonly applied: string[] = [];
   readonly urls: URL[] = [];
+  history = "1";
   silent = (_: URL) => false;
   judge = (_id: string): { status: number } => ack;
   document: object = { id_from: "/id", key_from: "/key", actors: [], items: [], turns: [], cursor: "", count: 0 };
@@ -25,7 +27,8 @@ class Cluster {
     this.urls.push(url);
     await sleep(this.silent(url) ? 600_000 : 1, null, { signal });
     const take = (id: string) => {
-      const result = this.judge(id);
+      const recovered = (headers[historyHeader] ?? this.history) !== this.history;
+      const result = recovered ? problem(421, "wrong_cluster") : this.judge(id);
       if (result === ack && !this.applied.includes(id)) this.applied.push(id);
       return result;
     };
@@ -33,7 +36,7 @@ class Cluster {
       return Response.json({ results: JSON.parse(body!).sends.map(({ id }: { id: string }) => take(id)) });
     }
     const result = headers["Idempotency-Key"] ? take(headers["Idempotency-Key"]) : { status: 200, ...this.document };
-    return Response.json(result, { status: result.status });
+    return Response.json(result, { status: result.status, headers: { [historyHeader]: this.history } });
   };
 }
 
@@ -93,6 +96,15 @@ test("a message keeps its place once a repeat is told Unknown", async () => {
   cluster.judge = () => ack;
   await sends["send"]!(client, "b");
   assert.deepEqual(cluster.applied, ["a", "b"]);
+});
+
+test("no send passes those that a forced recovery may have lost", async () => {
+  const cluster = new Cluster();
+  const client = cluster.client();
+  await sends["send"]!(client, "a");
+  cluster.history = "2";
+  for (const send of Object.values(sends)) await assert.rejects(send(client, "b", { timeoutMs: 5000 }), { code: "wrong_cluster" });
+  assert.deepEqual(cluster.applied, ["a"]);
 });
 
 test("every call ends at its own time-out or signal, beside one that has none", { timeout: 20_000 }, async () => {

@@ -52,6 +52,10 @@ const HeaderCluster = "Keelhaul-Cluster"
 // HeaderHistory says in which of a cluster's histories a request's sends may be applied. See [Cluster.History].
 const HeaderHistory = "Keelhaul-History"
 
+// HeaderSeenHistory is, on the answer to sends, the node's history. A client repeats the first with its later sends.
+// It then does as [HeaderHistory], but once a forced recovery has given that history up they get [CodeWrongCluster].
+const HeaderSeenHistory = "Keelhaul-Seen-History"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {

@@ -19,7 +19,7 @@ from urllib.parse import urlsplit
 from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
-from ._identity import HEADER, Identity
+from ._identity import HEADER, HISTORY, Identity
 
 ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
 LONGEST_RETRY_AFTER = 60  # seconds
@@ -227,6 +227,8 @@ class Node:
             headers["Authorization"] = b"Bearer " + token.strip().encode()
         if cluster := self.identity.cluster:
             headers[HEADER] = cluster.encode()
+        if history := self.identity.history():
+            headers[HISTORY] = history.encode()
         connection = self._connect(patience)
         try:
             was_uncertain, request.uncertain = request.uncertain, True
@@ -238,9 +240,10 @@ class Node:
                 raise HTTPException("got the answer to another request, as from a cache or a faulty proxy")
             self._check_cluster(response)
             if response.status == 200:
+                self.identity.history(response.getheader(HISTORY))
                 return connection, response
             failure = _failure(response)
-            if isinstance(failure, Problem) and failure.code == "wrong_cluster":
+            if isinstance(failure, Problem) and failure.code == "wrong_cluster" and not response.getheader(HISTORY):
                 rejected: Rejected = Stranger(failure, self.identity.replaced(self._address))
             else:
                 rejected = Rejected(response.status, failure, _retry_after(response))

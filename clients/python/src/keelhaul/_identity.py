@@ -2,7 +2,8 @@
 
 Every later request names that cluster, so a node of another, which may have been given an old address, applies
 nothing. The tie is for good. A cluster that was restored from a backup looks like any other stranger, and it
-lacks turns that this client has reported as saved.
+lacks turns that this client has reported as saved. So may one that was recovered by force, and sends are therefore tied to
+the history in which the first were answered, too.
 
 There is no lock, which a fork could leave held: each step is one operation on a dictionary.
 """
@@ -11,6 +12,7 @@ import time
 from collections.abc import Iterable
 
 HEADER = "Keelhaul-Cluster"
+HISTORY = "Keelhaul-Seen-History"
 REPLACED_AFTER = 10.0  # seconds for which only other clusters must answer before calls give up
 
 
@@ -25,6 +27,10 @@ class Identity:
     def cluster(self) -> str:
         """The id, or "" until one has answered."""
         return self._first.get("id", "")
+
+    def history(self, seen: str | None = None) -> str:
+        """Note the history of an answer, if it has one, and return the first."""
+        return self._first.setdefault("history", seen) if seen else self._first.get("history", "")
 
     def heard(self, cluster: str) -> bool:
         """Note an answer from a cluster, and say whether that is ours."""
