@@ -49,6 +49,12 @@ func TestMistakesAreRefusedWithTheirLineAndCause(t *testing.T) {
 		{url, url + "      password: $SECRET\n", "write {env: NAME}"},
 		{url, url + "      password: {env: NOT_SET_HERE}\n", "$NOT_SET_HERE is not set"},
 		{"127.0.0.1/freight", "u:hunter2@127.0.0.1/freight?sslmode=yes", "sslmode"},
+		{"postgres://127.0.0.1/freight", "host=db password = hunter2 sslmode=yes", "sslmode"},
+		{"127.0.0.1/freight", "u:hunter2/x@127.0.0.1/freight", "bad url"},
+		{"127.0.0.1/freight", "u:12/hunter2@127.0.0.1/freight", "%2F"},
+		{"http://", "http://u:hunter2@", "give a token"},
+		{"[127.0.0.1:9092]", "['u:hunter2@127.0.0.1:9092']", "under sasl"},
+		{url, url + "      password: !ENV hunter2\n", "password begins with a tag"},
 		{url, url + "---\nhttp: :80\n", "document"},
 		{example, "# nothing\n", "c.yaml"},
 	} {

@@ -37,6 +37,8 @@ func (d decoder) decode(n *yaml.Node, name string, into reflect.Value) (err erro
 		return d.decode(n.Alias, name, into)
 	case n.Kind == yaml.ScalarNode && (n.ShortTag() == "!!null" || n.Value == ""), n.Kind == yaml.SequenceNode && len(n.Content) == 0:
 		return d.errorf(n, "%s is empty; give it a value, indent its settings under it, or take the line out", name)
+	case !strings.HasPrefix(n.ShortTag(), "!!"):
+		return d.errorf(n, "%s begins with a tag, which nothing here fills in; put a text that begins with ! in quotes", name)
 	case into.Kind() == reflect.Pointer:
 		into.Set(reflect.New(into.Type().Elem()))
 		return d.decode(n, name, into.Elem())

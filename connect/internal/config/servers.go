@@ -24,7 +24,13 @@ type Keelhaul struct {
 	Token Secret   `yaml:"token"`
 }
 
+// hasUser finds what may be a password among addresses, which many errors quote.
+func hasUser(addresses []string) bool { return strings.Contains(strings.Join(addresses, ""), "@") }
+
 func (k *Keelhaul) check() error {
+	if hasUser(k.URLs) {
+		return errors.New("has a user or a password in its urls; take that out, and give a token")
+	}
 	credentials, err := k.Credentials()
 	for i := 0; err == nil && i < len(k.URLs); i++ {
 		k.URLs[i], err = credentials.BaseURL(k.URLs[i])
@@ -78,6 +84,9 @@ func (s *SASL) mechanism() (sasl.Mechanism, error) {
 }
 
 func (k *Kafka) check() error {
+	if hasUser(k.Brokers) {
+		return errors.New("has a user or a password in its brokers; give those under sasl")
+	}
 	for _, broker := range k.Brokers {
 		host, port, _ := net.SplitHostPort(broker)
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" || strings.ContainsAny(host, ", ") {
@@ -98,7 +107,7 @@ func (k *Kafka) Client(more ...kgo.Opt) (*kgo.Client, error) {
 		kgo.SeedBrokers(k.Brokers...), kgo.ClientID("keelhaul-connect"), kgo.DisableClientMetrics(),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ProducerBatchMaxBytes(int32(cmp.Or(k.MaxMessageBytes, 1<<20))),
-		kgo.MetadataMinAge(time.Second),
+		kgo.MetadataMinAge(time.Second), kgo.MetadataMaxAge(5 * time.Second), // nothing else tells a group of a new partition
 		// The least that brokers allow. A member that is wrongly thought dead does no harm, so none is given long.
 		kgo.SessionTimeout(6 * time.Second), kgo.HeartbeatInterval(500 * time.Millisecond),
 		// A partition that comes in a rebalance waits for the fetch that is under way.

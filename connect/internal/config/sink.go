@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -87,6 +89,8 @@ func (p *Postgres) check() error {
 	return nil
 }
 
+var connectionPart = regexp.MustCompile(`\b(ssl[a-z]+|port|connect_timeout|target_session_attrs|service|CA file)\b`)
+
 // Connection reads the URL and the password.
 func (p *Postgres) Connection() (*pgx.ConnConfig, error) {
 	address, err := p.URL.Read()
@@ -94,7 +98,14 @@ func (p *Postgres) Connection() (*pgx.ConnConfig, error) {
 		return nil, err
 	}
 	c, err := pgx.ParseConfig(address)
-	if err == nil && p.Password != (Secret{}) {
+	if err != nil {
+		// The library's error quotes the text, and does not always find the password in it.
+		cause := err.Error()[strings.LastIndex(err.Error(), "`")+1:]
+		return nil, fmt.Errorf("its %s is wrong; the text is not shown, since it may have a password", cmp.Or(connectionPart.FindString(cause), "form"))
+	} else if strings.Index(c.Host, "@") > 0 || strings.Contains(c.Database, "@") && strings.Count(address, "@") == 1 && strings.Contains(address, "/"+c.Database) {
+		return nil, errors.New("a part of its password would be taken for the host or the database; write @ as %40, and / as %2F")
+	}
+	if p.Password != (Secret{}) {
 		c.Password, err = p.Password.Read()
 	}
 	return c, err
