@@ -8,14 +8,21 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/keelhaul/keelhaul/connect/internal/job"
 )
 
 // A broker that ends a transaction while a partition has no leader takes that for deleted, and writes no marker there. The
 // transaction then hangs, and nothing behind it can be read, until the same producer's next one in that partition ends both.
+// So a page's transaction begins only when the one before it is seen to have ended everywhere.
+
+// markersWithin is how long a transaction's markers may take before the part is claimed anew, which mends one that hangs.
+const markersWithin = 3 * time.Second
 
 // succeed fences the part's last owner, and ends its transaction everywhere as the coordinator has decided.
 //
@@ -40,29 +47,50 @@ func (t *topic) succeed(ctx context.Context) error {
 }
 
 // takeOver makes the producer, which ends the last owner's transaction, and notes the partitions in which that hangs.
-func (t *topic) takeOver(ctx context.Context, options ...kgo.Opt) (err error) {
+func (t *topic) takeOver(ctx context.Context) (err error) {
 	if t.producer != nil {
 		t.producer.Close()
 	}
-	if t.producer, err = t.client(append(options, kgo.TransactionalID(t.owner))...); err != nil {
+	if t.producer, err = t.client(kgo.TransactionalID(t.owner), kgo.RecordPartitioner(kgo.ManualPartitioner())); err != nil {
 		return err
 	}
+	t.hanging, err = t.unended(ctx, kadm.TopicsSet{t.name: nil, t.cursorsTopic: nil})
+	return err
+}
+
+// unended finds those of some partitions in which the producer has an open transaction.
+func (t *topic) unended(ctx context.Context, partitions kadm.TopicsSet) (open []kadm.DescribedProducer, _ error) {
 	id, _, err := t.producer.ProducerID(ctx)
 	if err != nil {
-		return fmt.Errorf("taking the transactional id %s: %w", t.owner, err)
+		return nil, fmt.Errorf("taking the transactional id %s: %w", t.owner, err)
 	}
-	described, err := t.admin.DescribeProducers(ctx, kadm.TopicsSet{t.name: nil, t.cursorsTopic: nil})
-	t.hanging = nil
+	described, err := t.admin.DescribeProducers(ctx, partitions)
 	described.EachPartition(func(p kadm.DescribedProducersPartition) {
 		if own, ok := p.ActiveProducers[id]; ok && own.CurrentTxnStartOffset >= 0 {
-			t.hanging = append(t.hanging, own)
+			open = append(open, own)
 		}
 		err = cmp.Or(err, p.Err)
 	})
 	if err != nil {
-		return fmt.Errorf("looking for open transactions in %s: %w", t.name, err)
+		return nil, fmt.Errorf("looking for open transactions in %s and %s: %w", t.name, t.cursorsTopic, err)
 	}
-	return nil
+	return open, nil
+}
+
+// awaitMarkers fails unless the transaction that had some records soon ends in all their partitions.
+func (t *topic) awaitMarkers(ctx context.Context, records []*kgo.Record) error {
+	var written kadm.TopicsSet
+	for _, r := range records {
+		written.Add(r.Topic, r.Partition)
+	}
+	for began := time.Now(); job.Sleep(ctx, time.Millisecond+time.Since(began)/4); {
+		if open, err := t.unended(ctx, written); err != nil || len(open) == 0 {
+			return err
+		} else if time.Since(began) > markersWithin {
+			return fmt.Errorf("the brokers have not ended a transaction in partition %d of %s", open[0].Partition, open[0].Topic)
+		}
+	}
+	return ctx.Err()
 }
 
 // endHanging writes a tombstone of no actor wherever a transaction hangs, since one without a record gets no marker.
@@ -75,9 +103,7 @@ func (t *topic) endHanging(ctx context.Context, end kgo.TransactionEndTry) error
 		return nil
 	}
 	slog.Warn("ending a transaction that a broker has left hanging", "transactional_id", t.owner, "commit", end)
-	if err := t.takeOver(ctx, kgo.RecordPartitioner(kgo.ManualPartitioner())); err != nil {
-		return err
-	} else if err := t.transact(ctx, records, end); err != nil {
+	if err := t.transact(ctx, records, end); err != nil {
 		return err
 	}
 	return t.takeOver(ctx)

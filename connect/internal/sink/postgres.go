@@ -3,22 +3,27 @@ package sink
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/job"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-// cursorsTable cannot be a type's, whose names begin with a letter.
-const cursorsTable = "_cursors"
+// The sink's own tables cannot be a type's, whose names begin with a letter.
+const cursorsTable, samplesTable, refusedTable = "_cursors", "_samples", "_refused"
+
+var ownTables = map[string]string{
+	cursorsTable: `(sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
+	samplesTable: `(type text, key text, PRIMARY KEY (type, key))`,
+	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
+}
 
 // tables keeps a row for each actor that has state. A part is claimed by an advisory lock on the
 // connection that also writes, so a connector that has lost the lock cannot write either.
@@ -27,9 +32,13 @@ type tables struct {
 	part   string
 	db     *pgx.Conn
 	cursor string // as the database has it
+	status *job.Status
+
+	anyRefused bool      // the part may have rows in [refusedTable]
+	retried    time.Time // when those were last tried
 }
 
-func connectTables(ctx context.Context, s *config.Sink, part string) (writer, error) {
+func connectTables(ctx context.Context, s *config.Sink, part string, status *job.Status) (writer, error) {
 	settings, err := s.Postgres.Connection()
 	if err != nil {
 		return nil, err
@@ -37,7 +46,7 @@ func connectTables(ctx context.Context, s *config.Sink, part string) (writer, er
 	settings.ConnectTimeout = cmp.Or(settings.ConnectTimeout, 10*time.Second)
 	settings.RuntimeParams["client_encoding"] = "UTF8"
 	db, err := pgx.ConnectConfig(ctx, settings)
-	return &tables{Sink: s, part: part, db: db}, err
+	return &tables{Sink: s, part: part, db: db, status: status, anyRefused: true}, err
 }
 
 func (t *tables) close() {
@@ -49,12 +58,17 @@ func (t *tables) close() {
 func (t *tables) table(name string) string { return pgx.Identifier{t.Postgres.Schema, name}.Sanitize() }
 
 func (t *tables) claim(ctx context.Context) (map[string]string, error) {
-	var claim pgx.Batch
 	// The server must notice soon if this machine vanishes with the lock.
-	claim.Queue(`SELECT set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false), set_config('tcp_user_timeout', '15000', false)`)
-	claim.Queue(`SELECT pg_advisory_lock(hashtextextended($1, 0))`, t.table(string(t.Name))+t.part)
-	if err := t.db.SendBatch(ctx, &claim).Close(); err != nil {
+	if _, err := t.db.Exec(ctx, `SET tcp_keepalives_idle = 2; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 5000`); err != nil {
 		return nil, err
+	}
+	// A statement that waited for the lock would keep its snapshot, and with that every dead row of the database.
+	for locked := false; !locked; {
+		if err := t.db.QueryRow(ctx, `SELECT pg_try_advisory_lock(hashtextextended($1, 0))`, t.table(string(t.Name))+t.part).Scan(&locked); err != nil {
+			return nil, err
+		} else if !locked && !job.Sleep(ctx, 250*time.Millisecond) {
+			return nil, ctx.Err()
+		}
 	}
 	var cursors map[string]string
 	err := t.alone(ctx, func(tx pgx.Tx) error {
@@ -63,9 +77,10 @@ func (t *tables) claim(ctx context.Context) (map[string]string, error) {
 		if err == nil && !hasSchema {
 			_, err = tx.Exec(ctx, `CREATE SCHEMA `+pgx.Identifier{t.Postgres.Schema}.Sanitize())
 		}
-		if err == nil {
-			_, err = tx.Exec(ctx, `CREATE TABLE IF NOT EXISTS `+t.table(cursorsTable)+
-				` (sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`)
+		for name, columns := range ownTables {
+			if err == nil {
+				_, err = tx.Exec(ctx, `CREATE TABLE IF NOT EXISTS `+t.table(name)+columns)
+			}
 		}
 		if err != nil {
 			return err
@@ -86,9 +101,13 @@ func (t *tables) alone(ctx context.Context, f func(pgx.Tx) error) error {
 	})
 }
 
-func (t *tables) prepare(ctx context.Context) error {
+func (t *tables) prepare(ctx context.Context) (string, error) {
+	// From here on the session is used each second. The kernel of a paused connector would still answer keepalives.
+	if _, err := t.db.Exec(ctx, `SELECT set_config(name, '5000', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'idle_in_transaction_session_timeout')`); err != nil {
+		return "", err
+	}
 	begun := `EXISTS (SELECT FROM ` + t.table(cursorsTable) + ` WHERE sink = $1)`
-	return t.alone(ctx, func(tx pgx.Tx) error {
+	return t.cursor, t.alone(ctx, func(tx pgx.Tx) error {
 		for _, name := range t.Types {
 			var dropped, foreign bool
 			table := t.table(name)
@@ -104,8 +123,23 @@ func (t *tables) prepare(ctx context.Context) error {
 				return outOfStep{fmt.Errorf("the table %s has rows that this sink did not write", table)}
 			}
 		}
-		return nil
+		var batch pgx.Batch
+		t.forgetUnlessBegun(&batch)
+		t.checkSamples(&batch)
+		t.takeSamples(&batch)
+		return tx.SendBatch(ctx, &batch).Close()
 	})
+}
+
+func (t *tables) watch(ctx context.Context) error {
+	var batch pgx.Batch
+	t.checkSamples(&batch)
+	if err := t.db.SendBatch(ctx, &batch).Close(); err != nil {
+		return err
+	} else if err := t.retryRefused(ctx); err != nil {
+		return err
+	}
+	return t.reportRefused(ctx)
 }
 
 // create leaves room in each page, so that most updates need not touch the index.
@@ -114,9 +148,11 @@ func (t *tables) create(name string) string {
 }
 
 func (t *tables) write(ctx context.Context, page client.FeedPage) error {
-	err := t.store(ctx, page, func(state []byte) []byte { return state })
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.HasPrefix(refusal.Code, "22") { // a data exception
-		err = t.store(ctx, page, storableJSON)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	err := t.store(ctx, page, t.put)
+	if refusal(err) != nil {
+		err = t.store(ctx, page, t.putOrSetAside)
 	}
 	if err != nil {
 		return fmt.Errorf("writing to PostgreSQL: %w", err)
@@ -125,36 +161,60 @@ func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 	return nil
 }
 
-// store sends one batch, which is one transaction.
-func (t *tables) store(ctx context.Context, page client.FeedPage, fit func(state []byte) []byte) error {
-	var batch pgx.Batch
-	actors := latest(page)
+// store writes a page and its cursor in one transaction.
+func (t *tables) store(ctx context.Context, page client.FeedPage, put func(context.Context, pgx.Tx, []*api.FeedActor) error) error {
+	var before, after pgx.Batch
+	t.checkSamples(&before)
+	actors, live := latest(page), map[string][]*api.FeedActor{}
 	for _, name := range t.Types {
-		var keys, ended []string
-		var positions []int64
-		var states [][]byte
+		var all, ended []string
 		for _, a := range actors {
-			if a.Type == name && a.Ended {
+			if a.Type != name {
+				continue
+			} else if all = append(all, storableKey(a.Key)); a.Ended {
 				ended = append(ended, storableKey(a.Key))
-			} else if a.Type == name {
-				keys, positions, states = append(keys, storableKey(a.Key)), append(positions, int64(a.StatePosition)), append(states, fit(a.State))
+			} else {
+				live[name] = append(live[name], a)
 			}
 		}
-		if len(keys) > 0 {
-			batch.Queue(`INSERT INTO `+t.table(name)+` AS saved (key, position, state) SELECT * FROM unnest($1::text[], $2::bigint[], $3::jsonb[])
-				ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state WHERE saved.position < excluded.position`, keys, positions, states)
+		if t.anyRefused {
+			before.Queue(`DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = ANY ($2)`, name, all)
 		}
 		if len(ended) > 0 {
-			batch.Queue(`DELETE FROM `+t.table(name)+` WHERE key = ANY ($1)`, ended)
+			after.Queue(`DELETE FROM `+t.table(name)+` WHERE key = ANY ($1)`, ended)
+			after.Queue(`DELETE FROM `+t.table(samplesTable)+` WHERE type = $1 AND key = ANY ($2)`, name, ended)
 		}
 	}
+	t.takeSamples(&after)
 	// A copy may have empty pages, so only a turn, or having caught up, shows that it is over.
 	// If the cursor is no longer this writer's, as after a refill with other parts, the NULL fails the page.
 	unchanged := `coalesce((SELECT cursor FROM ` + t.table(cursorsTable) + ` WHERE sink = $1 AND part = $2 FOR UPDATE), '') = $5`
-	batch.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN $3 END, $4, now()) ON CONFLICT (sink, part)
+	after.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN $3 END, $4, now()) ON CONFLICT (sink, part)
 		DO UPDATE SET cursor = excluded.cursor, copying = saved.copying AND excluded.copying, written = excluded.written`,
 		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor)
-	return t.db.SendBatch(ctx, &batch).Close()
+	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
+		err := tx.SendBatch(ctx, &before).Close()
+		for _, name := range t.Types {
+			if err == nil && len(live[name]) > 0 {
+				err = put(ctx, tx, live[name])
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return tx.SendBatch(ctx, &after).Close()
+	})
+}
+
+// put writes the rows of some actors of one type.
+func (t *tables) put(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
+	keys, positions, states := make([]string, len(actors)), make([]int64, len(actors)), make([][]byte, len(actors))
+	for i, a := range actors {
+		keys[i], positions[i], states[i] = storableKey(a.Key), int64(a.StatePosition), a.State
+	}
+	_, err := tx.Exec(ctx, `INSERT INTO `+t.table(actors[0].Type)+` AS saved (key, position, state) SELECT * FROM unnest($1::text[], $2::bigint[], $3::jsonb[])
+		ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state WHERE saved.position < excluded.position`, keys, positions, states)
+	return err
 }
 
 // latest has each of a page's actors once, with its latest state, in the order of the index.
@@ -184,7 +244,16 @@ func (t *tables) empty(ctx context.Context) error {
 				return fmt.Errorf("emptying %s: %w", t.table(name), err)
 			}
 		}
-		_, err := tx.Exec(ctx, `DELETE FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name)
-		return err
+		var batch pgx.Batch
+		batch.Queue(`DELETE FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name)
+		t.forgetUnlessBegun(&batch)
+		return tx.SendBatch(ctx, &batch).Close()
 	})
+}
+
+// forgetUnlessBegun deletes the samples and the refused rows of a sink that has no cursor, since they are not of its next copy.
+func (t *tables) forgetUnlessBegun(batch *pgx.Batch) {
+	for _, own := range []string{samplesTable, refusedTable} {
+		batch.Queue(`DELETE FROM `+t.table(own)+` WHERE type = ANY ($1) AND NOT EXISTS (SELECT FROM `+t.table(cursorsTable)+` WHERE sink = $2)`, t.Types, t.Name)
+	}
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// writeTimeout bounds one page, so that a connection which has died in silence is replaced.
+	// writeTimeout bounds one transaction or request, so that a connection which has died in silence is replaced.
 	writeTimeout = time.Minute
 	// stalledAfter is several times as long as an idle feed takes to give an empty page.
 	stalledAfter = 15 * time.Second
@@ -30,8 +30,10 @@ const (
 type writer interface {
 	// claim waits until no other connector has the part, and returns the cursors of all parts.
 	claim(ctx context.Context) (cursors map[string]string, err error)
-	// prepare fails with an [outOfStep] if what the destination holds does not go with the cursors.
-	prepare(ctx context.Context) error
+	// prepare returns the part's cursor. It fails with an [outOfStep] if what the destination holds does not go with that.
+	prepare(ctx context.Context) (cursor string, err error)
+	// watch is called each second, between pages. It fails if the destination is no longer the one that was prepared, as does write.
+	watch(ctx context.Context) error
 	write(ctx context.Context, page client.FeedPage) error
 	// empty takes away all that the sink has written, and the cursors of all parts.
 	empty(ctx context.Context) error
@@ -42,10 +44,10 @@ type writer interface {
 type outOfStep struct{ error }
 
 // connect makes a writer, which calls lost if another connector may have taken its part.
-func connect(ctx context.Context, f *config.File, s *config.Sink, part string, lost func(error)) (writer, error) {
+func connect(ctx context.Context, f *config.File, s *config.Sink, part string, status *job.Status, lost func(error)) (writer, error) {
 	switch {
 	case s.Postgres != nil:
-		return connectTables(ctx, s, part)
+		return connectTables(ctx, s, part, status)
 	case s.Webhook != nil:
 		return connectWebhook(s, part)
 	}
@@ -67,7 +69,7 @@ func Run(ctx context.Context, f *config.File, s *config.Sink, part string, statu
 		return err
 	}
 	defer session.Close()
-	w, err := connect(ctx, f, s, part, session.Fail)
+	w, err := connect(ctx, f, s, part, status, session.Fail)
 	if err != nil {
 		return err
 	}
@@ -75,16 +77,18 @@ func Run(ctx context.Context, f *config.File, s *config.Sink, part string, statu
 	defer status.Behind.Set(0)
 	standingBy := time.AfterFunc(5*time.Second, status.Started) // to wait for another connector is no trouble
 	cursors, err := w.claim(ctx)
-	if standingBy.Stop(); err == nil {
-		err = w.prepare(ctx)
-	}
+	standingBy.Stop()
 	for other := range cursors {
 		if err == nil && !strings.HasSuffix(other, fmt.Sprint("/", s.Parts)) {
 			err = outOfStep{fmt.Errorf("the sink has %d parts, and a cursor for the part %s", s.Parts, other)}
 		}
 	}
+	var cursor string
 	if err == nil {
-		err = follow(ctx, session, s, options(s, part, cursors[part]), w, status)
+		cursor, err = w.prepare(ctx)
+	}
+	if err == nil {
+		err = follow(ctx, session, s, options(s, part, cursor), w, status)
 	}
 	session.Fail(err)
 	if _, ok := errors.AsType[outOfStep](err); ok {
@@ -122,15 +126,21 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 		status.Report("pages", fmt.Errorf("no page has got through for %v; a shard may be down, or the destination slow", stalledAfter))
 	})
 	defer stalled.Stop()
-	for page := range pages {
-		if page.Cursor != o.Cursor {
-			writing, cancel := context.WithTimeout(ctx, writeTimeout)
-			err := w.write(writing, page)
-			if cancel(); err != nil {
+	seconds, caughtUp := time.Tick(time.Second), false
+	for {
+		page, more, err := await(ctx, pages, seconds, w)
+		if err != nil {
+			return err
+		} else if !more {
+			break
+		}
+		// The page that shows a copy to be over may have the cursor of the one before it.
+		if page.Cursor != o.Cursor || page.CaughtUp && !caughtUp {
+			if err := w.write(ctx, page); err != nil {
 				return err
 			}
 		}
-		o.Cursor = page.Cursor
+		o.Cursor, caughtUp = page.Cursor, caughtUp || page.CaughtUp
 		stalled.Reset(stalledAfter)
 		status.Started()
 		status.Report("pages", nil)
@@ -144,6 +154,21 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 		return outOfStep{ended} // as when its types have changed
 	}
 	return ended
+}
+
+// await watches the destination until the next page comes, or the last has.
+func await(ctx context.Context, pages <-chan client.FeedPage, seconds <-chan time.Time, w writer) (page client.FeedPage, more bool, err error) {
+	for err == nil {
+		select {
+		case page, more = <-pages:
+			return page, more, nil
+		case <-seconds:
+			watching, cancel := context.WithTimeout(ctx, writeTimeout)
+			err = w.watch(watching)
+			cancel()
+		}
+	}
+	return page, false, err
 }
 
 func age(page client.FeedPage) time.Duration {
@@ -168,7 +193,7 @@ func Check(ctx context.Context, f *config.File, s *config.Sink, status *job.Stat
 	if err != nil {
 		return err
 	}
-	w, err := connect(ctx, f, s, Parts(s)[0], session.Fail)
+	w, err := connect(ctx, f, s, Parts(s)[0], status, session.Fail)
 	if err == nil {
 		w.close()
 	}
@@ -185,7 +210,7 @@ func Refill(ctx context.Context, f *config.File, s *config.Sink, status *job.Sta
 	var w writer
 	for _, part := range Parts(s) {
 		var err error
-		if w, err = connect(ctx, f, s, part, fail); err != nil {
+		if w, err = connect(ctx, f, s, part, status, fail); err != nil {
 			return err
 		}
 		defer w.close()

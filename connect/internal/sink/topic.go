@@ -5,22 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
+
+// partitionsHeader says beside a cursor among how many partitions the keys were divided. A cursor of 79a1140c has none.
+const partitionsHeader = "partitions"
 
 // topic writes each page in a transaction, which also puts its cursor in a compacted topic of the sink's own.
 //
@@ -29,18 +31,20 @@ import (
 type topic struct {
 	settings           *config.Kafka
 	name, cursorsTopic string
-	id                 string // of the topic; a cursor is for that one only
+	shape              topics.Shape // a cursor is for one id and one number of partitions
 	part, owner        string
 	types              []string
 	lost               func(error)
 
 	ctx      context.Context // of all the clients
 	stop     context.CancelFunc
+	kafka    *kgo.Client
 	admin    *kadm.Client
 	member   *kgo.Client
 	producer *kgo.Client
 	hanging  []kadm.DescribedProducer
 	cursors  map[string]string
+	divided  map[string]string // each cursor's [partitionsHeader]
 }
 
 func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, part string, lost func(error)) (writer, error) {
@@ -53,13 +57,11 @@ func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, p
 	if err != nil {
 		return nil, err
 	}
-	t.admin = kadm.NewClient(kafka)
-	found, err := t.admin.ListTopics(ctx, t.name)
-	if err := cmp.Or(err, found.Error()); err != nil {
+	t.kafka, t.admin = kafka, kadm.NewClient(kafka)
+	if t.shape, err = topics.Describe(ctx, kafka, t.name); err != nil {
 		t.close()
-		return nil, fmt.Errorf("asking Kafka for the topic %s: %w", t.name, err)
+		return nil, err
 	}
-	t.id = found[t.name].ID.String()
 	return t, nil
 }
 
@@ -80,23 +82,21 @@ func (t *topic) close() {
 }
 
 func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
-	// Small segments, since the newest is never compacted and every claim reads it.
-	_, err = t.admin.CreateTopic(ctx, 1, -1, map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("4194304")}, t.cursorsTopic)
-	if found, _ := t.admin.ListTopics(ctx, t.cursorsTopic); err != nil && !errors.Is(err, kerr.TopicAlreadyExists) && !found.Has(t.cursorsTopic) {
-		return nil, fmt.Errorf("making the topic %s: %w", t.cursorsTopic, err)
+	if err := topics.Provide(ctx, t.kafka, t.cursorsTopic, t.name); err != nil {
+		return nil, err
 	} else if err := t.awaitTurn(ctx); err != nil {
 		return nil, err
 	} else if err := t.succeed(ctx); err != nil {
 		return nil, err
 	}
-	t.cursors = map[string]string{}
+	t.cursors, t.divided = map[string]string{}, map[string]string{}
 	return t.cursors, t.readCursors(ctx)
 }
 
 func (t *topic) readCursors(ctx context.Context) error {
-	return t.readAll(ctx, t.cursorsTopic, func(r *kgo.Record) {
-		if cursor, ok := strings.CutPrefix(string(r.Value), t.id+" "); ok {
-			t.cursors[string(r.Key)] = cursor
+	return topics.ReadAll(ctx, t.settings, t.cursorsTopic, func(r *kgo.Record) {
+		if cursor, ok := strings.CutPrefix(string(r.Value), t.shape.ID.String()+" "); ok {
+			t.cursors[string(r.Key)], t.divided[string(r.Key)] = cursor, topics.Header(r, partitionsHeader)
 		} else {
 			delete(t.cursors, string(r.Key))
 		}
@@ -131,89 +131,78 @@ func (t *topic) awaitTurn(ctx context.Context) (err error) {
 	}
 }
 
-// readAll gives each committed record that a topic now has.
-func (t *topic) readAll(ctx context.Context, name string, each func(*kgo.Record)) error {
-	firsts, err1 := t.admin.ListStartOffsets(ctx, name)
-	ends, err2 := t.admin.ListEndOffsets(ctx, name)
-	if err := cmp.Or(err1, err2, firsts.Error(), ends.Error()); err != nil {
-		return fmt.Errorf("reading %s: %w", name, err)
-	}
-	left := map[int32]int64{}
-	for number, end := range ends[name] {
-		if end.Offset > firsts[name][number].Offset {
-			left[number] = end.Offset
-		}
-	}
-	reader, err := t.client(kgo.ConsumeTopics(name), kgo.KeepControlRecords()) // a transaction ends with one
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for len(left) > 0 {
-		polling, cancel := context.WithTimeout(ctx, writeTimeout)
-		fetches := reader.PollFetches(polling)
-		if cancel(); fetches.Err() != nil {
-			return fmt.Errorf("reading %s: %w", name, fetches.Err())
-		}
-		for r := range fetches.RecordsAll() {
-			if !r.Attrs.IsControl() {
-				each(r)
-			}
-			if r.Offset+1 >= left[r.Partition] {
-				delete(left, r.Partition)
-			}
-		}
-	}
-	return nil
+// placedKey is a key in one partition. Compaction knows nothing of the others.
+type placedKey struct {
+	partition int32
+	key       string
 }
 
 // liveKeys are those of the sink's types that compaction would keep.
-func (t *topic) liveKeys(ctx context.Context) (map[string]struct{}, error) {
-	live := map[string]struct{}{}
-	return live, t.readAll(ctx, t.name, func(r *kgo.Record) {
-		actorType, _, _ := strings.Cut(string(r.Key), "/")
-		if delete(live, string(r.Key)); r.Value != nil && slices.Contains(t.types, actorType) {
-			live[string(r.Key)] = struct{}{}
+func (t *topic) liveKeys(ctx context.Context) (map[placedKey]struct{}, error) {
+	live := map[placedKey]struct{}{}
+	return live, topics.ReadAll(ctx, t.settings, t.name, func(r *kgo.Record) {
+		at := placedKey{r.Partition, string(r.Key)}
+		actorType, _, _ := strings.Cut(at.key, "/")
+		if delete(live, at); r.Value != nil && slices.Contains(t.types, actorType) {
+			live[at] = struct{}{}
 		}
 	})
 }
 
-func (t *topic) prepare(ctx context.Context) error {
+func (t *topic) prepare(ctx context.Context) (string, error) {
 	if len(t.hanging) > 0 {
-		return outOfStep{fmt.Errorf("a broker has lost the end of a transaction in %s", t.name)}
-	} else if len(t.cursors) > 0 {
-		return nil
+		return "", outOfStep{fmt.Errorf("a broker has lost the end of a transaction in %s", t.name)}
 	}
-	live, err := t.liveKeys(ctx)
-	if err != nil || len(live) == 0 {
-		return err
-	} else if err := t.readCursors(ctx); err != nil || len(t.cursors) > 0 { // another part may have just begun
-		return err
-	}
-	return outOfStep{fmt.Errorf("the topic %s has actors that this sink did not write", t.name)}
-}
-
-func (t *topic) write(ctx context.Context, page client.FeedPage) (err error) {
-	records := make([]*kgo.Record, 0, len(page.Actors)+len(page.Turns)+1)
-	add := func(a *api.FeedActor, value any) {
-		r := &kgo.Record{Topic: t.name, Key: []byte(a.Type + "/" + a.Key)}
-		if records = append(records, r); value != nil && err == nil {
-			r.Value, err = json.Marshal(value, asGiven)
+	if len(t.cursors) == 0 {
+		if live, err := t.liveKeys(ctx); err != nil || len(live) == 0 {
+			return "", err
+		} else if err := t.readCursors(ctx); err != nil { // another part may have just begun
+			return "", err
+		} else if len(t.cursors) == 0 {
+			return "", outOfStep{fmt.Errorf("the topic %s has actors that this sink did not write", t.name)}
 		}
 	}
+	for part := range t.cursors {
+		if had := t.divided[part]; had != "" && had != strconv.Itoa(t.shape.Partitions) {
+			return "", outOfStep{fmt.Errorf("the topic %s has gone from %s partitions to %d, so a tombstone would miss its actor's earlier records", t.name, had, t.shape.Partitions)}
+		}
+	}
+	return t.cursors[t.part], nil
+}
+
+func (t *topic) watch(ctx context.Context) error {
+	now, err := topics.Describe(ctx, t.kafka, t.name)
+	if err == nil && (now.ID != t.shape.ID || now.Partitions != t.shape.Partitions) {
+		return fmt.Errorf("the topic %s has been made again, or given more partitions", t.name)
+	}
+	return err
+}
+
+func (t *topic) write(ctx context.Context, page client.FeedPage) (failure error) {
+	records, byKey := make([]*kgo.Record, 0, len(page.Actors)+len(page.Turns)+1), kgo.StickyKeyPartitioner(nil).ForTopic(t.name)
+	add := func(a *api.FeedActor, value []byte, err error) {
+		r := &kgo.Record{Topic: t.name, Key: []byte(a.Type + "/" + a.Key), Value: value}
+		r.Partition = int32(byKey.Partition(r, t.shape.Partitions))
+		records, failure = append(records, r), cmp.Or(failure, err)
+	}
 	for i := range page.Actors {
-		add(&page.Actors[i], &page.Actors[i])
+		value, err := page.Actors[i].AppendJSON(nil)
+		add(&page.Actors[i], value, err)
 	}
 	for i := range page.Turns {
 		turn := &page.Turns[i]
-		if add(&turn.FeedActor, turn); turn.Erases {
-			add(&turn.FeedActor, nil) // a tombstone, by which compaction drops all of the actor's records
+		value, err := turn.AppendJSON(nil)
+		if add(&turn.FeedActor, value, err); turn.Erases {
+			add(&turn.FeedActor, nil, nil) // a tombstone, by which compaction drops all of the actor's records
 		}
 	}
-	if err != nil {
-		return err
+	if failure != nil {
+		return failure
 	}
-	return t.commit(ctx, append(records, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(t.part), Value: []byte(t.id + " " + page.Cursor)}))
+	return t.commit(ctx, append(records, &kgo.Record{
+		Topic: t.cursorsTopic, Key: []byte(t.part), Value: []byte(t.shape.ID.String() + " " + page.Cursor),
+		Headers: []kgo.RecordHeader{{Key: partitionsHeader, Value: []byte(strconv.Itoa(t.shape.Partitions))}},
+	}))
 }
 
 func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
@@ -221,6 +210,8 @@ func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
 }
 
 func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.TransactionEndTry) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
 	// Only the client's end stops the wait for a record that has left.
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(3*time.Second, t.stop) })()
 	if err := t.producer.BeginTransaction(); err != nil {
@@ -242,14 +233,22 @@ func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.Tra
 		return fmt.Errorf("writing to the topic %s: %w", t.name, cmp.Or(ctx.Err(), err))
 	} else if failure != nil {
 		return failure
+	} else if err := t.watch(ctx); err != nil { // the records went to whichever topic has the name
+		return err
+	} else if err := t.producer.EndTransaction(t.ctx, end); err != nil {
+		return err
 	}
-	return t.producer.EndTransaction(t.ctx, end)
+	return t.awaitMarkers(ctx, records)
 }
 
 // empty writes a tombstone for each actor in the topic, since a new copy says nothing of those that are gone.
 func (t *topic) empty(ctx context.Context) error {
 	// The cursors go first, so that no part goes on after a refill that was cut short.
-	if err := t.tombstones(ctx, t.cursorsTopic, maps.Keys(t.cursors)); err != nil {
+	var cursors, actors []*kgo.Record
+	for part := range t.cursors {
+		cursors = append(cursors, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
+	}
+	if err := t.commitAll(ctx, cursors); err != nil {
 		return err
 	} else if err := t.endHanging(ctx, kgo.TryAbort); err != nil {
 		return err
@@ -258,16 +257,15 @@ func (t *topic) empty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.tombstones(ctx, t.name, maps.Keys(live))
+	for at := range live {
+		actors = append(actors, &kgo.Record{Topic: t.name, Partition: at.partition, Key: []byte(at.key)})
+	}
+	return t.commitAll(ctx, actors)
 }
 
-func (t *topic) tombstones(ctx context.Context, name string, keys iter.Seq[string]) error {
-	for some := range slices.Chunk(slices.Collect(keys), api.MaxFeedLimit) {
-		records := make([]*kgo.Record, len(some))
-		for i, key := range some {
-			records[i] = &kgo.Record{Topic: name, Key: []byte(key)}
-		}
-		if err := t.commit(ctx, records); err != nil {
+func (t *topic) commitAll(ctx context.Context, records []*kgo.Record) error {
+	for some := range slices.Chunk(records, api.MaxFeedLimit) {
+		if err := t.commit(ctx, some); err != nil {
 			return err
 		}
 	}

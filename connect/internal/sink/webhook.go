@@ -32,24 +32,51 @@ const webhookRecords = 1000
 var asGiven = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
 // webhook posts pages, one at a time, and keeps each part's cursor in a file.
+//
+// No cursor leads to a part's first page, and a second copy would say nothing of the actors that were erased after the receiver
+// got some of it. So that page is saved before it is posted. Its file is then emptied, and stays to show that the part has begun.
 type webhook struct {
 	*config.Webhook
 	folder, part string
 	http         *http.Client
 	lock         *os.File
+	begun        bool // the part has had its first page
 }
 
 // posting is the body of a request.
 type posting struct {
-	Reset  bool            `json:"reset,omitzero"`
-	Actors []api.FeedActor `json:"actors"`
-	Turns  []api.FeedTurn  `json:"turns"`
+	Reset  bool
+	Actors []api.FeedActor
+	Turns  []api.FeedTurn
+}
+
+// encode writes the records as the feed does.
+func (p posting) encode() ([]byte, error) {
+	body := []byte("{")
+	if p.Reset {
+		body = append(body, `"reset":true,`...)
+	}
+	body, badActor := appendList(append(body, `"actors":`...), p.Actors, (*api.FeedActor).AppendJSON)
+	body, badTurn := appendList(append(body, `,"turns":`...), p.Turns, (*api.FeedTurn).AppendJSON)
+	return append(body, '}'), errors.Join(badActor, badTurn)
+}
+
+func appendList[T any](to []byte, list []T, appendOne func(*T, []byte) ([]byte, error)) (_ []byte, err error) {
+	to = append(to, '[')
+	for i := 0; i < len(list) && err == nil; i++ {
+		if i > 0 {
+			to = append(to, ',')
+		}
+		to, err = appendOne(&list[i], to)
+	}
+	return append(to, ']'), err
 }
 
 func connectWebhook(s *config.Sink, part string) (writer, error) {
 	trust, err := s.Webhook.TLS.Config()
 	// This client follows no redirect, which could turn the POST into a GET that succeeds.
 	poster := api.Credentials{TLS: trust}.Client(&http.Transport{Proxy: http.ProxyFromEnvironment})
+	poster.Timeout = writeTimeout
 	return &webhook{Webhook: s.Webhook, folder: filepath.Join(string(s.Webhook.Cursors), string(s.Name)), part: part, http: poster}, err
 }
 
@@ -95,13 +122,46 @@ func (w *webhook) cursors() (map[string]string, error) {
 			var cursor []byte
 			cursor, err = os.ReadFile(filepath.Join(w.folder, entry.Name()))
 			cursors[strings.Replace(part, "-of-", "/", 1)] = string(cursor)
+		} else if part, ok := strings.CutSuffix(entry.Name(), ".first"); ok {
+			cursors[strings.Replace(part, "-of-", "/", 1)] += "" // it has begun, perhaps without a cursor
 		}
 	}
 	return cursors, err
 }
 
-// prepare posts a reset before the first page of any part. If the folder has been lost, a copy alone would leave the receiver with the actors erased meanwhile.
-func (w *webhook) prepare(ctx context.Context) error {
+func (w *webhook) prepare(ctx context.Context) (string, error) {
+	if err := w.begin(ctx); err != nil {
+		return "", err
+	}
+	cursors, err := w.cursors()
+	if cursor, begun := cursors[w.part]; err != nil || !begun {
+		return "", err
+	} else if w.begun = true; cursor != "" {
+		return cursor, w.keepFirst(nil)
+	}
+	saved, err := os.ReadFile(w.file(w.part, ".first"))
+	if err != nil {
+		return "", err
+	}
+	cursor, body, _ := bytes.Cut(saved, []byte("\n"))
+	page := client.FeedPage{Cursor: string(cursor)}
+	if json.Unmarshal(body, &page, asGiven) != nil {
+		return "", outOfStep{fmt.Errorf("%s is lost", w.file(w.part, ".cursor"))}
+	} else if err := w.deliver(ctx, page); err != nil {
+		return "", err
+	}
+	return page.Cursor, w.keepFirst(nil)
+}
+
+func (w *webhook) keepFirst(page []byte) error {
+	return files.Replace(w.file(w.part, ".first"), page, 0o600)
+}
+
+// watch has nothing to look at, since a receiver can only be posted to.
+func (w *webhook) watch(context.Context) error { return nil }
+
+// begin posts a reset before the first page of any part. If the folder has been lost, a copy alone would leave the receiver with the actors erased meanwhile.
+func (w *webhook) begin(ctx context.Context) error {
 	alone, err := lock(ctx, w.file("all", ".lock"))
 	if err != nil {
 		return err
@@ -120,6 +180,21 @@ func (w *webhook) prepare(ctx context.Context) error {
 }
 
 func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
+	if w.begun {
+		return w.deliver(ctx, page)
+	}
+	w.begun = true
+	if body, err := (posting{Actors: page.Actors, Turns: page.Turns}).encode(); err != nil {
+		return err
+	} else if err := w.keepFirst(append([]byte(page.Cursor+"\n"), body...)); err != nil {
+		return err
+	} else if err := w.deliver(ctx, page); err != nil {
+		return err
+	}
+	return w.keepFirst(nil)
+}
+
+func (w *webhook) deliver(ctx context.Context, page client.FeedPage) error {
 	if len(page.Actors)+len(page.Turns) > 0 {
 		if err := w.post(ctx, posting{Actors: page.Actors, Turns: page.Turns}); err != nil {
 			return err
@@ -134,7 +209,7 @@ func (w *webhook) empty(context.Context) error {
 	}
 	cursors, err := w.cursors()
 	for part := range cursors {
-		err = errors.Join(err, os.Remove(w.file(part, ".cursor")))
+		err = errors.Join(err, os.RemoveAll(w.file(part, ".first")), os.RemoveAll(w.file(part, ".cursor")))
 	}
 	return err
 }
@@ -164,7 +239,7 @@ func (w *webhook) post(ctx context.Context, p posting) error {
 }
 
 func (w *webhook) request(ctx context.Context, p posting) (*http.Request, error) {
-	body, err := json.Marshal(p, asGiven)
+	body, err := p.encode()
 	token, badToken := w.Token.Read()
 	password, badPassword := w.Password.Read()
 	request, badURL := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))

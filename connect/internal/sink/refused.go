@@ -1,0 +1,99 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// An index, a constraint or a generated column that users have added may refuse one actor's state. That must stop no other
+// actor's row. So the state waits in [refusedTable], and is reported, until its table takes it or a later turn replaces it.
+
+// Every retryPause, so many refused rows are tried again.
+const retryPause, retriedRows = 5 * time.Second, 200
+
+// refusal is nil unless an error is about a row's values: a data exception, a broken constraint, or a limit of size.
+func refusal(err error) *pgconn.PgError {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"22", "23", "54"}, fmt.Sprintf("%.2s", e.Code)) {
+		return e
+	}
+	return nil
+}
+
+// putOrSetAside is like [tables.put], for states that PostgreSQL or the table may not take as they are.
+func (t *tables) putOrSetAside(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
+	for _, a := range actors {
+		a.State = storableJSON(a.State)
+	}
+	return t.sift(ctx, tx, actors)
+}
+
+// sift halves what is refused until it has found the rows at fault.
+func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
+	if _, err := tx.Exec(ctx, `SAVEPOINT try`); err != nil {
+		return err
+	}
+	err := t.put(ctx, tx, actors)
+	refused := refusal(err)
+	if err == nil {
+		_, err = tx.Exec(ctx, `RELEASE try`)
+	} else if refused != nil {
+		_, err = tx.Exec(ctx, `ROLLBACK TO try; RELEASE try`)
+	}
+	if err != nil || refused == nil {
+		return err
+	} else if half := len(actors) / 2; half > 0 {
+		if err := t.sift(ctx, tx, actors[:half]); err != nil {
+			return err
+		}
+		return t.sift(ctx, tx, actors[half:])
+	}
+	a := actors[0]
+	t.anyRefused = true
+	_, err = tx.Exec(ctx, `INSERT INTO `+t.table(refusedTable)+` VALUES ($1, $2, $3, $4, $5, $6, now())`,
+		a.Type, storableKey(a.Key), t.part, int64(a.StatePosition), []byte(a.State), refused.Message)
+	return err
+}
+
+// retryRefused writes those that were tried longest ago, as a page that leaves the cursor where it is.
+func (t *tables) retryRefused(ctx context.Context) error {
+	if !t.anyRefused || time.Since(t.retried) < retryPause {
+		return nil
+	}
+	defer func() { t.retried = time.Now() }()
+	rows, _ := t.db.Query(ctx, `SELECT type, key, position, state FROM `+t.table(refusedTable)+` WHERE type = ANY ($1) AND part = $2 ORDER BY tried LIMIT $3`, t.Types, t.part, retriedRows)
+	actors, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (a api.FeedActor, err error) {
+		err = row.Scan(&a.Type, &a.Key, &a.StatePosition, (*[]byte)(&a.State))
+		return a, err
+	})
+	if err != nil || len(actors) == 0 {
+		return err
+	}
+	return t.write(ctx, client.FeedPage{Actors: actors, Cursor: t.cursor})
+}
+
+func (t *tables) reportRefused(ctx context.Context) error {
+	if !t.anyRefused {
+		return nil
+	}
+	var count int
+	var first string
+	err := t.db.QueryRow(ctx, `SELECT count(*), coalesce(min(type || '/' || key), '') FROM `+t.table(refusedTable)+` WHERE type = ANY ($1) AND part = $2`, t.Types, t.part).Scan(&count, &first)
+	if err != nil {
+		return err
+	}
+	var trouble error
+	if t.anyRefused = count > 0; t.anyRefused {
+		trouble = fmt.Errorf("PostgreSQL refuses the latest state of %q and of %d other actors; the table %s says why", first, count-1, t.table(refusedTable))
+	}
+	t.status.Report("rows", trouble)
+	return nil
+}

@@ -1,0 +1,97 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+// answering is a receiver that says how it answers a body, and after how long.
+type answering func(body string) (status int, after time.Duration)
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	status, after := a(string(must.Get(io.ReadAll(r.Body))))
+	select {
+	case <-time.After(after):
+		return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+}
+
+func claimedWebhook(t *testing.T, folder string, receiver answering) *webhook {
+	w := must.Get(connectWebhook(&config.Sink{Name: "hook", Webhook: &config.Webhook{URL: "http://127.0.0.1/", Cursors: config.Path(folder)}}, "1/1")).(*webhook)
+	w.http.Transport = receiver
+	must.Get(w.claim(t.Context()))
+	t.Cleanup(w.close)
+	return w
+}
+
+var emptyState = api.FeedActor{Type: "box", Key: "a", State: []byte("{}")}
+
+func TestWebhookGetsAnEmptyState(t *testing.T) {
+	var got string
+	w := claimedWebhook(t, t.TempDir(), func(body string) (int, time.Duration) { got = body; return http.StatusOK, 0 })
+	must.Do(t, w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{emptyState}, Turns: []api.FeedTurn{{FeedActor: emptyState}}, Cursor: "1"}))
+	if strings.Count(got, `"state":{}`) != 2 {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestWebhookGetsNoSecondCopyWithoutAReset(t *testing.T) {
+	var bodies []string
+	folder := t.TempDir()
+	run := func() *webhook {
+		return claimedWebhook(t, folder, func(body string) (int, time.Duration) {
+			if bodies = append(bodies, body); len(bodies) == 2 {
+				return http.StatusServiceUnavailable, 0
+			}
+			return http.StatusOK, 0
+		})
+	}
+	w := run()
+	must.Get(w.prepare(t.Context()))
+	if w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{emptyState}, Cursor: "1"}) == nil {
+		t.Fatal("a 503 is taken for success")
+	}
+	w.close()
+	w = run()
+	if cursor := must.Get(w.prepare(t.Context())); cursor != "1" || len(bodies) != 3 || bodies[2] != bodies[1] {
+		t.Fatalf("it goes on from %q, after %q", cursor, bodies)
+	} else if kept := must.Get(os.ReadFile(w.file("1/1", ".first"))); len(kept) > 0 {
+		t.Errorf("the folder keeps %s", kept)
+	}
+	w.close()
+	must.Do(t, os.Remove(w.file("1/1", ".cursor")))
+	if _, err := run().prepare(t.Context()); !errors.As(err, new(outOfStep)) {
+		t.Errorf("a lost cursor gives %v", err)
+	}
+}
+
+func TestEachRequestOfAWebhookHasATimeLimitOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := claimedWebhook(t, t.TempDir(), func(body string) (int, time.Duration) {
+			if strings.Contains(body, "reset") {
+				return http.StatusOK, time.Hour
+			} else if strings.Count(body, "box") > 1 {
+				return http.StatusRequestEntityTooLarge, 0
+			}
+			return http.StatusOK, writeTimeout - time.Second
+		})
+		if _, err := w.prepare(t.Context()); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("an unanswered reset gives %v", err)
+		}
+		must.Do(t, w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{emptyState, emptyState, emptyState}, Cursor: "1"}))
+	})
+}
