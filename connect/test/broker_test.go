@@ -1,10 +1,13 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -66,4 +69,67 @@ func TestTopicHasEachTurnOnceThoughItsBrokerDiesAsItCommits(t *testing.T) {
 		}
 	}
 	t.Logf("%d transactions hung", w.hungTransactions())
+}
+
+// A connector that is paused meanwhile keeps its session, as when its group's coordinator is another broker. It must notice by itself.
+func TestTopicHidesNoTurnThoughTheConnectorMissesItsBrokersDeath(t *testing.T) {
+	t.Parallel()
+	kafka := ownBroker(t)
+	w := worldOf(t, kafka, cluster.Config{Nodes: 1, Shards: 2})
+	const wide, boxes = 64, 200
+	must.Get(kafka.admin.CreateTopic(t.Context(), wide, 1, nil, w.topic("wide")))
+	w.configure(servers + "sinks:\n" + strings.Replace(toTopic, ".out", ".wide", 1))
+	c, out, sender, sent := w.run(), w.follow("wide"), w.client(), 0
+	defer sender.Close()
+	payAll := func() {
+		c.says("ready\n")
+		for box := range boxes {
+			must.Do(t, sender.Go(t.Context(), client.Message{Type: "shipment", Key: fmt.Sprint(box), Name: "payment", Body: []byte(`{"cents":1}`)}, func(client.Ack, error) {}))
+		}
+		sent += boxes
+	}
+	sizes := map[int]int64{}
+	newMarker := func() (found bool) {
+		const markerBytes = 78
+		for p := 0; p < wide; p += 8 {
+			size := must.Get(os.Stat(fmt.Sprintf("%s/kafka/%s-%d/00000000000000000000.log", kafka.dir, w.topic("wide"), p))).Size()
+			found, sizes[p] = found || size-sizes[p] == markerBytes, size
+		}
+		return found
+	}
+	for range *brokerKills {
+		payAll()
+		eventually(t, sent, func() any { return len(out()) })
+		newMarker()
+		payAll()
+		for began := time.Now(); !newMarker() && time.Since(began) < 3*time.Second; {
+		}
+		_ = kafka.end(syscall.SIGKILL)
+		must.Do(t, c.Process.Signal(syscall.SIGSTOP))
+		kafka.start()
+		must.Do(t, poll(func() error {
+			ends, err := kafka.admin.ListEndOffsets(t.Context(), w.topic("wide"))
+			return cmp.Or(err, ends.Error())
+		}))
+		time.Sleep(time.Second)
+		must.Do(t, c.Process.Signal(syscall.SIGCONT))
+		eventually(t, sent, func() any { return len(out()) })
+	}
+	t.Logf("%d transactions hung", w.hungTransactions())
+}
+
+func TestOwnTopicsHaveAsManyReplicasAsThoseThatTheyAreAbout(t *testing.T) {
+	t.Parallel()
+	kafka := ownBroker(t)
+	kafka.addBroker(t)
+	w := worldOf(t, kafka, cluster.Config{Nodes: 1, Shards: 2})
+	cursors, bookmarks := "keelhaul-connect."+w.name+"-topic.cursors", w.group()+".bookmarks"
+	for topic, replicas := range map[string]int16{w.topic("in2"): 2, w.topic("out2"): 2, cursors: 1} { // as 79a1140c made the last
+		must.Get(kafka.admin.CreateTopic(t.Context(), 1, replicas, nil, topic))
+	}
+	w.configure(strings.NewReplacer(".in", ".in2", ".out", ".out2").Replace(servers + paymentsIn + "sinks:\n" + toTopic))
+	w.run().says("ready\n")
+	for _, topic := range []string{cursors, bookmarks} {
+		eventually(t, 2, func() any { return len(must.Get(kafka.admin.ListTopics(t.Context(), topic))[topic].Partitions[0].ISR) })
+	}
 }

@@ -79,7 +79,7 @@ listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.se
 func startBroker(dir string) *broker {
 	b := &broker{dir: dir, address: newAddress(), secure: newAddress()}
 	fatalOn(os.WriteFile(dir+"/kafka.properties", fmt.Appendf(nil, brokerSettings, newAddress(), b.address, b.secure, dir, inScratch("both.pem"), password), 0o600))
-	complete(java("kafka.tools.StorageTool", "format", "--cluster-id", "a2VlbGhhdWwtY29ubmVjdA", "--config", dir+"/kafka.properties"))
+	formatBroker(dir)
 	b.client = must.Get(kgo.NewClient(kgo.SeedBrokers(b.address), kgo.MetadataMinAge(100*time.Millisecond), kgo.ProducerBatchMaxBytes(4<<20), kgo.UnknownTopicRetries(-1)))
 	b.admin = kadm.NewClient(b.client)
 	b.start()
@@ -92,6 +92,21 @@ func ownBroker(t *testing.T) *broker {
 	b.killable = true
 	t.Cleanup(func() { b.client.Close(); _ = b.end(syscall.SIGKILL) })
 	return b
+}
+
+// addBroker gives a test's own broker a second one, and waits for it.
+func (b *broker) addBroker(t *testing.T) {
+	dir := t.TempDir()
+	settings := fmt.Appendf(must.Get(os.ReadFile(b.dir+"/kafka.properties")), "process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://%s\nlog.dirs=%s/kafka\n", newAddress(), dir)
+	must.Do(t, os.WriteFile(dir+"/kafka.properties", settings, 0o600))
+	formatBroker(dir)
+	second := start(java("kafka.Kafka", dir+"/kafka.properties"), dir+"/kafka.log", syscall.SIGKILL)
+	t.Cleanup(func() { _ = second.end(syscall.SIGKILL) })
+	eventually(t, 2, func() any { return len(must.Get(b.admin.ListBrokers(t.Context()))) })
+}
+
+func formatBroker(dir string) {
+	complete(java("kafka.tools.StorageTool", "format", "--cluster-id", "a2VlbGhhdWwtY29ubmVjdA", "--config", dir+"/kafka.properties"))
 }
 
 func (b *broker) start() {

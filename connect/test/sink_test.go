@@ -123,6 +123,14 @@ func TestSinksGetACopyAndThenTurnsAndErasures(t *testing.T) {
 	c.says("ready\n")
 }
 
+// restore is for a world whose one node has been killed.
+func (w *world) restore() {
+	must.Do(w, w.Nodes[0].EmptyDisk())
+	must.Do(w, w.Nodes[0].Start())
+	must.Do(w, poll(func() error { return w.Nodes[0].Get(w.Context(), "/healthz", nil) }))
+	w.keelhaul("restore", w.dir+"/backup", "--nodes", "1")
+}
+
 func TestRestoreStopsSourceAndSinksUntilTheyAreToldToGoOn(t *testing.T) {
 	w := newWorld(t)
 	want := w.allSinks()
@@ -138,10 +146,7 @@ func TestRestoreStopsSourceAndSinksUntilTheyAreToldToGoOn(t *testing.T) {
 
 	w.Nodes[0].Kill()
 	w.produce(payment("a", 16))
-	must.Do(t, w.Nodes[0].EmptyDisk())
-	must.Do(t, w.Nodes[0].Start())
-	must.Do(t, poll(func() error { return w.Nodes[0].Get(t.Context(), "/healthz", nil) }))
-	w.keelhaul("restore", w.dir+"/backup", "--nodes", "1")
+	w.restore()
 	c.says("resume FILE $NAME-in oldest", "refill FILE $NAME-sql", "refill FILE $NAME-topic", "refill FILE $NAME-hook")
 	w.wantState("shipment/a", "paid_cents", 1)
 	want("[[a 3] [b 4] [lost 8]]")

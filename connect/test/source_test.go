@@ -182,3 +182,41 @@ func TestRecordsThatTheTopicDroppedUnreadStopTheSource(t *testing.T) {
 	w.command(0, "goes on at offset 2", "resume", w.name+"-in", "committed")
 	w.wantState("shipment/a", "paid_cents", 5)
 }
+
+func TestBadEventThatItsProducerRepeatsStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn + "  id: {header: event}")
+	bad := func(cents string) *kgo.Record { return record("a", `{"cents": "`+cents+`"}`, "event", "1") }
+	w.produce(bad("9"), bad("9"), bad("8"), record("a", `{"cents": 1}`, "event", "1"), record("a", `{"cents": 2}`, "event", "2"))
+	w.run()
+	w.wantDead("a:invalid", "a:invalid", "a:invalid")
+	w.wantCommitted(5)
+	w.wantState("shipment/a", "paid_cents", 3)
+}
+
+func TestDeadLetterKeepsItsProducersHeaders(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn + "  key: {header: keelhaul-key}")
+	w.run()
+	w.produce(record("x", `{"cent": 5}`, "keelhaul-key", "a"))
+	if letter := w.wantDead("x:invalid")[0]; header(letter, "keelhaul-key") != "a" {
+		t.Errorf("the dead letter has %q", letter.Headers)
+	}
+}
+
+func TestPartitionThatIsAddedIsRead(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn)
+	w.run()
+	w.produce(payment("a", 1))
+	w.wantCommitted(1)
+	must.Get(w.kafka.admin.CreatePartitions(t.Context(), 1, w.topic("in")))
+	must.Do(t, poll(func() error {
+		producer := must.Get(kgo.NewClient(kgo.SeedBrokers(w.kafka.address), kgo.DefaultProduceTopic(w.topic("in")), kgo.RecordPartitioner(kgo.ManualPartitioner())))
+		defer producer.Close()
+		r := payment("b", 2)
+		r.Partition = partitions
+		return producer.ProduceSync(t.Context(), r).FirstErr()
+	}))
+	w.wantState("shipment/b", "paid_cents", 2)
+}

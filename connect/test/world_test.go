@@ -19,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -30,6 +31,7 @@ type world struct {
 	*cluster.Cluster
 	name, dir string
 	kafka     *broker
+	program   string // of the connectors that are started next
 }
 
 var worlds atomic.Int32
@@ -42,7 +44,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func worldOf(t testing.TB, kafka *broker, config cluster.Config) *world {
-	w := &world{TB: t, name: fmt.Sprint("w", worlds.Add(1)), dir: t.TempDir(), kafka: kafka}
+	w := &world{TB: t, name: fmt.Sprint("w", worlds.Add(1)), dir: t.TempDir(), kafka: kafka, program: inScratch("keelhaul-connect")}
 	t.Cleanup(func() { clustertest.ShowLogs(t, w.dir) })
 	config.Program = cmp.Or(config.Program, inScratch("app"))
 	w.Cluster = clustertest.Start(t, config)
@@ -59,7 +61,11 @@ func (w *world) topic(which string) string { return w.name + "." + which }
 // makeTopic deletes any that has the name.
 func (w *world) makeTopic(which string, settings map[string]*string) {
 	must.Get(w.kafka.admin.DeleteTopics(w.Context(), w.topic(which)))
-	must.Get(w.kafka.admin.CreateTopic(w.Context(), partitions, 1, settings, w.topic(which)))
+	made := must.Get(w.kafka.admin.CreateTopic(w.Context(), partitions, 1, settings, w.topic(which)))
+	eventually(w, made.ID, func() any { // the controller answers before the broker has heard
+		shape, _ := topics.Describe(w.Context(), w.kafka.client, w.topic(which))
+		return shape.ID
+	})
 	w.kafka.client.PurgeTopicsFromClient(w.topic(which))
 }
 
@@ -128,7 +134,7 @@ func (w *world) run() *connector {
 }
 
 func (c *connector) start() {
-	c.process = start(exec.Command(inScratch("keelhaul-connect"), "run", c.file), c.file+".log", syscall.SIGKILL)
+	c.process = start(exec.Command(c.w.program, "run", c.file), c.file+".log", syscall.SIGKILL)
 }
 
 func (c *connector) stop() { must.Do(c.w, c.end(syscall.SIGTERM)) }

@@ -30,7 +30,8 @@ type Session struct {
 
 	settings *config.Keelhaul
 	http     *http.Client
-	answered atomic.Int64 // which URL last did
+	answered atomic.Int64              // which URL last did
+	until    atomic.Pointer[time.Time] // see [Session.SendUntil]
 	watching sync.WaitGroup
 	stop     context.CancelCauseFunc
 }
@@ -46,7 +47,7 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 	if err == nil {
 		s.Client, err = client.New(client.Config{
 			URLs: settings.URLs, TLS: credentials.TLS, Token: credentials.Token, Cluster: view.ID, History: view.History,
-			WaitOut: setupFaults, MaxPendingBytes: 16 << 20,
+			WaitOut: setupFaults, MaxPendingBytes: 16 << 20, Dial: s.dial,
 		})
 	}
 	if err != nil {

@@ -1,15 +1,11 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelhaul/keelhaul/connect/internal/cluster"
@@ -20,14 +16,17 @@ import (
 // ends is a source's connections to the cluster and to the brokers, outside its consumer group.
 type ends struct {
 	mapping
-	basis    basis
-	keelhaul *cluster.Session
-	kafka    *kgo.Client
+	basis     basis
+	present   rules
+	hasLedger bool
+	brokers   *config.Kafka
+	keelhaul  *cluster.Session
+	kafka     *kgo.Client
 }
 
 // open returns a context as [cluster.Open] does.
 func open(ctx context.Context, f *config.File, s *config.Source, status *job.Status) (_ context.Context, _ *ends, err error) {
-	e := &ends{mapping: mapping{Source: s}}
+	e := &ends{mapping: mapping{Source: s}, brokers: f.Kafka}
 	if e.kafka, err = f.Kafka.Client(); err != nil {
 		return nil, nil, err
 	} else if ctx, e.keelhaul, err = cluster.Open(ctx, &f.Keelhaul, status); err != nil {
@@ -43,6 +42,7 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 		return nil, nil, err
 	}
 	e.basis = basis{TopicID: e.topicID, History: e.keelhaul.History, Rule: e.rule()}
+	e.present = e.rules()
 	return ctx, e, nil
 }
 
@@ -55,7 +55,11 @@ func Check(ctx context.Context, f *config.File, s *config.Source, status *job.St
 		return err
 	}
 	defer e.close()
-	return e.checkBookmarks(ctx)
+	partitions, err := e.partitions(ctx)
+	if err != nil {
+		return err
+	}
+	return e.check(partitions)
 }
 
 // topics fails unless both topics exist, and returns the id of the one that is read.
@@ -74,49 +78,4 @@ func (e *ends) topics(ctx context.Context) (id string, err error) {
 		}
 	}
 	return topicIDText(found[string(e.Topic)].ID), nil
-}
-
-// saved is where the group stands in a partition, which has the offsets from first to end.
-type saved struct {
-	bookmark
-	committed, first, end int64
-}
-
-// partitions returns those of the present topic for which an offset is committed.
-func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
-	admin, topic := kadm.NewClient(e.kafka), string(e.Topic)
-	// In this order, an offset that another member moves meanwhile stays within the bounds.
-	firsts, err1 := admin.ListStartOffsets(ctx, topic)
-	committed, err2 := admin.FetchOffsets(ctx, e.Name.Group())
-	lasts, err3 := admin.ListEndOffsets(ctx, topic)
-	if errors.Is(err2, kerr.GroupIDNotFound) {
-		return nil, nil
-	} else if err := cmp.Or(err1, err2, err3, firsts.Error(), committed.Error(), lasts.Error()); err != nil {
-		return nil, fmt.Errorf("fetching the offsets of the group %s: %w", e.Name.Group(), err)
-	}
-	all := map[int32]saved{}
-	for number, offset := range committed[topic] {
-		if b := readBookmark(offset.Metadata, e.basis); b.TopicID == e.topicID && offset.At >= 0 {
-			all[number] = saved{b, offset.At, firsts[topic][number].Offset, lasts[topic][number].Offset}
-		}
-	}
-	return all, nil
-}
-
-func (e *ends) checkBookmarks(ctx context.Context) error {
-	partitions, err := e.partitions(ctx)
-	for _, number := range slices.Sorted(maps.Keys(partitions)) {
-		p := partitions[number]
-		if err := p.check(e.basis, e.Name); err != nil {
-			return err
-		} else if p.committed < p.first || p.committed > p.end {
-			return e.errGone(number)
-		}
-	}
-	return err
-}
-
-func (e *ends) errGone(partition int32) error {
-	return fmt.Errorf("partition %d of %s no longer has the next record, so some may have been dropped unread; "+
-		"to go on with those that it has, run: keelhaul-connect resume FILE %s committed", partition, e.Topic, e.Name)
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"fmt"
-	"hash/crc32"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -13,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/cluster"
 	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
@@ -38,17 +37,6 @@ func declarations(ctx context.Context, session *cluster.Session, s *config.Sourc
 	return all, nil
 }
 
-// rule is a digest of how a record gets its actor and its id. Under another rule a record would count again.
-func (m *mapping) rule() uint32 {
-	text := fmt.Appendf(nil, "%q %q %q %q %q", m.Type, m.Key.Header, m.Key.Field, m.ID.Header, m.ID.Field)
-	for _, name := range m.Message.All() {
-		if d := m.declared[name]; d != (api.Webhook{}) {
-			text = fmt.Appendf(text, " %q %q %q", name, d.KeyFrom, d.IDFrom)
-		}
-	}
-	return crc32.ChecksumIEEE(text)
-}
-
 // message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
 func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error) {
 	if len(r.Value) == 0 {
@@ -72,7 +60,7 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 		message.Key = string(r.Key)
 	}
 	if message.ID == "" {
-		message.ID = header(r, headerID) // of a dead letter that has been put back
+		message.ID = topics.Header(r, headerID) // of a dead letter that has been put back
 	}
 	if message.ID == "" {
 		message.ID, message.Ordering = m.place(r), client.InOrderNew
@@ -94,7 +82,7 @@ func selected(s config.Selector, what string, r *kgo.Record, body []byte) (strin
 	if !s.IsSet() {
 		return "", nil
 	} else if s.Header != "" {
-		if text := header(r, s.Header); text != "" {
+		if text := topics.Header(r, s.Header); text != "" {
 			return text, nil
 		}
 		return "", api.Errorf(api.CodeInvalid, "the record has no header %s to take its %s from", s.Header, what)
@@ -106,14 +94,4 @@ func selected(s config.Selector, what string, r *kgo.Record, body []byte) (strin
 		return "", api.Errorf(api.CodeInvalid, "the record has nothing at %s to take its %s from", s.Field, what)
 	}
 	return text, nil
-}
-
-// header returns the last of that name, as Kafka's own clients do.
-func header(r *kgo.Record, name string) (text string) {
-	for _, h := range r.Headers {
-		if h.Key == name {
-			text = string(h.Value)
-		}
-	}
-	return text
 }

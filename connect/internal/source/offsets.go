@@ -3,6 +3,8 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -10,14 +12,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/keelhaul/keelhaul/connect/internal/config"
+	"github.com/keelhaul/keelhaul/connect/internal/job"
 )
 
 // offsets is one member's part in the consumer group: where its partitions begin, and what is committed for them.
 type offsets struct {
-	name  config.Name
-	topic string
-	basis basis
+	*ends
+	group     func() *kgo.Client // the member's, which may call back before it is returned
+	compacted bool               // the topic is, or may be
+
+	saving  sync.Mutex // keeps the member's entries in order
+	stopped bool       // its last ones are written
 
 	mu         sync.Mutex
 	partitions map[int32]*partition
@@ -26,19 +31,24 @@ type offsets struct {
 type partition struct {
 	progress
 	owned     bool
-	fromStart bool // its committed offset is an earlier topic's
-	trail     trail
-	committed kgo.EpochOffset // by this member
+	entry     entry
+	copied    bool             // the ledger has the entry
+	bare      bool             // Kafka's tools have set the group's offset, which has yet to get its bookmark back
+	inherited int64            // from this offset on, earlier owners have had no record applied
+	refused   map[int64]string // the ids, by offset, of the records that a replay passes over
+	committed kgo.EpochOffset  // by this member
 }
 
 func (o *offsets) options() []kgo.Opt {
 	return []kgo.Opt{
-		kgo.ConsumerGroup(o.name.Group()), kgo.ConsumeTopics(o.topic), kgo.DisableAutoCommit(),
+		kgo.ConsumerGroup(o.Name.Group()), kgo.ConsumeTopics(string(o.Topic)), kgo.DisableAutoCommit(),
 		kgo.ConsumeStartOffset(kgo.NewOffset().AtStart()), // which the next option would otherwise make the end
 		kgo.ConsumeResetOffset(kgo.NoResetOffset()),       // records that the topic has dropped unread are an error
 		kgo.KeepControlRecords(),                          // so that offsets pass the markers of transactions too
-		kgo.OnOffsetsFetched(o.assigned), kgo.AdjustFetchOffsetsFn(o.starts), kgo.OnPartitionsLost(o.lost),
+		kgo.AdjustFetchOffsetsFn(o.assigned), kgo.OnPartitionsLost(o.lost),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, kafka *kgo.Client, revoked map[string][]int32) {
+			for began := time.Now(); o.compacted && o.holds(revoked) && time.Since(began) < time.Second && job.Sleep(ctx, 10*time.Millisecond); {
+			}
 			_ = o.commit(ctx, kafka) // it only spares the next member some repeats
 			o.lost(ctx, kafka, revoked)
 		}),
@@ -54,56 +64,134 @@ func (o *offsets) partition(number int32) *partition {
 	return o.partitions[number]
 }
 
-func (o *offsets) assigned(_ context.Context, _ *kgo.Client, response *kmsg.OffsetFetchResponse) error {
-	for _, topic := range response.Topics {
-		for _, fetched := range topic.Partitions {
-			b := readBookmark(*cmp.Or(fetched.Metadata, new("")), o.basis)
-			if err := b.check(o.basis, o.name); err != nil {
-				return err
-			}
-			p := o.partition(fetched.Partition)
-			o.mu.Lock()
-			p.committed, _ = p.reached() // what it finished while another member had it may be far behind
-			if p.owned, p.trail, p.fromStart = true, b.Trail, b.TopicID != o.basis.TopicID; p.fromStart {
-				p.trail = trail{{}}
-			} else if len(p.trail) == 0 {
-				p.trail = trail{{0, max(fetched.Offset, 0)}}
-			}
-			o.mu.Unlock()
+// assigned says where some partitions begin, once the ledger says that they are being read.
+func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	if o.stopped {
+		return nil, errors.New("the source has stopped")
+	}
+	all, err := o.ends.partitions(ctx)
+	if err := cmp.Or(err, o.check(all)); err != nil {
+		return nil, err
+	}
+	entries := map[int32]entry{}
+	for number := range starts[string(o.Topic)] {
+		s, known := all[number]
+		if !known {
+			return nil, fmt.Errorf("partition %d is too new to have offsets", number)
+		} else if entries[number] = o.goingOn(s); !s.inGroup {
+			starts[string(o.Topic)][number] = kgo.NoResetOffset().At(s.committed)
 		}
 	}
-	return nil
+	refused, err := o.refusedBefore(ctx, entries)
+	if err != nil {
+		return nil, err
+	} else if err := o.writeLedger(ctx, o.kafka, entries); err != nil {
+		return nil, err
+	}
+	for number, entry := range entries {
+		p := o.partition(number)
+		o.mu.Lock()
+		p.committed, _ = p.reached() // what it finished while another member had it may be far behind
+		p.owned, p.entry, p.copied, p.inherited, p.refused = true, entry, true, all[number].unsent, refused[number]
+		p.bare = all[number].moved
+		o.mu.Unlock()
+	}
+	o.renewLease(ctx)
+	return starts, nil
 }
 
-func (o *offsets) starts(_ context.Context, starts map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+func (o *offsets) refusedIn(p *partition) map[int64]string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for number := range starts[o.topic] {
-		if p := o.partitions[number]; p != nil && p.fromStart {
-			starts[o.topic][number] = kgo.NoResetOffset().AtStart()
-		}
-	}
-	return starts, nil
+	return p.refused
 }
 
 func (o *offsets) lost(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, number := range lost[o.topic] {
+	for _, number := range lost[string(o.Topic)] {
 		if p := o.partitions[number]; p != nil {
-			p.owned = false
+			if p.owned = false; o.compacted && p.firstUnanswered() != nil {
+				o.keelhaul.Fail(errLeftBehind)
+			}
 		}
 	}
 }
 
 // commit saves how far the member's partitions have come.
-func (o *offsets) commit(ctx context.Context, kafka *kgo.Client) (err error) {
+func (o *offsets) commit(ctx context.Context, kafka *kgo.Client) error {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	if o.stopped {
+		return nil
+	} else if err := o.commitToGroup(ctx, kafka); err != nil {
+		return err
+	}
+	return o.copyToLedger(ctx, kafka)
+}
+
+// stop commits for the last time, when nothing more is sent, and notes how far records may have been applied.
+func (o *offsets) stop(ctx context.Context, kafka *kgo.Client) error {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	o.stopped = true
+	if err := o.commitToGroup(ctx, kafka); err != nil {
+		return err
+	} else if err := o.stillMember(ctx, kafka); err != nil {
+		return cmp.Or(o.copyToLedger(ctx, kafka), err)
+	}
+	var unclean error
+	o.mu.Lock()
+	for number, p := range o.partitions {
+		if p.entry.Unsent, p.copied = new(max(p.inherited, p.unsent())), false; p.owned && *p.entry.Unsent > p.entry.Offset {
+			unclean = fmt.Errorf("records of partition %d may be applied beyond its committed offset", number)
+		}
+	}
+	o.mu.Unlock()
+	return cmp.Or(o.copyToLedger(ctx, kafka), unclean)
+}
+
+// stillMember fails if the group may have given the member's partitions to others, whose sends it knows nothing of.
+func (o *offsets) stillMember(ctx context.Context, kafka *kgo.Client) error {
+	beat := kmsg.NewPtrHeartbeatRequest()
+	beat.Group = o.Name.Group()
+	beat.MemberID, beat.Generation = kafka.GroupMetadata()
+	answer, err := beat.RequestWith(ctx, kafka)
+	if err != nil || answer.ErrorCode == kerr.RebalanceInProgress.Code || answer.ErrorCode == kerr.IllegalGeneration.Code {
+		return err // a member keeps its partitions through a rebalance until it gives them up
+	}
+	return kerr.ErrorForCode(answer.ErrorCode)
+}
+
+func (o *offsets) copyToLedger(ctx context.Context, kafka *kgo.Client) error {
+	entries := map[int32]entry{}
+	o.mu.Lock()
+	for number, p := range o.partitions {
+		if p.owned && !p.copied {
+			entries[number] = p.entry
+		}
+	}
+	o.mu.Unlock()
+	err := o.writeLedger(ctx, kafka, entries)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for number := range entries {
+		o.partitions[number].copied = err == nil
+	}
+	return err
+}
+
+func (o *offsets) commitToGroup(ctx context.Context, kafka *kgo.Client) (err error) {
 	news, bookmarks := map[int32]kgo.EpochOffset{}, map[int32]string{}
 	o.mu.Lock()
 	for number, p := range o.partitions {
 		if done, _ := p.reached(); p.owned && done != p.committed {
-			p.trail = p.trail.with(time.Now(), done.Offset)
-			news[number], bookmarks[number] = done, bookmark{o.basis, p.trail}.String()
+			p.entry.Trail = p.entry.Trail.with(time.Now(), done.Offset)
+			news[number], bookmarks[number] = done, p.entry.bookmark.String()
+		} else if p.owned && p.bare {
+			news[number], bookmarks[number] = kgo.EpochOffset{Epoch: -1, Offset: p.entry.Offset}, p.entry.bookmark.String()
 		}
 	}
 	o.mu.Unlock()
@@ -120,7 +208,7 @@ func (o *offsets) commit(ctx context.Context, kafka *kgo.Client) (err error) {
 		}
 		return nil
 	})
-	kafka.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{o.topic: news},
+	kafka.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{string(o.Topic): news},
 		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, failure error) {
 			if err = failure; err == nil {
 				err = o.noteCommitted(response, news)
@@ -136,7 +224,11 @@ func (o *offsets) noteCommitted(response *kmsg.OffsetCommitResponse, news map[in
 		for _, p := range topic.Partitions {
 			switch failure := kerr.ErrorForCode(p.ErrorCode); failure {
 			case nil:
-				o.partitions[p.Partition].committed = news[p.Partition]
+				own := o.partitions[p.Partition]
+				if news[p.Partition] != (kgo.EpochOffset{Epoch: -1, Offset: own.entry.Offset}) { // or else only the bookmark is new
+					own.committed = news[p.Partition]
+				}
+				own.entry.Offset, own.copied, own.bare = news[p.Partition].Offset, false, false
 			case kerr.RebalanceInProgress, kerr.IllegalGeneration:
 			default:
 				err = failure

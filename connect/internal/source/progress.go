@@ -14,9 +14,10 @@ import (
 // It outlasts rebalances. Each batch goes on from the one before it or from a committed offset,
 // so once a batch and all earlier ones are done, so is every record before its end.
 type progress struct {
-	mu   sync.Mutex
-	open list.List       // of *batch, as they were fetched
-	done kgo.EpochOffset // zero until a batch is
+	mu       sync.Mutex
+	open     list.List       // of *batch, as they were fetched
+	done     kgo.EpochOffset // zero until a batch is
+	furthest int64           // the highest end of a batch that is done
 }
 
 // batch is the records that one fetch brought from one partition.
@@ -34,6 +35,7 @@ type item struct {
 	*kgo.Record
 	batch    *batch
 	answered atomic.Bool // though it may yet be sent again, or be on its way to the dead letters
+	risked   atomic.Bool // it has been sent, and may have been applied
 }
 
 func (p *progress) add(records []*kgo.Record) []item {
@@ -58,6 +60,7 @@ func (it *item) finish() {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.furthest = max(p.furthest, b.end.Offset)
 	if earlier := b.place.Prev(); earlier != nil {
 		earlier.Value.(*batch).end = b.end
 	} else {
@@ -70,6 +73,22 @@ func (p *progress) reached() (_ kgo.EpochOffset, idle bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.done, p.open.Len() == 0
+}
+
+// unsent returns an offset from which on this member has had no record applied.
+func (p *progress) unsent() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	offset := p.furthest
+	for place := p.open.Front(); place != nil; place = place.Next() {
+		items := place.Value.(*batch).items
+		for i := range items {
+			if items[i].risked.Load() {
+				offset = max(offset, items[i].Offset+1)
+			}
+		}
+	}
+	return offset
 }
 
 // firstUnanswered may be nil.

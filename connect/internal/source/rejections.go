@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 )
 
 const (
@@ -28,6 +29,17 @@ const (
 	// earlyPause is how often the records that a handler has called too early are sent again.
 	earlyPause = time.Second
 )
+
+// ownHeaders are those that a dead letter gets. A producer may use other names with the prefix.
+var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "omitted"}
+
+var errNewDeclaration = errors.New("a message now declares another place for its id or its key")
+
+// declaresOtherwise reports whether a node's rejection is that of api.Webhook.Fill, which has no code of
+// its own. A record that is sent has passed the same check here, so that node has another declaration.
+func declaresOtherwise(problem *client.Error) bool {
+	return problem.Code == client.CodeInvalid && strings.HasPrefix(problem.Detail, "the message takes its ")
+}
 
 // rejection is a record that the cluster will not apply, or not yet.
 type rejection struct {
@@ -104,8 +116,10 @@ func (rs *rejections) bury(ctx context.Context, dead []rejection) error {
 	}
 	c := rs.consumer
 	// A release that moves a message's id makes every record invalid, through no fault of theirs.
-	if declared, err := declarations(ctx, c.keelhaul, c.Source); err == nil && !maps.Equal(declared, c.declared) {
-		return errors.New("a message now declares another place for its id or its key")
+	if declared, err := declarations(ctx, c.keelhaul, c.Source); err != nil {
+		return err
+	} else if !maps.Equal(declared, c.declared) {
+		return errNewDeclaration
 	}
 	letters := make([]*kgo.Record, len(dead))
 	for i, r := range dead {
@@ -134,15 +148,42 @@ func (rs *rejections) bury(ctx context.Context, dead []rejection) error {
 	return nil
 }
 
-func isOurs(h kgo.RecordHeader) bool { return strings.HasPrefix(h.Key, headerPrefix) }
+// refusedBefore finds the refused records among those that some partitions are to read again. Such a letter may have been put back
+// under a new id, and then only its refusal, which a restore may have lost, kept the two from both counting.
+func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[int32]map[int64]string, error) {
+	ids := map[int32]map[int64]string{}
+	for number, entry := range entries {
+		if entry.Offset < entry.Replay {
+			ids[number] = map[int64]string{}
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	return ids, topics.ReadAll(ctx, e.brokers, string(e.DeadLetters), func(letter *kgo.Record) {
+		says := func(name string) string { return topics.Header(letter, headerPrefix+name) }
+		partition, _ := strconv.ParseInt(says("partition"), 10, 32)
+		offset, _ := strconv.ParseInt(says("offset"), 10, 64)
+		// Sources may share both topics. A letter of 79a1140c does not name its own.
+		ours := says("topic") == string(e.Topic) && cmp.Or(says("read-by"), string(e.Name)) == string(e.Name)
+		if entry := entries[int32(partition)]; ours && says("code") == string(client.CodeRefused) && entry.Offset <= offset && offset < entry.Replay {
+			ids[int32(partition)][offset] = says("id")
+		}
+	})
+}
+
+func isOurs(h kgo.RecordHeader) bool {
+	name, prefixed := strings.CutPrefix(h.Key, headerPrefix)
+	return prefixed && slices.Contains(ownHeaders, name)
+}
 
 // deadLetter is the record as it was, with headers that say why and from where.
 func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	message, _ := m.message(r)
 	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.DeleteFunc(slices.Clone(r.Headers), isOurs)}
 	for _, h := range [][2]string{
-		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, header(r, headerID), m.place(r)))},
-		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)},
+		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, topics.Header(r, headerID), m.place(r)))},
+		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)}, {"read-by", string(m.Name)},
 	} {
 		letter.Headers = append(letter.Headers, kgo.RecordHeader{Key: headerPrefix + h[0], Value: []byte(h[1])})
 	}

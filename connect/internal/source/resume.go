@@ -37,28 +37,40 @@ func ParseStart(text string) (Start, error) {
 	return Start{when, text == "oldest"}, nil
 }
 
+// ownWord is the way on where the connector cannot know which records the cluster has.
+const ownWord = `set the group's offset to the first record that the cluster lacks, with kafka-consumer-groups, and resume from "committed"`
+
 // place moves a partition's offset and bookmark.
-func (s Start) place(p saved, now basis) (offset int64, _ bookmark, _ error) {
-	b, offset, known := p.bookmark, max(p.first, p.committed), true
+func (s Start) place(p saved, e *ends) (entry, error) {
+	offset, known, began := max(p.first, p.committed), true, p.Trail[0]
+	newRule, restored := !e.sameRule(p), p.History != e.basis.History
 	switch {
-	case b.Rule != now.Rule && s != Start{}:
-		return 0, b, errors.New("its records were sent with other actors or ids than they would now get, and would count twice")
-	case b.Rule != now.Rule:
-		b.Trail = nil // so that nothing before this is ever read again
-	case s.oldest && len(b.Trail) > 0 && b.Trail[0].offset() <= p.end:
-		offset = max(p.first, b.Trail[0].offset())
-	case s.oldest && offset > p.end: // or else it stays where Kafka's tools have had it begin
+	case newRule && (s != Start{} || restored && !p.moved):
+		return entry{}, errors.New("records that must be sent again had other actors or ids than they would now get, and would count twice; " +
+			"change that back until the source has been resumed and has caught up, or else " + ownWord)
+	case newRule && p.unsent > offset && !p.moved:
+		return entry{}, fmt.Errorf("the source did not stop cleanly, so records from offset %d to %d may be applied, and would count twice; "+
+			"change their keys and ids back, let it catch up and stop it again, or else %s", offset, p.unsent-1, ownWord)
+	case newRule:
+		p.Trail, p.rules = nil, rules{} // so that nothing before this is ever read again
+	case began.second() > 0 && began.offset() > p.first && (s.oldest && restored || !s.time.IsZero() && s.time.Add(-clockSlack).Unix() < began.second()):
+		return entry{}, fmt.Errorf("records before offset %d were sent with other actors or ids, so none of them can be sent again; "+
+			"give the time of a backup from after %s, or else %s", began.offset(), time.Unix(began.second(), 0).Add(clockSlack).UTC().Format(time.RFC3339), ownWord)
+	case s.oldest && began.offset() <= p.end:
+		offset = max(p.first, began.offset())
+	case s.oldest:
 		offset = p.first
-	case !s.time.IsZero() && len(b.Trail) > 0:
-		offset, known = b.Trail.at(s.time.Add(-clockSlack))
+	case !s.time.IsZero():
+		offset, known = p.Trail.at(s.time.Add(-clockSlack))
 	}
 	if !known || offset < p.first || offset > p.end {
-		return 0, b, errors.New("it cannot be read from there any more; \"oldest\" goes back as far as it can")
+		return entry{}, errors.New("it cannot be read from there any more; \"oldest\" goes back as far as it can")
 	}
-	if len(b.Trail) == 0 && b.Rule == now.Rule {
-		b.Trail = trail{{0, offset}}
+	if offset < p.committed || restored {
+		p.Replay = p.end
 	}
-	return offset, bookmark{now, b.Trail.with(time.Now(), offset)}, nil
+	p.committed, p.Trail = offset, p.Trail.with(time.Now(), offset)
+	return e.goingOn(p), nil
 }
 
 // Resume sets a source's offsets, and says that they hold for the cluster as it now is.
@@ -68,28 +80,32 @@ func Resume(ctx context.Context, f *config.File, s *config.Source, status *job.S
 		return err
 	}
 	defer e.close()
-	partitions, err := e.partitions(ctx)
+	partitions, err := e.openLedger(ctx)
 	if err != nil {
 		return err
 	}
 	var moved kadm.Offsets
 	var report strings.Builder
+	entries, begun := map[int32]entry{}, false
 	for _, number := range slices.Sorted(maps.Keys(partitions)) {
 		p := partitions[number]
-		offset, b, err := start.place(p, e.basis)
+		next, err := start.place(p, e)
 		if err != nil {
 			return fmt.Errorf("partition %d: %w", number, err)
 		}
-		moved.Add(kadm.Offset{Topic: string(s.Topic), Partition: number, At: offset, LeaderEpoch: -1, Metadata: b.String()})
-		fmt.Fprintf(&report, "Partition %d goes on at offset %d. It was at %d, and the topic begins at %d.\n", number, offset, p.committed, p.first)
+		entries[number], begun = next, begun || p.inGroup || p.inLedger || p.committed < p.first
+		moved.Add(kadm.Offset{Topic: string(s.Topic), Partition: number, At: next.Offset, LeaderEpoch: -1, Metadata: next.bookmark.String()})
+		fmt.Fprintf(&report, "Partition %d goes on at offset %d. It was at %d, and the topic begins at %d.\n", number, next.Offset, p.committed, p.first)
 	}
-	if len(moved) == 0 {
+	if !begun {
 		return fmt.Errorf("the source has no offsets in %s, and so begins at its oldest record anyway", s.Topic)
 	}
 	for began := time.Now(); ; { // a member that was killed stays in the group for some seconds
 		err := kadm.NewClient(e.kafka).CommitAllOffsets(ctx, s.Name.Group(), moved)
 		if err == nil {
-			_, err = io.WriteString(out, report.String())
+			if err = e.writeLedger(ctx, e.kafka, entries); err == nil {
+				_, err = io.WriteString(out, report.String())
+			}
 			return err
 		} else if !errors.Is(err, kerr.UnknownMemberID) && !errors.Is(err, kerr.RebalanceInProgress) {
 			return err

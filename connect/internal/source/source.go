@@ -7,12 +7,16 @@
 //   - Every member begins at such an offset, and its client sends each actor's records in order (order.go).
 //     So whichever member first gets a record applied, the actor's earlier ones have been.
 //   - An offset says of which topic and which history of the cluster it is true (bookmark.go).
+//   - A source goes on only from a record of its own, which outlasts the group's offsets (ledger.go, saved.go).
+//
+// Members may read different records of a compacted topic. Only there does order rest on the group (compacted.go).
 package source
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +26,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 )
 
 const (
@@ -41,6 +46,7 @@ type consumer struct {
 	offsets  *offsets
 	rejected *rejections
 	origins  origins
+	underWay underWay
 }
 
 // Run sends a topic's records until ctx ends or something fails.
@@ -54,13 +60,18 @@ func Run(ctx context.Context, f *config.File, s *config.Source, status *job.Stat
 		return err
 	}
 	defer e.close()
-	if err := e.checkBookmarks(working); err != nil { // before joining, since "resume" needs an empty group
+	if err := e.begin(working); err != nil { // before joining, since "resume" needs an empty group
 		return err
 	}
-	c := &consumer{ends: e, status: status, offsets: &offsets{name: s.Name, topic: string(s.Topic), basis: e.basis, partitions: map[int32]*partition{}}}
+	policy := topics.Setting(working, e.kafka, string(s.Topic), "cleanup.policy")
+	c := &consumer{ends: e, status: status, underWay: underWay{sends: map[messageID]*sending{}}}
+	c.offsets = &offsets{ends: e, compacted: policy == nil || strings.Contains(*policy, "compact"), partitions: map[int32]*partition{}}
 	c.rejected = &rejections{consumer: c}
 	member, leave := context.WithCancel(context.Background())
-	if c.group, err = f.Kafka.Client(append(c.offsets.options(), kgo.WithContext(member), kgo.FetchMaxBytes(4<<20))...); err != nil {
+	made := make(chan struct{})
+	c.offsets.group = func() *kgo.Client { <-made; return c.group }
+	c.group, err = f.Kafka.Client(append(c.offsets.options(), kgo.WithContext(member), kgo.FetchMaxBytes(4<<20))...)
+	if close(made); err != nil {
 		leave()
 		return err
 	}
@@ -68,6 +79,11 @@ func Run(ctx context.Context, f *config.File, s *config.Source, status *job.Stat
 	var helpers sync.WaitGroup
 	helpers.Go(func() { e.keelhaul.Fail(c.rejected.work(working)) })
 	helpers.Go(func() { e.keelhaul.Fail(c.keepUp(working)) })
+	helpers.Go(func() {
+		for job.Sleep(working, lease/4) {
+			c.offsets.renewLease(working)
+		}
+	})
 
 	reading, stopReading := context.WithCancel(working)
 	defer context.AfterFunc(ctx, stopReading)()
@@ -80,7 +96,9 @@ func Run(ctx context.Context, f *config.File, s *config.Source, status *job.Stat
 	e.keelhaul.Fail(nil)
 	helpers.Wait()
 	defer time.AfterFunc(patience, leave).Reset(0)
-	_ = c.offsets.commit(member, c.group) // it only spares the next run some repeats
+	if err := c.offsets.stop(member, c.group); err != nil && ctx.Err() != nil {
+		status.Log.Warn("the stop was not clean; that loses nothing, but do not change how records get their keys or ids before one that is", "error", err)
+	}
 	c.group.Close()
 	return context.Cause(working)
 }
@@ -126,7 +144,11 @@ func (c *consumer) take(topic kgo.FetchTopic) error {
 		} else if topicIDText(topic.TopicID) != c.basis.TopicID {
 			return errNewTopic
 		}
-		items := c.offsets.partition(fetched.Partition).add(fetched.Records)
+		p := c.offsets.partition(fetched.Partition)
+		items, refused := p.add(fetched.Records), c.offsets.refusedIn(p)
+		if err := c.offsets.mayHold(p); err != nil {
+			return err
+		}
 		for i := range items {
 			it := &items[i]
 			if it.Attrs.IsControl() {
@@ -136,6 +158,9 @@ func (c *consumer) take(topic kgo.FetchTopic) error {
 			m, bad := c.message(it.Record)
 			if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
+				continue
+			} else if refused[it.Offset] == m.ID {
+				c.answered(it, nil, time.Time{})
 				continue
 			}
 			if !c.origins.continues(m.Key, it.Partition) {
@@ -152,14 +177,21 @@ func (c *consumer) take(topic kgo.FetchTopic) error {
 // send hands a record to the client. Its context never ends: the client would drop
 // the messages of one that did in any order, and a later one could leave meanwhile.
 func (c *consumer) send(it *item, m client.Message, earlySince time.Time) error {
-	done := func(_ client.Ack, err error) { c.answered(it, err, earlySince) }
+	it.risked.Store(true)
+	answer := c.underWay.join(m, func(err error) { c.answered(it, err, earlySince) })
+	if answer == nil {
+		return nil
+	}
+	done := func(_ client.Ack, err error) { answer(err) }
 	err := c.keelhaul.Go(context.Background(), m, done)
 	for errors.Is(err, client.ErrBacklog) {
 		time.Sleep(10 * time.Millisecond)
 		err = c.keelhaul.Go(context.Background(), m, done)
 	}
+	if err != nil {
+		answer(err)
+	}
 	if _, bad := errors.AsType[*client.Error](err); bad {
-		done(client.Ack{}, err)
 		return nil
 	}
 	return err
@@ -175,6 +207,10 @@ func (c *consumer) answered(it *item, err error, earlySince time.Time) {
 	// A doubt is settled by the next run, unless the id has expired: then nothing can settle it.
 	if problem == nil || problem.Code == client.CodeWrongCluster || errors.Is(err, client.ErrUnknown) && problem.Code != client.CodeExpired {
 		c.keelhaul.Fail(fmt.Errorf("sending offset %d of partition %d: %w", it.Offset, it.Partition, err))
+		return
+	}
+	if it.risked.Store(errors.Is(err, client.ErrUnknown)); declaresOtherwise(problem) {
+		c.keelhaul.Fail(fmt.Errorf("%w on some node, as during a deploy", errNewDeclaration))
 		return
 	}
 	c.rejected.add(rejection{it, problem, earlySince})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 func TestOffsetIsReachedWhenAllBatchesBeforeItAreDone(t *testing.T) {
@@ -65,9 +66,12 @@ func TestTrailIsShortAndNeverAheadOfItsTime(t *testing.T) {
 
 func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 	now, hour := basis{History: "new"}, time.Now().Add(-time.Hour)
-	ours := bookmark{basis{History: "old"}, trail{{0, 10}, {hour.Unix(), 50}, {time.Now().Unix(), 90}}}
-	otherRule := bookmark{basis{History: "new", Rule: 1}, ours.Trail}
-	_, sinceRule, _ := Start{}.place(saved{otherRule, 80, 0, 100}, now)
+	e := &ends{basis: now}
+	ours := bookmark{basis: basis{History: "old"}, Trail: trail{{0, 10}, {hour.Unix(), 50}, {time.Now().Unix(), 90}}}
+	otherRule := bookmark{basis: basis{History: "new", Rule: 1}, Trail: ours.Trail}
+	sinceRule := must.Get(Start{}.place(saved{bookmark: otherRule, committed: 80, unsent: 80, end: 100}, e)).bookmark
+	restoredSince, both := sinceRule, otherRule
+	restoredSince.History, both.History = "old", "old"
 	const refused = -1
 	for name, c := range map[string]struct {
 		start       Start
@@ -83,12 +87,17 @@ func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 		"under another rule":                {Start{oldest: true}, otherRule, 0, refused},
 		"to the change of rule":             {Start{oldest: true}, sinceRule, 0, 80},
 		"to before the change of rule":      {Start{time: hour}, sinceRule, 0, refused},
+		"to the change of rule, though the backup may be older": {Start{oldest: true}, restoredSince, 0, refused},
+		"nowhere, over a restore and a change of rule":          {Start{}, both, 95, refused},
+		"nowhere, under another rule, after a crash":            {Start{}, otherRule, 0, refused},
 	} {
-		got, b, err := c.start.place(saved{c.bookmark, 90, c.first, 100}, now)
+		next, err := c.start.place(saved{bookmark: c.bookmark, committed: 90, first: c.first, unsent: 95, end: 100}, e)
+		got := next.Offset
+		b, _ := readBookmark(next.bookmark.String())
 		if err != nil {
 			got = refused
 		}
-		if got != c.want || err == nil && readBookmark(b.String(), basis{}).basis != now {
+		if got != c.want || err == nil && b.basis != now {
 			t.Errorf("%s: got %d, %v, %v; want %d", name, got, b, err, c.want)
 		}
 	}
@@ -96,14 +105,52 @@ func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 
 func TestSourceStopsIfRecordsWouldGetOtherIDs(t *testing.T) {
 	message := config.Message{Names: map[string]string{"fee": "customs_fee"}}
-	before := bookmark{basis: basis{Rule: (&mapping{Source: &config.Source{Message: message}}).rule()}}
+	first := &mapping{Source: &config.Source{Message: message}}
+	before := bookmark{basis: basis{Rule: first.rule()}}
 	for _, m := range []*mapping{
 		{Source: &config.Source{Message: message, ID: config.Selector{Header: "id"}}},
 		{Source: &config.Source{Message: message, Key: config.Selector{Field: "/box"}}},
 		{Source: &config.Source{Message: message}, declared: map[string]api.Webhook{"customs_fee": {IDFrom: "/id"}}},
 	} {
-		if before.check(basis{Rule: m.rule()}, "fees") == nil {
+		if m.goesOnFrom(saved{bookmark: before}) || m.goesOnFrom(saved{bookmark: before, rules: first.rules()}) {
 			t.Errorf("it goes on with %+v and %v", m.Source, m.declared)
+		}
+	}
+}
+
+func (m *mapping) goesOnFrom(p saved) bool {
+	return (&ends{mapping: *m, basis: basis{Rule: m.rule()}, present: m.rules()}).check(map[int32]saved{0: p}) == nil
+}
+
+func TestRuleChangesOnlyIfSomeRecordWouldGetAnotherID(t *testing.T) {
+	of := func(id config.Field, names ...string) rules {
+		m := mapping{Source: &config.Source{ID: config.Selector{Field: id}, Message: config.Message{Header: "kind", Names: map[string]string{}}}}
+		for i := 0; i < len(names); i += 2 {
+			m.Message.Names[names[i]] = names[i+1]
+		}
+		m.declared = map[string]api.Webhook{"refund": {IDFrom: "/id"}}
+		return m.rules()
+	}
+	fees := of("", "a", "fee")
+	for name, c := range map[string]struct {
+		before, after rules
+		same          bool
+	}{
+		"a kind is added":                       {fees, of("", "a", "fee", "b", "refund"), true},
+		"the message declares the file's field": {of("/id", "a", "fee"), of("/id", "a", "refund"), true},
+		"two kinds swap their messages":         {of("", "a", "fee", "b", "refund"), of("", "b", "fee", "a", "refund"), false},
+		"a kind comes back with another id":     {of("", "b", "fee").after(fees), of("", "a", "refund"), false},
+	} {
+		if c.before.agree(c.after) != c.same {
+			t.Errorf("%s: the rules agree: %v", name, !c.same)
+		}
+	}
+}
+
+func TestRejectionByAnotherDeclarationIsNoFaultOfTheRecord(t *testing.T) {
+	for _, body := range []string{`{"id": "other"}`, `{"id": []}`} {
+		if problem := (api.Webhook{IDFrom: "/id"}).Fill([]byte(body), new("key"), new("place")); !declaresOtherwise(problem) {
+			t.Errorf("%v is held against the record", problem)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 
 	"github.com/keelhaul/keelhaul"
 	"github.com/keelhaul/keelhaul/actor"
@@ -35,12 +36,23 @@ func (Pass) Apply(t *actor.Turn[Gate]) error {
 	return nil
 }
 
+// Toll is refused while the gate is shut.
+type Toll struct{}
+
+func (Toll) Apply(t *actor.Turn[Gate]) error {
+	if !t.State.Open {
+		return errors.New("the gate is shut")
+	}
+	t.State.Trucks++
+	return nil
+}
+
 type Ram struct{}
 
 func (Ram) Apply(*actor.Turn[Gate]) error { panic("the gate is rammed") }
 
 func main() {
-	gates := actor.Define("gate", actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"),
+	gates := actor.Define("gate", actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"), actor.On[Toll]("toll"),
 		actor.On[Pass]("pass", actor.IgnoreUnknown, actor.IDFrom("/id"), actor.KeyFrom("/at/gate")))
 	keelhaul.App{Types: []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, gates}}.Main()
 }

@@ -1,0 +1,81 @@
+package test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+func TestTableThatHasLostItsRowsStopsTheSink(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres + "  parts: 2")
+	c := w.run()
+	w.pay("gone", 1)
+	w.wantRows(paid, "[[gone 1]]")
+	w.pay("a", 1)
+	w.keelhaul("erase", "shipment/gone", "--yes")
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD cents bigint GENERATED ALWAYS AS ((state->'paid_cents')::bigint) STORED", "[]")
+	w.pay("a", 1)
+	for _, statement := range []string{
+		"TRUNCATE keelhaul.shipment",
+		"DO 'BEGIN DROP TABLE keelhaul.shipment; CREATE TABLE keelhaul.shipment (key text PRIMARY KEY, position bigint, state jsonb); END'",
+	} {
+		w.wantRows(paid, "[[a 2]]")
+		c.says("ready\n")
+		w.wantRows(statement, "[]")
+		c.says("has lost rows", "refill FILE $NAME-sql")
+		w.command(0, "is empty", "refill", w.name+"-sql")
+	}
+	w.wantRows(paid, "[[a 2]]")
+}
+
+func TestCopyEndsOnAQuietCluster(t *testing.T) {
+	w := newWorld(t)
+	w.pay("a", 1)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run()
+	w.wantRows("SELECT copying FROM keelhaul._cursors", "[[false]]")
+}
+
+func TestRowThatATableRefusesWaitsAndStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+	c.stop()
+	w.wantRows("CREATE INDEX small ON keelhaul.shipment (((state->'paid_cents')::smallint))", "[]")
+	w.pay("a", 100_000)
+	w.pay("b", 2)
+	w.pay("gone", 100_000)
+	c.start()
+	w.wantRows(paid, "[[a 1] [b 2]]")
+	c.says(`"shipment/a" and of 1 other`)
+	c.stop()
+	w.keelhaul("erase", "shipment/gone", "--yes")
+	c.start()
+	w.wantRows("SELECT key FROM keelhaul._refused", "[[a]]")
+	w.wantRows("DROP INDEX keelhaul.small", "[]")
+	w.wantRows(paid, "[[a 100001] [b 2]]")
+	c.says("ready\n")
+}
+
+func TestStandbyHoldsNoSnapshot(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run().says("ready\n")
+	w.run().says("ready\n")
+	w.wantRows("SELECT count(backend_xmin) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()", "[[0]]")
+}
+
+func TestStandbyTakesTheTablesOfASilentConnector(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	first := w.run()
+	first.says("ready\n")
+	must.Do(t, first.Process.Signal(syscall.SIGSTOP))
+	w.run()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+}
