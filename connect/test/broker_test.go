@@ -116,6 +116,8 @@ func TestTopicHidesNoTurnThoughTheConnectorMissesItsBrokersDeath(t *testing.T) {
 		eventually(t, sent, func() any { return len(out()) })
 	}
 	t.Logf("%d transactions hung", w.hungTransactions())
+	c.stop()
+	w.command(0, "is empty", "refill", w.name+"-topic") // whose read must take a new leader for the true one
 }
 
 func TestOwnTopicsHaveAsManyReplicasAsThoseThatTheyAreAbout(t *testing.T) {

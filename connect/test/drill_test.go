@@ -77,9 +77,9 @@ func TestEveryFeeReachesItsRowThroughFaults(t *testing.T) {
 	for _, c := range connectors {
 		c.says("ready\n")
 	}
+	cursors := w.followTopic("keelhaul-connect." + w.name + "-topic.cursors")
 	eventually(t, true, func() any { // from here on the topic gets every turn, and no copy
-		ends, _ := kafka.admin.ListCommittedOffsets(t.Context(), "keelhaul-connect."+w.name+"-topic.cursors")
-		return ends["keelhaul-connect."+w.name+"-topic.cursors"][0].Offset > 0
+		return slices.ContainsFunc(cursors(), func(r *kgo.Record) bool { return r.Value != nil })
 	})
 
 	b := &books{fees: map[string][]int64{}, charges: map[string][]int64{}, bad: map[string]bool{}}

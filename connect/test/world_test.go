@@ -193,8 +193,10 @@ func (w *world) produce(records ...*kgo.Record) {
 }
 
 // follow returns a function that gives all the committed records that a topic has had so far.
-func (w *world) follow(which string) func() []*kgo.Record {
-	reader := must.Get(kgo.NewClient(kgo.SeedBrokers(w.kafka.address), kgo.ConsumeTopics(w.topic(which)), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.FetchMaxWait(100*time.Millisecond)))
+func (w *world) follow(which string) func() []*kgo.Record { return w.followTopic(w.topic(which)) }
+
+func (w *world) followTopic(name string) func() []*kgo.Record {
+	reader := must.Get(kgo.NewClient(kgo.SeedBrokers(w.kafka.address), kgo.ConsumeTopics(name), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.FetchMaxWait(100*time.Millisecond)))
 	w.Cleanup(reader.Close)
 	var all []*kgo.Record
 	fillers := map[int32]int{}

@@ -107,7 +107,7 @@ func (k *Kafka) Client(more ...kgo.Opt) (*kgo.Client, error) {
 		kgo.SeedBrokers(k.Brokers...), kgo.ClientID("keelhaul-connect"), kgo.DisableClientMetrics(),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ProducerBatchMaxBytes(int32(cmp.Or(k.MaxMessageBytes, 1<<20))),
-		kgo.MetadataMinAge(time.Second), kgo.MetadataMaxAge(5 * time.Second), // nothing else tells a group of a new partition
+		kgo.MetadataMinAge(time.Second), kgo.MetadataMaxAge(5 * time.Second), // nothing else shows a new partition, or that a leader is cut off
 		// The least that brokers allow. A member that is wrongly thought dead does no harm, so none is given long.
 		kgo.SessionTimeout(6 * time.Second), kgo.HeartbeatInterval(500 * time.Millisecond),
 		// A partition that comes in a rebalance waits for the fetch that is under way.

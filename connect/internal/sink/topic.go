@@ -94,7 +94,7 @@ func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
 }
 
 func (t *topic) readCursors(ctx context.Context) error {
-	return topics.ReadAll(ctx, t.settings, t.cursorsTopic, func(r *kgo.Record) {
+	return topics.ReadOwn(ctx, t.settings, t.cursorsTopic, func(r *kgo.Record) {
 		if cursor, ok := strings.CutPrefix(string(r.Value), t.shape.ID.String()+" "); ok {
 			t.cursors[string(r.Key)], t.divided[string(r.Key)] = cursor, topics.Header(r, partitionsHeader)
 		} else {

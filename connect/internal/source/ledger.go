@@ -41,13 +41,15 @@ func (e *ends) openLedger(ctx context.Context) (map[int32]saved, error) {
 
 // readLedger returns the entries for the topic's name. They may be of an earlier topic.
 func (e *ends) readLedger(ctx context.Context) (map[int32]entry, error) {
-	if !e.hasLedger {
+	read := topics.ReadOwn
+	if !e.hasLedger { // as in a check, which changes nothing
+		read = topics.ReadAll
 		if _, err := topics.Describe(ctx, e.kafka, e.ledger()); errors.Is(err, kerr.UnknownTopicOrPartition) {
 			return nil, nil
 		}
 	}
 	latest, entries := map[int32][]byte{}, map[int32]entry{}
-	err := topics.ReadAll(ctx, e.brokers, e.ledger(), func(r *kgo.Record) {
+	err := read(ctx, e.brokers, e.ledger(), func(r *kgo.Record) {
 		topic, partition, _ := strings.Cut(string(r.Key), "/")
 		if number, err := strconv.ParseInt(partition, 10, 32); err == nil && topic == string(e.Topic) {
 			latest[int32(number)] = r.Value
@@ -57,11 +59,11 @@ func (e *ends) readLedger(ctx context.Context) (map[int32]entry, error) {
 		return nil, err
 	}
 	for number, value := range latest {
-		var read entry
-		if err := json.Unmarshal(value, &read); err != nil {
+		var one entry
+		if err := json.Unmarshal(value, &one); err != nil {
 			return nil, fmt.Errorf("reading the entry of partition %d in %s: %w", number, e.ledger(), err)
 		}
-		entries[number] = read
+		entries[number] = one
 	}
 	return entries, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
 )
 
@@ -27,18 +26,10 @@ type Shape struct {
 
 // Describe asks a broker, where [kadm.Client] might answer from its cache.
 func Describe(ctx context.Context, kafka *kgo.Client, name string) (Shape, error) {
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
-	response, err := request.RequestWith(ctx, kafka)
-	if err == nil && len(response.Topics) != 1 {
-		err = errors.New("the answer does not have it")
-	} else if err == nil {
-		err = kerr.ErrorForCode(response.Topics[0].ErrorCode)
-	}
+	topic, err := metadata(ctx, kafka, name)
 	if err != nil {
 		return Shape{}, fmt.Errorf("asking Kafka for the topic %s: %w", name, err)
 	}
-	topic := response.Topics[0]
 	shape := Shape{ID: topic.TopicID, Partitions: len(topic.Partitions)}
 	for i, p := range topic.Partitions {
 		if i == 0 || len(p.Replicas) < len(shape.Replicas) {
@@ -46,6 +37,18 @@ func Describe(ctx context.Context, kafka *kgo.Client, name string) (Shape, error
 		}
 	}
 	return shape, nil
+}
+
+func metadata(ctx context.Context, from kmsg.Requestor, name string) (topic kmsg.MetadataResponseTopic, _ error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
+	response, err := request.RequestWith(ctx, from)
+	if err != nil {
+		return topic, err
+	} else if len(response.Topics) != 1 {
+		return topic, errors.New("the answer does not have it")
+	}
+	return response.Topics[0], kerr.ErrorForCode(response.Topics[0].ErrorCode)
 }
 
 // Setting returns one of a topic's, or nil if the brokers do not tell it.
@@ -96,46 +99,6 @@ func Provide(ctx context.Context, kafka *kgo.Client, name, about string) error {
 	if err := cmp.Or(err, answers.Error()); err != nil {
 		return fmt.Errorf("the topic %s has %d replicas, and needs %d like %s; add them with kafka-reassign-partitions, since the connector could not: %w",
 			name, len(own.Replicas), len(replicas), about, err)
-	}
-	return nil
-}
-
-// ReadAll gives each committed record that a topic now has.
-func ReadAll(ctx context.Context, settings *config.Kafka, name string, each func(*kgo.Record)) error {
-	reader, err := settings.Client(kgo.WithContext(ctx), kgo.KeepControlRecords()) // a transaction ends with one
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	admin := kadm.NewClient(reader)
-	firsts, err1 := admin.ListStartOffsets(ctx, name)
-	ends, err2 := admin.ListEndOffsets(ctx, name)
-	if err := cmp.Or(err1, err2, firsts.Error(), ends.Error()); err != nil {
-		return fmt.Errorf("reading %s: %w", name, err)
-	}
-	left := map[int32]int64{}
-	for number, end := range ends[name] {
-		if end.Offset > firsts[name][number].Offset {
-			left[number] = end.Offset
-		}
-	}
-	if len(left) > 0 {
-		reader.AddConsumeTopics(name)
-	}
-	for len(left) > 0 {
-		polling, cancel := context.WithTimeout(ctx, time.Minute)
-		fetches := reader.PollFetches(polling)
-		if cancel(); fetches.Err() != nil {
-			return fmt.Errorf("reading %s: %w", name, fetches.Err())
-		}
-		for r := range fetches.RecordsAll() {
-			if !r.Attrs.IsControl() {
-				each(r)
-			}
-			if r.Offset+1 >= left[r.Partition] {
-				delete(left, r.Partition)
-			}
-		}
 	}
 	return nil
 }
