@@ -11,13 +11,11 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 // Config describes a [Client]. Only URLs is required.
@@ -79,7 +77,7 @@ type Client struct {
 	waitOut   []Code
 	lateReads chan struct{} // a slot for each that is under way
 
-	outlines atomic.Pointer[members.Program] // as a node last gave them, if any was asked
+	outlines outlines
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc

@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 const (
@@ -125,7 +125,7 @@ func Feed[S any](ctx context.Context, c *Client, o FeedOptions) iter.Seq2[Change
 		for page, err := range c.Feed(ctx, []string{actorType}, o) {
 			var typed Changes[S]
 			if err == nil {
-				typed, err = changesOf[S](page)
+				typed, err = changesOf[S](ctx, c, page)
 			}
 			if !yield(typed, err) || err != nil {
 				return
@@ -134,8 +134,8 @@ func Feed[S any](ctx context.Context, c *Client, o FeedOptions) iter.Seq2[Change
 	}
 }
 
-func changesOf[S any](page FeedPage) (Changes[S], error) {
-	changes := make([]Change[S], len(page.Actors)+len(page.Turns))
+func changesOf[S any](ctx context.Context, c *Client, page FeedPage) (Changes[S], error) {
+	changes, at := make([]Change[S], len(page.Actors)+len(page.Turns)), c.outlines.now()
 	for i := range changes {
 		var a api.FeedActor
 		if turn := i - len(page.Actors); turn < 0 {
@@ -147,7 +147,7 @@ func changesOf[S any](page FeedPage) (Changes[S], error) {
 		change.Key, change.StatePosition, change.Ended = actor.Key[S](a.Key), uint64(a.StatePosition), a.Ended
 		if len(a.State) == 0 {
 			continue
-		} else if err := clientjson.DecodeResponse(a.State, &change.State); err != nil {
+		} else if err := decode(ctx, c, at, ident.Actor{Type: a.Type, Key: a.Key}, members.State(a.Type), a.State, &change.State); err != nil {
 			return Changes[S]{}, fmt.Errorf("decoding the state of %s/%s: %w", a.Type, a.Key, err)
 		}
 	}

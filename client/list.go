@@ -52,10 +52,10 @@ func items[K ~string, V any](ctx context.Context, c *Client, of ident.Actor, col
 		if err := c.get(ctx, of, "/collections/"+url.PathEscape(collection)+"?after="+url.QueryEscape(cmp.Or(after, first)), &page); err != nil {
 			return nil, "", err
 		}
-		decoded := make([]Item[K, V], len(page.Items))
+		decoded, at := make([]Item[K, V], len(page.Items)), c.outlines.now()
 		for i, item := range page.Items {
 			decoded[i].Key = K(item.Key)
-			if err := decode(ctx, c, of, members.Item(of.Type, collection), item.Value, &decoded[i].Value); err != nil {
+			if err := decode(ctx, c, at, of, members.Item(of.Type, collection), item.Value, &decoded[i].Value); err != nil {
 				return nil, "", fmt.Errorf("decoding %q in the collection %s of %v: %w", item.Key, collection, of, err)
 			}
 		}

@@ -26,11 +26,13 @@ import (
 // part is the whole type. Parts refer to each other by index, since a type may contain itself.
 type Outline []Part
 
-// Part is a struct, a list or a map. One with neither Members nor Elem is anything else, and is not looked into.
+// Part is a struct, a list or a map. One with no Members, Fields or Elem is anything else, and is not looked into.
 type Part struct {
 	// Members is by name in lower case, as encoding/json matches them.
 	Members map[string]int `json:"members,omitzero"`
 	Elem    *int           `json:"elem,omitempty"`
+	// Fields takes the place of Members for a struct with its own MarshalJSON. That may write other members too, and these in another shape.
+	Fields map[string]int `json:"fields,omitempty"`
 	// Dropped marks a field that is read and discarded.
 	Dropped bool `json:"dropped,omitempty"`
 }
@@ -63,7 +65,9 @@ func (d *describer) describe(t reflect.Type) int {
 	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped]()}
 	d.at[t], d.parts = i, append(d.parts, p)
 	switch kind := t.Kind(); {
-	case has[json.Marshaler](t), has[json.Unmarshaler](t), has[encoding.TextMarshaler](t):
+	case has[json.Marshaler](t) && kind == reflect.Struct:
+		p.Fields = d.members(t)
+	case has[json.Marshaler](t), has[encoding.TextMarshaler](t):
 	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
 		p.Elem = new(d.describe(t.Elem()))
 	case kind == reflect.Struct:
@@ -146,6 +150,10 @@ func walk(data []byte, reader, writer Outline) *walker {
 }
 
 func (w *walker) value(mine, theirs Part) error {
+	if len(mine.Fields)+len(theirs.Fields) > 0 { // such a field may have moved, but no member is foreign here
+		defer func(was bool) { w.foreign = was }(w.foreign)
+		mine, theirs = mine.byFields(), theirs.byFields()
+	}
 	open := w.dec.PeekKind()
 	if open != '{' && open != '[' || mine.Members == nil && mine.Elem == nil && theirs.Members == nil && theirs.Elem == nil {
 		return w.dec.SkipValue()
@@ -187,6 +195,13 @@ func (w *walker) value(mine, theirs Part) error {
 	}
 	_, err := w.dec.ReadToken()
 	return err
+}
+
+func (p Part) byFields() Part {
+	if len(p.Fields) > 0 {
+		return Part{Members: p.Fields}
+	}
+	return p
 }
 
 // within is the part for a member or an element. It reports false only for a name that a struct lacks.

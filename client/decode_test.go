@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+// showing is a node all of whose states and items are one value, of its release's type.
+type showing struct {
+	value   atomic.Pointer[any]
+	fetches atomic.Int32 // of its outlines
+}
+
+func (s *showing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	value := *s.value.Load()
+	shown, outline := must.Get(json.Marshal(value)), members.Of(reflect.TypeOf(value))
+	w.Header().Set("Content-Type", "application/json")
+	switch path := r.URL.Path; {
+	case path == members.Path:
+		s.fetches.Add(1)
+		_ = json.NewEncoder(w).Encode(members.Program{Outlines: map[string]members.Outline{members.State("ledger"): outline, members.Item("ledger", "all"): outline}})
+	case path == "/v1/feed":
+		fmt.Fprintf(w, `{"cursor":"c","caught_up":true,"actors":[{"type":"ledger","key":"a","state":%s}],"turns":[{"type":"ledger","key":"b","state":%[1]s}]}`, shown)
+	case strings.Contains(path, "/collections/"):
+		fmt.Fprintf(w, `{"position":1,"length":2,"items":[{"key":"a","value":%s},{"key":"b","value":%[1]s}]}`, shown)
+	case strings.HasPrefix(path, "/v1/actors/"):
+		fmt.Fprintf(w, `{"position":1,"state":%s}`, shown)
+	default:
+		http.NotFound(w, r)
+	}
+}
+
+// followReleases has one client of S outlive some releases, by each way to read. Only the last has moved the cents.
+func followReleases[S any](t *testing.T, releases ...any) {
+	for name, read := range map[string]func(*client.Client) (S, error){
+		"Read": func(c *client.Client) (S, error) { return client.Read(t.Context(), c, actor.Key[S]("a")) },
+		"Items": func(c *client.Client) (none S, _ error) {
+			for item, err := range client.Items(t.Context(), c, "a", actor.Collection[S, string, S]("all"), "") {
+				return item.Value, err
+			}
+			return none, nil
+		},
+		"Feed": func(c *client.Client) (none S, _ error) {
+			for page, err := range client.Feed[S](t.Context(), c, client.FeedOptions{UntilCaughtUp: true}) {
+				if err != nil {
+					return none, err
+				}
+				none = page.Changes[1].State
+			}
+			return none, nil
+		},
+	} {
+		node := &showing{}
+		node.value.Store(&releases[0])
+		server := httptest.NewServer(node)
+		c := must.Get(client.New(client.Config{URLs: []string{server.URL}, Types: []actor.Definition{actor.Define[S]("ledger")}}))
+		for i, value := range releases {
+			node.value.Store(&value)
+			got, err := read(c)
+			if moved := i == len(releases)-1; moved && !strings.Contains(fmt.Sprint(err), `no field "cents"`) || !moved && (err != nil || !strings.Contains(fmt.Sprint(got), "900")) {
+				t.Errorf("%s gives %+v, %v for %+v", name, got, err, value)
+			}
+			if fetches := node.fetches.Swap(0); fetches > 1 || fetches > 0 && reflect.TypeOf(value) == reflect.TypeFor[S]() {
+				t.Errorf("%s has asked for the outlines of %+v %d times", name, value, fetches)
+			}
+		}
+		c.Close()
+		server.Close()
+	}
+}
+
+type (
+	firstLedger struct {
+		Cents int    `json:"cents,omitempty"`
+		Note  string `json:"note,omitempty"`
+	}
+	doubleLedger struct {
+		firstLedger
+		Balance int `json:"balance"`
+	}
+	movedLedger struct {
+		Balance int    `json:"balance"`
+		Note    string `json:"note,omitempty"`
+	}
+
+	// defaulting has an unmarshaler, and deriving a marshaler too, which adds a member.
+	defaulting[T any] struct{ Is T }
+	deriving[T any]   struct{ Is T }
+)
+
+func (d *defaulting[T]) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*struct{ Is T })(d))
+}
+
+func (d *deriving[T]) UnmarshalJSON(data []byte) error {
+	return (*defaulting[T])(d).UnmarshalJSON(data)
+}
+
+func (d deriving[T]) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Is": d.Is, "kind": "ledger"})
+}
+
+func init() {
+	actor.ByFields[defaulting[int]]()
+	actor.ByFields[deriving[int]]()
+}
+
+func TestNoTypedReadZeroesAMovedField(t *testing.T) {
+	first, double, moved := firstLedger{Cents: 900}, doubleLedger{firstLedger{Cents: 900}, 900}, movedLedger{Balance: 900}
+	t.Run("in one deploy", func(t *testing.T) { followReleases[firstLedger](t, first, moved) })
+	t.Run("in two", func(t *testing.T) { followReleases[firstLedger](t, first, double, moved) })
+	t.Run("behind an unmarshaler", func(t *testing.T) {
+		followReleases[defaulting[firstLedger]](t, defaulting[firstLedger]{first}, defaulting[doubleLedger]{double}, defaulting[movedLedger]{moved})
+	})
+	t.Run("behind a marshaler", func(t *testing.T) {
+		followReleases[deriving[firstLedger]](t, deriving[firstLedger]{first}, deriving[doubleLedger]{double}, deriving[movedLedger]{moved})
+	})
+}
