@@ -54,7 +54,7 @@ func (id identifier[M]) of(schema uint32, digest func(any) app.Identity, body []
 		return app.Identity{Schema: schema}
 	}
 	identity := digest(read)
-	identity.Interpreted = id.unmarshals
+	identity.Interpreted = identity.Interpreted || id.unmarshals
 	return identity
 }
 

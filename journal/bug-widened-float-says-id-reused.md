@@ -6,7 +6,7 @@
 
 **The cause.** Any two types of number were held to give one digest, but a float rounds what it is sent.
 
-**The fix.** That now holds only of integers. An added field with a default falls under [the rule for methods](bug-retyped-decimal-says-id-reused.md).
+**The fix.** That now holds only if the first was an integer, and the second is no float so large that it may have rounded one. A first attempt ruled out every float, and `TestRedeliveries` showed that to give up a sound proof. An added field with a default falls under [the rule for methods](bug-retyped-decimal-says-id-reused.md).
 
 **Test.** `TestDigestsAreNotComparedAcrossAFloatThatRounds`.
 

@@ -82,9 +82,13 @@ func TestDigestsAreNotComparedAcrossAFloatThatRounds(t *testing.T) {
 		{of[float32]{}, two[float32, string]{}, true},
 		{of[float32]{}, of[float64]{}, false},
 		{of[float64]{}, of[float32]{}, false},
-		{of[int64]{}, of[float64]{}, false},
+		{of[float64]{}, of[int64]{}, false},
+		{of[int64]{}, of[float64]{1 << 24}, true},
+		{of[int64]{}, of[float64]{1 << 53}, false},
+		{of[int64]{}, of[float32]{1 << 24}, false},
 	} {
-		if got := SameDigests(codecOf(t, c.first).Schema(), codecOf(t, c.later).Schema()); got != c.same {
+		later := codecOf(t, c.later)
+		if got := SameDigests(codecOf(t, c.first).Schema(), later.Schema()) && !later.Identifier().OfRepeat(pointerTo(c.later)).Interpreted; got != c.same {
 			t.Errorf("%T and %T have the same digests: %v", c.first, c.later, got)
 		}
 	}

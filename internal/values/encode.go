@@ -52,6 +52,8 @@ type encoder struct {
 	reuse *Reuse
 	// rejected is set at a zero that its methods reject, and that is not omitted.
 	rejected bool
+	// rounded is set at a redelivery's float that is too large to tell one integer from the next.
+	rounded bool
 }
 
 func (e *encoder) fail(format string, args ...any) {
@@ -377,6 +379,8 @@ const wholeFloat = len(scales)
 func (e *encoder) float(f float64, size int) {
 	if f-f != 0 {
 		e.fail("has NaN or an infinity, which readers could not be given as JSON")
+	} else if e.repeat != nil && (math.Abs(f) >= 1<<53 || size == 4 && math.Abs(f) >= 1<<24) {
+		e.rounded = true
 	}
 	for i, scale := range scales {
 		if scaled := math.Round(f * scale); math.Abs(scaled) < 1<<50 && math.Float64bits(unscale(int64(scaled), i, size)) == math.Float64bits(f) {

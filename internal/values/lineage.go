@@ -57,13 +57,14 @@ func (i Identifier) OfRepeat(pointer any) (identity app.Identity) {
 	identity.Loose, identity.Varies = identity.Digest, true
 	defer func() { _ = recover() }()
 	_ = i.codec.encode(pointer, encoder{whole: true, repeat: &steadiness{tried: map[string]bool{}}}, func(e *encoder) {
-		identity.Loose, identity.Varies = i.codec.digest(e.b), i.sealed || e.repeat.doubted
+		identity.Loose, identity.Varies, identity.Interpreted = i.codec.digest(e.b), i.sealed || e.repeat.doubted, e.rounded
 	})
 	return identity
 }
 
 // SameDigests reports whether a message has one [Codec.Digest] under both schemas, so that two digests
-// which differ are of two messages. That holds if the reader has only gained fields without words, or has other types of integers.
+// which differ are of two messages. That holds if the reader has only gained fields without words, or has other types for integers.
+// A float that is too large to have kept an integer makes its message [app.Identity.Interpreted].
 func SameDigests(written, reader []byte) bool {
 	w, err := parseSchema(written)
 	if err != nil {
@@ -74,7 +75,7 @@ func SameDigests(written, reader []byte) bool {
 }
 
 func sameDigests(w, r *node, seen map[[2]*node]bool) bool {
-	if w == nil || seen[[2]*node{w, r}] || w.isInteger() && r.isInteger() { // a float rounds what it is sent
+	if w == nil || seen[[2]*node{w, r}] || w.isInteger() && r.isNumber() { // a float may have rounded what it was sent
 		return true
 	} else if w.kind != r.kind || w.size != r.size || w.form != r.form || w.outline != r.outline {
 		return false

@@ -9,7 +9,8 @@ type Identity struct {
 	// Loose is another digest, which only a redelivery has and no receipt keeps. It takes a decimal or the like
 	// for unset if it is written as an unset one is, since a client that has just gained the field sends that.
 	Loose [16]byte
-	// Interpreted says that the program's methods had a say in the value. Another release's may make another of the same body, under the same schema.
+	// Interpreted says that the program's methods had a say in the value, or that a float may have rounded an integer.
+	// Another release may make another value of the same body, though the schemas agree.
 	Interpreted bool
 	// Varies says that the value has a part which its own methods store, and nothing binds those to write the same bytes twice.
 	// So an equal digest shows the same message, but another shows nothing.
