@@ -26,6 +26,8 @@ const (
 	// maxSegments bounds the log, and with it the time that a start takes. Mostly the write
 	// buffer is full and flushed well before.
 	maxSegments = 4 * segmentsPerBuffer
+	// fewSegments takes its place on a disk whose room is all but gone.
+	fewSegments = segmentsPerBuffer
 	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
 	// two are for what comes while it hurries.
 	brakeSegments = maxSegments + 2*segmentsPerBuffer
@@ -75,7 +77,7 @@ func (c *checkpointer) clearWay() {
 	d.compactions.pause(braking && d.Debt() < 2*maxGathered && d.db.Metrics().Levels[0].Sublevels < stallDepth/2)
 }
 
-func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= maxSegments }
+func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= log.Kept() }
 
 func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
 

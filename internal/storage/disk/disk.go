@@ -74,6 +74,9 @@ type Disk struct {
 	scratch scratch
 	metrics *metrics
 
+	retainer  *retainer
+	foundFull bool // as in its [settings]
+
 	checkpoints checkpointer
 	compactions *scheduler
 	manifest    atomic.Uint64 // the number of the latest that is in force
@@ -112,6 +115,8 @@ type settings struct {
 	memory  int64
 	segment int64
 	page    string
+
+	foundFull bool // by an earlier attempt; see full_start.go
 }
 
 // WithMemory bounds the store's caches and write buffers, in bytes.
@@ -128,11 +133,26 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	for _, option := range options {
 		option(&s)
 	}
-	e.FS = retryOpens(e.FS, e.Log)
+	e.FS = withKnownSize{retryOpens(e.FS, e.Log)}
 	folder, err := openFolder(e, dir)
 	if err != nil {
 		return nil, err
 	}
+	d, err := open(e, folder, name, s)
+	if outOfRoom(err) && d.retainer.surveyed && !d.isWedged() && removeLitter(folder, name) {
+		e.Log.Warn("the disk is too full for an ordinary start; freeing what the store does not need")
+		s.foundFull = true
+		d, err = open(e, folder, name, s)
+	}
+	if err != nil {
+		_ = folder.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+// open is one attempt at a start. If that fails, the disk's store is closed.
+func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	d := &Disk{
 		env:    e,
 		folder: folder,
@@ -145,11 +165,12 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		stop:   make(chan struct{}),
 	}
 	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
-	d.space = space{env: e, dir: folder.dir, failure: &d.failure, flush: d.flusher.begin, short: make(chan struct{}, 1)}
+	d.space = space{env: e, dir: folder.dir, failure: &d.failure, short: make(chan struct{}, 1), pressed: make(chan struct{}, 1)}
 	d.debt = debt{failure: &d.failure, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
 	files := &retainer{FS: e.FS}
+	d.retainer, d.foundFull = files, s.foundFull
 	d.guard = newGuard(files, d.Fail, d.failed, syncs, e.Files)
 	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
 	d.checkpoints.released.Store(new(make(chan struct{})))
@@ -171,8 +192,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		if _, refused := errors.AsType[refusal](err); (refused || outOfRoom(err)) && !d.isWedged() {
 			err = errors.Join(err, files.undo(folder))
 		}
-		_ = folder.close()
-		return nil, err
+		return d, err
 	}
 	files.release()
 	d.DB.brake = d.checkpoints.brake
@@ -184,7 +204,9 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.watching.Go(d.checkpoints.run)
 	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
 	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
+	d.watching.Go(func() { d.untilStopped(d.rewriteLoop) })
 	d.watching.Go(func() { d.untilStopped(d.merger().run) })
+	d.watching.Go(func() { d.untilStopped(d.merger().adopt) })
 	d.watching.Go(func() { d.untilStopped(func(ctx context.Context) { d.scrubs.run(ctx, d) }) })
 	return d, nil
 }

@@ -58,14 +58,26 @@ func (m merger) run(ctx context.Context) {
 }
 
 func (m merger) step(ctx context.Context, room runs.Room) (worked bool, err error) {
-	t := m.tree
 	if m.mustSave(room) {
-		return true, t.saveRuns()
+		return true, m.tree.saveRuns()
 	}
-	if worked, err = t.runs.Step(ctx, room); err != nil || !t.beneath() || !m.mayAdopt(room) {
-		return worked, err
+	return m.tree.runs.Step(ctx, room)
+}
+
+// adopt moves the rows beneath into the runs. It is apart from the merges, which must not wait for a compaction that lacks room.
+func (m merger) adopt(ctx context.Context) {
+	for ctx.Err() == nil && m.space.failure.Err() == nil && m.tree.beneath() {
+		if room := m.room(); !m.mayAdopt(room) {
+			wake.After(ctx, saveRunsAfter)
+		} else if err := m.adoptFile(ctx, room); ctx.Err() == nil {
+			m.space.failure.failStore(err)
+		}
 	}
-	adopted, more, err := t.adopt(ctx)
+}
+
+func (m merger) adoptFile(ctx context.Context, room runs.Room) error {
+	adopted, more, err := m.tree.adopt(ctx)
+	wake.Up(m.tree.stirred)
 	var dead []Span // Pebble may take long to drop these by itself, since nothing more is written there
 	if !more {
 		dead = runKinds
@@ -77,16 +89,16 @@ func (m merger) step(ctx context.Context, room runs.Room) (worked bool, err erro
 			err = m.compact(ctx, s)
 		}
 	}
-	return true, err
+	return err
 }
 
-// mayAdopt never lets the adoption touch the reserve. Under a snapshot there must be room for a second copy of all.
+// mayAdopt lets the adoption go on within the reserve, since each step frees as much as it writes.
+// But under a snapshot there must be room for a second copy of all.
 func (m merger) mayAdopt(room runs.Room) bool {
 	if room.Pinned {
 		return uint64(room.Bytes) >= m.tree.db.Metrics().Table.Local.LiveSize
 	}
-	usage, err := m.space.env.FS.GetDiskUsage(m.space.dir)
-	return err != nil || usage.AvailBytes >= ampleFrom(usage, m.space.buffer)+m.space.buffer
+	return uint64(room.Bytes) >= m.space.buffer
 }
 
 func (m merger) mustSave(room runs.Room) bool {
@@ -96,7 +108,7 @@ func (m merger) mustSave(room runs.Room) bool {
 
 func (m merger) rest(ctx context.Context, room runs.Room) error {
 	var due <-chan time.Time
-	if m.tree.runs.Unsaved() > 0 || m.tree.beneath() || room.Pinned {
+	if m.tree.runs.Unsaved() > 0 || room.Pinned {
 		due = time.After(saveRunsAfter)
 	}
 	select {
@@ -111,7 +123,7 @@ func (m merger) rest(ctx context.Context, room runs.Room) error {
 // room allows a step half of what is free, since it writes before it frees, and a full disk stops the node.
 // A snapshot may be open for hours and keeps every file that it saw, so then the reserve is left alone.
 func (m merger) room() runs.Room {
-	usage, err := m.space.env.FS.GetDiskUsage(m.space.dir)
+	usage, err := m.space.spare()
 	if err != nil {
 		return runs.Room{Bytes: math.MaxInt64}
 	}
@@ -119,7 +131,7 @@ func (m merger) room() runs.Room {
 	if pinned {
 		free -= min(free, ampleFrom(usage, m.space.buffer))
 	}
-	return runs.Room{Bytes: int64(free / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer), Pinned: pinned}
+	return runs.Room{Bytes: int64(free / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer), Pressed: nearReserve(usage, m.space.buffer), Pinned: pinned}
 }
 
 // purge first waits for the adoption, since a run may hide a row beneath that Pebble takes to be live.

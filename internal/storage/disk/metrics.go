@@ -73,7 +73,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		return // the rest might wait for the disk
 	}
 	gauge(stalledDesc, 0)
-	if usage, err := m.disk.env.FS.GetDiskUsage(m.disk.folder.dir); err == nil {
+	if usage, err := m.disk.measure(); err == nil {
 		gauge(freeDesc, usage.AvailBytes)
 		gauge(sizeDesc, usage.TotalBytes)
 		gauge(neededDesc, ampleFrom(usage, m.disk.buffer))

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,7 +42,50 @@ func purgeKey(stage byte, s Span) []byte {
 // Purge asks that what has been replaced or deleted in a span, up to and with this batch, should
 // leave the store's files. The request is a row of the batch, so a crash loses both or neither.
 // It is met within [PurgeEvery], and the time it takes to close older snapshots and to compact.
-func (b *Batch) Purge(s Span) { b.Set(purgeKey(purgeAsked, s), nil) }
+func (b *Batch) Purge(s Span) { b.Set(purgeKey(purgeAsked, wholeSlices(s)), nil) }
+
+// sliceKeyLen is the length of a journal's kind and a slice, with which its keys begin.
+const sliceKeyLen = 3
+
+// wholeSlices widens a span within a slice to all of that. So the requests that gather take a
+// bounded room, however many actors they are for, and name none.
+func wholeSlices(s Span) Span {
+	if len(s.Start) <= sliceKeyLen || s.Start[0] < KindJournal || s.Start[0] >= kindsEnd || !bytes.HasPrefix(s.End, s.Start[:sliceKeyLen]) {
+		return s
+	}
+	next := binary.BigEndian.Uint32(s.Start)>>8 + 1
+	return Span{Start: s.Start[:sliceKeyLen], End: binary.BigEndian.AppendUint32(nil, next)[1:]}
+}
+
+// foldRequests replaces the requests for single actors, which an earlier release has left, by one for each of
+// their kinds. They may be most of what fills the disk, and this frees them without writing as much again.
+func (d *Disk) foldRequests() error {
+	var rows, spans []Span // of neighbouring requests for one kind, and what they ask for
+	joins := false
+	err := d.purgeRequests(func(key []byte, s Span) bool {
+		wide, row, last := wholeSlices(s), Span{Start: key, End: append(slices.Clip(key), 0)}, len(rows)-1
+		narrow := len(wide.Start) < len(s.Start)
+		// No new request can come between two keys that begin alike up to and with such a span's kind.
+		if kindEnds := len(key) - len(s.End) - len(s.Start) + 1; narrow && joins && bytes.HasPrefix(rows[last].Start, key[:kindEnds]) {
+			rows[last], spans[last] = cover(rows[last], row), cover(spans[last], wide)
+		} else if narrow {
+			rows, spans = append(rows, row), append(spans, wide)
+		}
+		joins = narrow
+		return true
+	})
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	b := d.DB.NewBatch()
+	defer b.Close()
+	for i := range rows {
+		b.DeleteSpan(rows[i])
+		b.Purge(spans[i])
+	}
+	b.commitUnlogged()
+	return d.flusher.flush()
+}
 
 // untilStopped runs a loop with a context that ends when the disk is closed or fails.
 func (d *Disk) untilStopped(loop func(context.Context)) {
@@ -58,6 +102,7 @@ func (d *Disk) untilStopped(loop func(context.Context)) {
 }
 
 func (d *Disk) purgeLoop(ctx context.Context) {
+	d.failStore(d.foldRequests())
 	for rest := firstPurge; wake.After(ctx, rest); rest = PurgeEvery {
 		for more := true; more && ctx.Err() == nil; {
 			var err error
@@ -72,15 +117,12 @@ func (d *Disk) purgeLoop(ctx context.Context) {
 func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	var spans []Span
 	// These batches are not logged. A crash that loses them only has the purge repeated.
-	begin, finish, now, mark := d.DB.NewBatch(), d.DB.NewBatch(), d.db.NewBatch(), d.db.NewBatch()
-	defer func() { _ = errors.Join(begin.Close(), now.Close(), mark.Close(), finish.Close()) }()
+	begin, finish, now := d.DB.NewBatch(), d.DB.NewBatch(), d.db.NewBatch()
+	defer func() { _ = errors.Join(begin.Close(), now.Close(), finish.Close()) }()
 	err = d.purgeRequests(func(key []byte, s Span) bool {
 		spans = append(spans, s)
 		begin.Delete(key)
 		begin.Set(purgeKey(purgeBegun, s), nil)
-		// No row has a range key, so this deletes nothing. But it must be merged with every file
-		// of the span on its way down, even one that holds both a row and what replaced it.
-		_ = mark.RangeKeyDelete(s.Start, s.End, nil)
 		finish.Delete(purgeKey(purgeBegun, s))
 		return len(spans) < purgeSpans
 	})
@@ -95,9 +137,8 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	if err := d.merger().purge(ctx, spans); err != nil {
 		return false, err
 	}
-	list := memtable.KindSpan(KindRunFile) // its old rows have the keys at the ends of the old files
-	spans, _ = append(spans, list), mark.RangeKeyDelete(list.Start, list.End, nil)
-	_ = now.Delete([]byte{kindNothing}, nil) // only to learn the tree's sequence number
+	spans = append(spans, memtable.KindSpan(KindRunFile)) // its old rows have the keys at the ends of the old files
+	_ = now.Delete([]byte{kindNothing}, nil)              // only to learn the tree's sequence number
 	if err := now.Commit(pebble.NoSync); err != nil {
 		return false, err
 	}
@@ -107,13 +148,13 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 			return false, ctx.Err()
 		}
 	}
-	if err := mark.Commit(pebble.NoSync); err != nil {
+	if err := d.compactEveryTable(ctx, spans); err != nil {
 		return false, err
 	}
-	for _, s := range spans {
-		if err := d.compact(ctx, s); err != nil {
-			return false, err
-		}
+	if cut, err := d.DB.tree.virtualSpans(); err != nil {
+		return false, err
+	} else if err := d.compactEveryTable(ctx, cut); err != nil {
+		return false, err
 	}
 	if err := d.renewManifest(ctx); err != nil {
 		return false, err
@@ -127,6 +168,24 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	}
 	finish.commitUnlogged()
 	return more, nil
+}
+
+// compactEveryTable has each table that meets the spans written anew.
+func (d *Disk) compactEveryTable(ctx context.Context, spans []Span) error {
+	mark := d.db.NewBatch()
+	defer mark.Close()
+	for _, s := range spans {
+		// No row has a range key, so this deletes nothing. But it must be merged with every file
+		// of the span on its way down, even one that holds both a row and what replaced it.
+		_ = mark.RangeKeyDelete(s.Start, s.End, nil)
+	}
+	err := mark.Commit(pebble.NoSync)
+	for _, s := range spans {
+		if err == nil {
+			err = d.compact(ctx, s)
+		}
+	}
+	return err
 }
 
 // compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.

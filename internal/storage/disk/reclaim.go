@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // A deletion gives no room back until a compaction meets it together with its rows. Pebble drops the tables of lower
@@ -17,13 +15,13 @@ import (
 //
 // A compaction writes before it frees, and a full disk stops the node. So one is begun only if all the
 // tables that it meets, but for those that are wholly deleted, would fit twice into the room that is left.
+// For the others, see rewrite.go.
 
 // reclaimLoop runs until ctx ends, which only the disk's closing or failure may do.
 func (d *Disk) reclaimLoop(ctx context.Context) {
 	for {
 		select {
 		case <-d.short:
-			wake.Up(d.DB.tree.stirred) // the runs have their own way
 		case <-ctx.Done():
 			return
 		}
@@ -69,7 +67,7 @@ func (d *Disk) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SS
 		narrow = tables(level).overlapping(narrow).widen(narrow)
 		taken = narrow
 	}
-	if usage, err := d.env.FS.GetDiskUsage(d.folder.dir); err != nil || written > usage.AvailBytes/2 {
+	if usage, err := d.spare(); err != nil || written > usage.AvailBytes/2 {
 		return nil
 	}
 	return d.compact(ctx, part)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,8 @@ import (
 type recovery struct {
 	store *Store
 	start replayStart // zero if the store is new
+	// passed, unless nil, is told of each segment before which all has been replayed.
+	passed func(segment uint64) error
 }
 
 // newRecovery finds where replay begins, and gives the store its log's secret.
@@ -31,11 +34,20 @@ func (r *recovery) run() error {
 	if err := r.checkReach(); err != nil {
 		return err
 	}
-	return wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
+	var stopped error
+	segment := r.start.from.Segment
+	err := wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
+		if r.passed != nil && record.At.Segment > segment {
+			segment = record.At.Segment
+			if stopped = r.passed(segment); stopped != nil {
+				return false
+			}
+		}
 		r.store.admit()
 		r.store.replay(record)
 		return true
 	})
+	return cmp.Or(stopped, err)
 }
 
 // checkReach fails unless the log can be read at least as far as the tables reach. To replay

@@ -13,40 +13,44 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 )
 
 const (
 	// The reserve must take what is written until every host has heard that it is touched,
 	// and what the log, the flushes and the compactions have yet to add.
 	leastReserve, buffersInReserve = 512 << 20, 16
+	reservesInDisk                 = 4
 
 	measureEvery = 250 * time.Millisecond
 	// alarmTime is how long a disk is said to be short after a copy found it so. That copy is thrown
 	// away, perhaps before the next measurement, and gossip needs a while to reach the planner.
 	alarmTime = 2 * time.Second
 	// flushEvery is how often a disk that is short flushes. What has expired or was deleted
-	// gives no space back before that, and few writes come to cause it.
-	flushEvery = time.Minute
+	// gives no space back before that, and few writes come to cause it. It waits longer if the flushes pile up.
+	flushEvery, flushEveryInDebt = 5 * time.Second, time.Minute
 	// reclaimEvery is how often a disk with less than twice its reserve looks for deleted tables: see reclaim.go.
 	reclaimEvery = 5 * time.Second
 )
 
-// space measures how much room a disk has left.
+// space measures how much room a disk has left, and shares that out: see account.go.
 type space struct {
-	env     env.Env
-	dir     string
-	buffer  uint64
-	failure *failure
-	flush   func()        // begins one
-	short   chan struct{} // wakes [Disk.reclaimLoop]
+	env       env.Env
+	dir       string
+	buffer    uint64
+	failure   *failure
+	unflushed *memtable.Table
+	short     chan struct{} // wakes [Disk.reclaimLoop]
+	pressed   chan struct{} // and [Disk.rewriteLoop]
 
 	alarmed     atomic.Pointer[time.Time] // see [space.alarmIf]
 	forLogs     atomic.Int64              // see [space.RoomForLogs]; zero until it is measured
 	nearReserve atomic.Bool
+	spending    spending
 }
 
 func reserveOf(usage vfs.DiskUsage, buffer uint64) uint64 {
-	return min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
+	return min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/reservesInDisk)
 }
 
 // ampleFrom is how much must be free for a disk that was short to hold nothing back.
@@ -57,14 +61,14 @@ func ampleFrom(usage vfs.DiskUsage, buffer uint64) uint64 {
 
 // AlmostFull measures the disk, and reports whether three quarters of its reserve are gone.
 func (s *space) AlmostFull() bool {
-	usage, err := s.env.FS.GetDiskUsage(s.dir)
+	usage, err := s.measure()
 	return s.alarmIf(err == nil && roomOf(usage, s.buffer, ident.RoomAmple) == ident.RoomGone)
 }
 
 // Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
 // That is for the log and for a flush or two, without which the node stops.
 func (s *space) Brimming() bool {
-	usage, err := s.env.FS.GetDiskUsage(s.dir)
+	usage, err := s.spare()
 	return s.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, s.buffer)/8)
 }
 
@@ -95,29 +99,40 @@ func (s *space) alarmIf(short bool) bool {
 // a little more to leave a level than to enter it, since each change is gossiped.
 func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
 	reserve := reserveOf(usage, buffer)
-	below := func(level ident.Room, bytes uint64) bool {
+	for level := ident.RoomGone; level > ident.RoomAmple; level-- {
+		needed := leastFree(level-1, reserve)
 		if was >= level {
-			bytes += reserve / 16
+			needed += reserve / 16
 		}
-		return usage.AvailBytes < bytes
-	}
-	switch {
-	case below(ident.RoomGone, reserve/4):
-		return ident.RoomGone
-	case below(ident.RoomSpent, reserve/2):
-		return ident.RoomSpent
-	case below(ident.RoomLow, reserve):
-		return ident.RoomLow
+		if usage.AvailBytes < needed {
+			return level
+		}
 	}
 	return ident.RoomAmple
 }
 
-// WatchRoom tells how much room there is, again and again until ctx ends. It returns
-// at once if the file system cannot say.
-func (s *space) WatchRoom(ctx context.Context, tell func(ident.Room)) {
+// leastFree is what a disk at some level has at least.
+func leastFree(level ident.Room, reserve uint64) uint64 {
+	if level >= ident.RoomGone {
+		return 0
+	}
+	return reserve >> level
+}
+
+func nearReserve(usage vfs.DiskUsage, buffer uint64) bool {
+	return usage.AvailBytes < reserveOf(usage, buffer)/4*5
+}
+
+// WatchRoom tells how much room there is, again and again until ctx ends, and has a disk that is
+// short give back what it can. It returns at once if the file system cannot say.
+func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
+	s := &d.space
+	defer s.spending.measured.Store(nil)
 	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
+	var logged uint64 // by then
 	for s.failure.Err() == nil {
-		usage, err := s.env.FS.GetDiskUsage(s.dir)
+		s.spending.renew(s.spare())
+		usage, err := s.measure()
 		if errors.Is(err, vfs.ErrUnsupported) {
 			return
 		} else if err == nil {
@@ -127,22 +142,31 @@ func (s *space) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, s.buffer)>>20)
 			} else if room < was && room == ident.RoomAmple {
 				s.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
+				d.DB.log.Keep(maxSegments)
 			}
 			if at := s.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
 				tell(max(room, ident.RoomSpent))
 			} else {
 				tell(room)
 			}
-			if room != ident.RoomAmple && usage.AvailBytes > s.buffer && time.Since(flushed) >= flushEvery {
-				flushed = time.Now()
-				s.flush()
+			if room > was && room == ident.RoomGone {
+				d.DB.log.Keep(fewSegments)
+			}
+			s.forLogs.Store(roomForLogs(usage, s.buffer))
+			s.nearReserve.Store(nearReserve(usage, s.buffer))
+			due := time.Since(flushed) >= flushEveryInDebt || time.Since(flushed) >= flushEvery && d.Debt() == 0 && d.DB.log.Written() > logged
+			if due && room != ident.RoomAmple && usage.AvailBytes > s.owed()+s.buffer/segmentsPerBuffer {
+				flushed, logged = time.Now(), d.DB.log.Written()
+				d.flusher.begin()
 			}
 			if usage.AvailBytes < 2*reserveOf(usage, s.buffer) && time.Since(reclaimed) >= reclaimEvery {
 				reclaimed = time.Now()
 				wake.Up(s.short)
+				wake.Up(d.DB.tree.stirred) // the runs have their own way
+				if s.NearReserve() {
+					wake.Up(s.pressed)
+				}
 			}
-			s.forLogs.Store(roomForLogs(usage, s.buffer))
-			s.nearReserve.Store(usage.AvailBytes < reserveOf(usage, s.buffer)/4*5)
 		}
 		if !wake.After(ctx, s.env.Pulse.Until(measureEvery)) {
 			return

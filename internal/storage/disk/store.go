@@ -41,7 +41,9 @@ const (
 func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory - s.memory/runsCachePart)
 	defer d.cache.Unref() // an open store holds it too
-	d.buffer = uint64(max(1<<20, min(s.memory/buffersInMemory, 256<<20)))
+	forWrites := d.memoryForWrites(s.memory)
+	d.buffer = uint64(max(1<<20, min(forWrites/buffersInMemory, 256<<20)))
+	window := max(1<<20, min(forWrites/windowsInMemory, maxWindow))
 	options, files := d.storeOptions(s.memory), readFiles(d.env.Files)
 	options.FileCache = pebble.NewFileCache(min(1+files/32, options.Experimental.FileCacheShards), files) // Pebble's own has 64 at least
 	defer options.FileCache.Unref()
@@ -58,7 +60,7 @@ func (d *Disk) openStore(s settings) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
-		d.failStore(d.startStore(options, d.runsConfig(s.memory, segment), segment))
+		d.failStore(d.startStore(options, d.runsConfig(s.memory, segment), segment, window))
 	}()
 	select {
 	case <-opened:
@@ -67,7 +69,7 @@ func (d *Disk) openStore(s settings) {
 }
 
 // startStore opens the tree, replays the log into it, and makes a checkpoint. Compactions wait until then.
-func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBytes int64) error {
+func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBytes, window int64) error {
 	db, compactions, err := openPebble(d.folder.store, options)
 	if err != nil {
 		return err
@@ -76,8 +78,8 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	if err != nil {
 		return err
 	}
-	window := max(1<<20, min((d.cache.MaxSize()+sorted.CacheBytes)/windowsInMemory, maxWindow))
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
+	d.unflushed = d.DB.recent
 	_, writers := options.CompactionConcurrencyRange()
 	d.flusher = flusher{
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
@@ -149,6 +151,9 @@ func (d *Disk) replayLog() error {
 		return nil
 	}
 	d.checkpoints.start = r.start
+	if d.foundFull {
+		r.passed = d.freeReplayed
+	}
 	if err := errors.Join(s.entries.load(s), wal.SyncFiles(s.segments, r.start.from)); err != nil {
 		return err
 	}

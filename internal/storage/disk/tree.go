@@ -18,6 +18,8 @@ type tree struct {
 	runs    *runs.Store
 	scratch *scratch      // nil if it is only read
 	stirred chan struct{} // wakes the [merger]
+	// excising is held to open a snapshot, and while none may be opened: see [tree.rewriteSome].
+	excising chan struct{}
 }
 
 // openTree takes over db, even if it fails.
@@ -26,7 +28,7 @@ func openTree(db *pebble.DB, cfg runs.Config, s *scratch) (*tree, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &tree{db, sorted, s, make(chan struct{}, 1)}, nil
+	return &tree{db, sorted, s, make(chan struct{}, 1), make(chan struct{}, 1)}, nil
 }
 
 func (t *tree) Close() error {
@@ -76,6 +78,8 @@ func (t *tree) NewIter(s Span) (memtable.Base, error) {
 
 // snapshot returns the rows as they are now. The caller closes it.
 func (t *tree) snapshot() treeReader {
+	t.excising <- struct{}{}
+	defer func() { <-t.excising }()
 	for {
 		view := t.runs.View()
 		r := treeReader{t.db.NewSnapshot(), view}

@@ -1,19 +1,33 @@
 package disk
 
+import (
+	"math"
+	"slices"
+)
+
 // Usage is how many bytes the store takes, and how many it could before it touched the disk's reserve.
-// Both are zero if that cannot be told now.
+// Both are zero if that cannot be told now. A file system that has never said how large it is sets no limit.
 func (d *Disk) Usage() (used, room uint64) {
 	if d.Stalled() {
 		return 0, 0
 	}
-	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	usage, err := d.measure()
+	if err != nil && d.spending.measured.Load() == nil {
+		return 0, math.MaxUint64
+	}
+	aside, _ := d.SetAside() // what cannot be listed gives up no room
 	d.metrics.mu.Lock()
 	defer d.metrics.mu.Unlock()
 	if err != nil || d.metrics.db == nil {
 		return 0, 0
 	}
 	used = d.metrics.usedBytes()
-	return used, used + usage.AvailBytes - min(usage.AvailBytes, ampleFrom(usage, d.buffer))
+	free := usage.AvailBytes
+	// A store that was set aside as corrupt gives up its room, but only once a copy has found none.
+	if slices.ContainsFunc(aside, func(c Condemned) bool { return !c.Stale() }) {
+		free = usage.TotalBytes - min(used, usage.TotalBytes)
+	}
+	return used, used + free - min(free, ampleFrom(usage, d.buffer))
 }
 
 // usedBytes needs the lock, and an open store.

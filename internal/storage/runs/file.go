@@ -29,6 +29,7 @@ type file struct {
 	rootPage   slot
 	descriptor *list.Element // guarded by the store's descriptors
 	purged     uint64        // the last purge that it is known to owe nothing; guarded by the store's working
+	surveyed   uint64        // the last survey of its kind that has weighed it; likewise
 }
 
 func (f *file) name() string { return fmt.Sprintf("%06d%s", f.number, Suffix) }

@@ -119,6 +119,8 @@ func (s *Store) newMerge(kind int, runs stack) *merge {
 type Room struct {
 	Bytes int64
 	Short bool // so files with few dead rows are worth rewriting
+	// Pressed says that turns are held back, or soon will be, so that dead rows are worth looking for: see survey.go.
+	Pressed bool
 	// Pinned says that a view is held for long, so that a step may free nothing. A whole merge must then fit.
 	Pinned bool
 }
@@ -134,13 +136,22 @@ func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 			return true, err
 		}
 	}
+	surveying := room.Pressed && !room.Pinned
+	if surveying && s.Debt() == 0 {
+		if worked, err = s.surveyOne(ctx, v, room); worked {
+			return true, err
+		}
+	}
 	if s.plan(v, room); len(s.merges) > 0 {
 		m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
 		if m.bytes <= room.Bytes || !room.Pinned && s.cfg.FileBytes <= room.Bytes {
 			return true, s.advance(ctx, v, m)
 		}
 	}
-	return s.reclaim(ctx, v, room)
+	if worked, err = s.reclaim(ctx, v, room); worked || !surveying {
+		return worked, err
+	}
+	return s.surveyOne(ctx, v, room)
 }
 
 func (s *Store) advance(ctx context.Context, v *View, m *merge) error {

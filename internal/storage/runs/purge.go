@@ -49,11 +49,13 @@ func (s *Store) purgeOne(ctx context.Context, spans []Span, number uint64) (work
 // reclaim rewrites the file that gives back most, if half of it has been cut out, or an eighth when room is short.
 func (s *Store) reclaim(ctx context.Context, v *View, room Room) (worked bool, err error) {
 	var best *sieve
+	// A merge frees a file only once it is past all of it, and may not have the room to get there.
+	tight := !room.Pinned && room.Bytes < 3*s.cfg.FileBytes
 	placements, most := v.placements(), int64(blockSize) // a piece's size is no more exact
 	for p, r := range v.pieces() {
 		live := placements[p.file].bytes()
 		dead := p.file.size - live
-		if dead > most && live <= room.Bytes && (dead >= live || room.Short && 7*dead >= live) && !s.merging(p.kind(), r) {
+		if dead > most && live <= room.Bytes && (dead >= live || room.Short && 7*dead >= live) && (tight || !s.merging(p.kind(), r)) {
 			best, most = newSieve(v, r, p.file, nil), dead
 		}
 	}
@@ -84,7 +86,7 @@ func (s *Store) sift(ctx context.Context, sv *sieve, purged uint64) error {
 	}
 	var pieces []*piece // other files' may lie between them
 	if f != nil {
-		f.purged = purged
+		f.purged, f.surveyed = purged, sv.file.surveyed
 		for _, p := range sv.live.overlapping(f.bounds) {
 			pieces = append(pieces, f.part(p.within(f.bounds))...)
 		}

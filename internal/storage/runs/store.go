@@ -70,7 +70,9 @@ type Store struct {
 	merges  []*merge      // under way; guarded by working
 	pacer   pacer         // likewise
 
-	fullMerges [kinds]time.Time // when the last merge of all of a kind's runs began; likewise
+	fullMerges   [kinds]time.Time // when the last merge of all of a kind's runs began; likewise
+	surveys      [kinds]survey    // likewise
+	lastSurveyed int              // a kind; likewise
 }
 
 // A Listing is one row of the list of files. Its value is nil if the row is to be deleted.
@@ -169,6 +171,7 @@ func (s *Store) Commit(c Change, save Save) error {
 				*runs, begun[p.kind()] = runs.with(p, len(*runs)), true
 			}
 			s.added.Add(f.size)
+			next.commits[p.kind()]++
 		}
 	}
 	if err := save(listChanges(s.saved, next)); err != nil {

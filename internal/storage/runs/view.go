@@ -9,7 +9,8 @@ import (
 type View struct {
 	kinds   [kinds]stack
 	beneath bool
-	cuts    int // how many spans have been deleted since the store was opened
+	cuts    int           // how many spans have been deleted since the store was opened
+	commits [kinds]uint32 // and how many files of new rows each kind has been given
 	debt    int
 	users   atomic.Int64
 }
@@ -101,7 +102,9 @@ func (v *View) pieces() iter.Seq2[*piece, *run] {
 }
 
 // clone gives a view to edit, which holds no file until it is installed.
-func (v *View) clone() *View { return &View{kinds: v.kinds, beneath: v.beneath, cuts: v.cuts} }
+func (v *View) clone() *View {
+	return &View{kinds: v.kinds, beneath: v.beneath, cuts: v.cuts, commits: v.commits}
+}
 
 func (v *View) cut(span Span) {
 	v.cuts++

@@ -32,13 +32,18 @@ type Record struct {
 // torn it, and nobody was told that it was durable. Otherwise the error is [ErrDamaged].
 // Damage to the very last frame cannot be told from a crash, unless its end was recorded: see closed.go.
 func Replay(f Folder, from Position, visit func(Record) bool) error {
+	_, err := replay(f, from, visit)
+	return err
+}
+
+func replay(f Folder, from Position, visit func(Record) bool) (end Position, _ error) {
 	r := replayer{Folder: f, signer: newSigner(f.Secret), at: from}
 	for {
 		switch outcome, err := r.readSegment(visit); {
 		case err != nil || outcome == stopped:
-			return err
+			return r.at, err
 		case outcome == badFrame:
-			return r.checkEnd()
+			return r.at, r.checkEnd()
 		}
 		r.at = Position{Segment: r.at.Segment + 1}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/files"
 )
@@ -59,6 +60,7 @@ func (s *segment) write(frame []byte) error {
 type ring struct {
 	Folder
 	Options
+	kept atomic.Int64 // in place of Segments
 
 	mu       sync.Mutex
 	ended    []segment     // oldest first
@@ -73,6 +75,7 @@ type ring struct {
 // openRing makes the first segment. That is always a new file: nothing is released yet.
 func openRing(f Folder, o Options, after uint64) (*ring, *segment, error) {
 	r := &ring{Folder: f, Options: o}
+	r.kept.Store(int64(o.Segments))
 	numbers, err := f.segments()
 	if err != nil {
 		return nil, nil, err
@@ -204,7 +207,7 @@ func (r *ring) release(before uint64) {
 	var doomed []uint64
 	r.mu.Lock()
 	r.released = max(r.released, before)
-	surplus := r.weigh(0, math.MaxUint64) - int64(r.Segments)*r.SegmentBytes
+	surplus := r.weigh(0, math.MaxUint64) - r.kept.Load()*r.SegmentBytes
 	r.ended = slices.DeleteFunc(r.ended, func(s segment) bool {
 		reusable := s.number >= r.renewAt && s.size >= r.SegmentBytes && s.size <= 4*r.SegmentBytes
 		if s.number >= r.released || reusable && surplus <= 0 {

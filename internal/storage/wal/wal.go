@@ -228,6 +228,15 @@ func (l *Log) Written() uint64 {
 // Release says that nothing before that segment will be replayed again, so its files may be reused.
 func (l *Log) Release(segment uint64) { l.ring.release(segment) }
 
+// Keep changes how many segments are kept (see [Options.Segments]), and deletes the released ones that are too many.
+func (l *Log) Keep(segments int) {
+	l.ring.kept.Store(int64(segments))
+	l.ring.release(0)
+}
+
+// Kept is that number.
+func (l *Log) Kept() int { return int(l.ring.kept.Load()) }
+
 // Renew moves the log on to a segment whose file is new. All earlier files are deleted as they
 // are released. That is the only way to be rid of a record: recycling may leave any part of one.
 func (l *Log) Renew() error {

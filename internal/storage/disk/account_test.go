@@ -1,0 +1,199 @@
+package disk
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/test/smalldisk"
+)
+
+func onSmallDisk(files vfs.FS) smalldisk.FS { return smalldisk.New(testDir, tightDisk).Wrap(files) }
+
+// openWatched opens a disk whose room is watched, as a node's is. It is closed when the test ends.
+func openWatched(t *testing.T, files vfs.FS, memory int64) *Disk {
+	t.Helper()
+	e := env.System(slog.New(slog.DiscardHandler))
+	e.FS, e.Metrics = files, prometheus.NewRegistry()
+	d, err := Open(e, testDir, "n1", WithMemory(memory))
+	must(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	go d.WatchRoom(ctx, func(ident.Room) {})
+	t.Cleanup(func() {
+		cancel()
+		synctest.Wait()
+		must(t, errors.Join(d.Err(), d.Close()))
+	})
+	synctest.Wait()
+	return d
+}
+
+func freshNoise(bytes int) []byte {
+	value := make([]byte, bytes)
+	rand.Read(value)
+	return value
+}
+
+func rowOf(kind byte, i int) []byte {
+	return fmt.Append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(i*7919%ident.Slices)), i)
+}
+
+func awaitUsed(t *testing.T, files smalldisk.FS, patience time.Duration, most int64) {
+	t.Helper()
+	if time.Sleep(patience); files.Used() > most {
+		t.Errorf("after %v, %d MiB are still in use", patience, files.Used()>>20)
+	}
+}
+
+func TestLogAndFilesFollowTheSizeOfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 1<<30)
+		for i := range 1000 {
+			must(t, put(d, string(rowOf(KindHead, i%200)), freshNoise(64<<10)))
+			time.Sleep(10 * time.Millisecond)
+		}
+		awaitUsed(t, files, 10*time.Second, tightDisk-tightReserve)
+	})
+}
+
+func TestShortDiskSoonFreesDeadRowsOfAnyKind(t *testing.T) {
+	for _, kind := range []byte{KindHead, KindReceipt, KindPartition, kindInPebble} {
+		t.Run(fmt.Sprintf("%#x", kind), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				files := onSmallDisk(vfs.NewMem())
+				d, rows := openWatched(t, files, 8<<20), 0
+				for ; rows*32<<10 < tightDisk-tightReserve-4<<20; rows++ {
+					must(t, put(d, string(rowOf(kind, rows)), freshNoise(32<<10)))
+					time.Sleep(10 * time.Millisecond)
+				}
+				writeOut(t, d, func(b *Batch) {
+					for i := range rows / 2 {
+						b.Delete(rowOf(kind, 2*i))
+					}
+				})
+				awaitUsed(t, files, 30*time.Second, tightDisk-tightReserve*9/8)
+				for i := range rows {
+					if has(d, string(rowOf(kind, i))) != (i%2 == 1) {
+						t.Fatalf("row %d is lost, or back", i)
+					}
+				}
+			})
+		})
+	}
+}
+
+func actorSpan(kind byte, i int) Span {
+	start := append(rowOf(kind, i%500)[:3], freshNoise(128)...)
+	return Span{Start: start, End: append(slices.Clone(start), 0xff)}
+}
+
+func TestRequestsForPurgesTakeBoundedRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		for range 100 {
+			writeOut(t, d, func(b *Batch) {
+				for i := range 1000 {
+					b.Purge(actorSpan(KindHead, i))
+				}
+			})
+		}
+		awaitUsed(t, files, time.Second, 8<<20)
+	})
+}
+
+func TestRequestsOfAnEarlierReleaseGiveTheirRoomBackAndAreMet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		old, secret := mustOpen(t, files), actorSpan(KindHead, 7)
+		writeOut(t, old, func(b *Batch) { b.Set(secret.Start, needle[:]) })
+		writeOut(t, old, func(b *Batch) {
+			b.Set(secret.Start, nil)
+			b.Set(purgeKey(purgeAsked, secret), nil)
+		})
+		for kind := byte(KindHead); files.Used() < tightDisk*5/8; kind++ {
+			writeOut(t, old, func(b *Batch) {
+				for i := range 10_000 {
+					b.Set(purgeKey(purgeAsked, actorSpan(kind, i)), nil)
+				}
+			})
+		}
+		must(t, old.Close())
+		openWatched(t, files, 8<<20)
+		awaitUsed(t, files, 20*time.Second, tightDisk/4)
+		if time.Sleep(2 * firstPurge); inAnyFile(t, files, testDir) {
+			t.Error("the old value is still there")
+		}
+	})
+}
+
+func TestAdoptionGoesOnWithinTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := vfs.NewMem()
+		old := mustOpen(t, folder)
+		b := old.db.NewBatch()
+		for round := range byte(6) {
+			receipts(round, func(key, value []byte) { must(t, b.Set(key, value, nil)) })
+		}
+		must(t, errors.Join(b.Commit(pebble.NoSync), old.compact(t.Context(), runKinds[0]), old.Close()))
+		d := openWatched(t, onSmallDisk(folder), 8<<20)
+		if time.Sleep(time.Minute); d.DB.tree.beneath() {
+			t.Error("the adoption never ends")
+		}
+	})
+}
+
+type sizelessFS struct{ vfs.FS }
+
+func (sizelessFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+func TestDiskWithoutASizeIsMergedAndCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, sizelessFS{files}, 8<<20)
+		for i := range 600 {
+			must(t, errors.Join(put(d, string(rowOf(KindHead, i%40)), freshNoise(32<<10)), put(d, string(rowOf(kindInPebble, i%40)), freshNoise(32<<10))))
+			time.Sleep(10 * time.Millisecond)
+		}
+		awaitUsed(t, files, 10*time.Second, 20<<20)
+	})
+}
+
+func TestSpendingFollowsTheRoom(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		free       int64
+		shard      ident.Room
+		background bool
+		want       int
+	}{
+		{33 * mib, ident.RoomAmple, false, 4 * mib},
+		{33 * mib, ident.RoomAmple, true, 2 * mib},
+		{2 * mib, ident.RoomGone, false, mib / 8},
+		{mib, ident.RoomGone, false, 0},
+		{mib, ident.RoomAmple, false, 15 * mib / 8}, // the shard can do without this disk
+	} {
+		s, spent := space{buffer: mib}, 0
+		s.spending.renew(vfs.DiskUsage{AvailBytes: uint64(c.free), TotalBytes: tightDisk}, nil)
+		for s.Spend(c.shard, 1<<10, c.background) {
+			spent += 1 << 10
+		}
+		if spent != c.want {
+			t.Errorf("%+v: it allows %d at once", c, spent)
+		}
+	}
+}

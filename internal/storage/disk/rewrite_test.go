@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
+)
+
+const rewrittenRows = 400
+
+// deleteEveryOther writes rows, and deletes the even ones in another flush. The first has the needle.
+func deleteEveryOther(t *testing.T, d *Disk) {
+	enrol(t, d)
+	writeOut(t, d, func(b *Batch) {
+		for i := range rewrittenRows {
+			b.Set(rowOf(kindInPebble, i), freshNoise(1<<10))
+		}
+		b.Set(rowOf(kindInPebble, 0), needle[:])
+	})
+	writeOut(t, d, func(b *Batch) {
+		for i := 0; i < rewrittenRows; i += 2 {
+			b.Delete(rowOf(kindInPebble, i))
+		}
+	})
+}
+
+func wantOddRows(t *testing.T, r getter) {
+	t.Helper()
+	for i := range rewrittenRows {
+		found := false
+		if must(t, get(r, rowOf(kindInPebble, i), func([]byte) error { found = true; return nil })); found != (i%2 == 1) {
+			t.Fatalf("row %d is there: %v", i, found)
+		}
+	}
+}
+
+func TestRewriteKeepsTheRowsOfSnapshotsAndThroughPowerCuts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, tearing := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+		var mu sync.Mutex
+		var cuts []*vfs.MemFS
+		d := mustOpen(t, inject(lockedLinks{files, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if cuts != nil && (op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpFileSync) {
+				cuts = append(cuts, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: tearing}))
+			}
+			return nil
+		})))
+		deleteEveryOther(t, d)
+		checkpoint(t, d)
+		mu.Lock()
+		cuts = append(cuts, files)
+		mu.Unlock()
+		for rest := memtable.KindSpan(kindInPebble); rest.Start != nil; {
+			backup := d.DB.NewSnapshot()
+			_, err := d.DB.tree.rewriteSome(rest, 32<<10)
+			must(t, err)
+			wantOddRows(t, backup)
+			backup.Close()
+			rest.Start, err = d.DB.tree.rewriteSome(rest, 32<<10)
+			must(t, err)
+			wantOddRows(t, d.DB)
+		}
+		must(t, d.Close())
+		for _, cut := range cuts {
+			d := mustOpen(t, cut)
+			wantOddRows(t, d.DB)
+			must(t, d.DB.tree.verify(t.Context(), cut, testStore))
+			must(t, d.Close())
+		}
+	})
+}
+
+func TestPurgeReachesRowsThatARewriteHasCutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		deleteEveryOther(t, d)
+		_, err := d.DB.tree.rewriteSome(memtable.KindSpan(kindInPebble), 32<<10)
+		must(t, err)
+		writeOut(t, d, func(b *Batch) { b.Purge(slicesOf(kindInPebble, 0, 1)) })
+		if time.Sleep(2 * firstPurge); inAnyFile(t, files, testDir) {
+			t.Error("the old value is still there")
+		}
+		wantOddRows(t, d.DB)
+	})
+}
