@@ -158,7 +158,7 @@ func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})
 	wake.Up(sh.parking.wake)
-	return a.aside(j, journal.Park(p), func() {
+	return a.park(j, p, func() {
 		sh.answer(j, api.Ack{}, errHeld)
 		if j.service != "" {
 			wake.Up(sh.calls.failing.wake)

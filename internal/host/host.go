@@ -83,7 +83,7 @@ type Config struct {
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
-	RoomFor func(ident.Shard) ident.Room
+	RoomFor func(ident.Shard) Room
 	Tracer  *tracing.Tracer // nil if there is none
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
@@ -189,7 +189,7 @@ func New(c Config) *Host {
 		c.Recovered = func(ident.Slice) (uint32, ident.History) { return 0, 0 }
 	}
 	if c.RoomFor == nil {
-		c.RoomFor = func(ident.Shard) ident.Room { return ident.RoomAmple }
+		c.RoomFor = func(ident.Shard) Room { return Room{} }
 	}
 	if c.Quarantine == nil {
 		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})
@@ -248,6 +248,7 @@ func (h *Host) Lead(log journal.Log) {
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
+			Spend: func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
 		})
 		if err != nil {
 			return

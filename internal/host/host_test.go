@@ -161,7 +161,7 @@ func (w *world) moveTo(n *rig.Node) {
 		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Unpacked: w.unpacked, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
-		RoomFor:        func(ident.Shard) ident.Room { return ident.Room(w.room.Load()) },
+		RoomFor:        func(ident.Shard) host.Room { return host.Room{Level: ident.Room(w.room.Load())} },
 		Deliver: host.Singly(func(d *host.Delivery, done func(host.Receipt)) {
 			if intercept := w.intercept.Load(); intercept != nil {
 				(*intercept)(d, done)

@@ -144,13 +144,11 @@ func (a *activation) turnAway(j *job, why error) {
 	p := j.parked
 	if p == nil {
 		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope}
-		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
 		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out && j.crash == "" {
 			sh.answer(j, api.Ack{}, why)
 			return
 		}
-		sh.Env.Log.Error("parking a message that keeps failing; see `keelhaul parked`", "actor", a.actor.String(), "id", id, "message", j.message)
 	} else {
 		p.Tries++
 	}
@@ -158,8 +156,14 @@ func (a *activation) turnAway(j *job, why error) {
 	if own := sh.Quarantine.Executable(); j.crash != "" && j.service != "" && j.result == nil && !slices.Contains(p.CrashedIn, own) {
 		p.CrashedIn = append(p.CrashedIn, own)
 	}
-	if a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, why) }) != nil {
+	first := j.parked == nil
+	switch err := a.park(j, p, func() { sh.answer(j, api.Ack{}, why) }); {
+	case err == errNoRoom || err == errNoRoomForMail:
+		sh.answer(j, api.Ack{}, why)
+	case err != nil:
 		sh.answer(j, api.Ack{}, ErrNotHost)
+	case first:
+		sh.Env.Log.Error("parking a message that keeps failing; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", p.Record.Message)
 	}
 }
 

@@ -4,14 +4,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A node whose disk is full stops. So a shard whose disks are nearly full holds turns back:
 //
 //   - when room is low, those that are large, and mail and timers that multiply;
 //   - when it is spent, all but those that delete, and mail that causes no more;
-//   - when it is gone, that mail too. Only such mail can have used the room before that, so
-//     a backlog that fills the disk can still drain, as fast as its history expires.
+//   - when it is gone, all that free less than they add. So a backlog of mail that
+//     fills the disk can still drain, as fast as its history expires.
+//
+// What a turn frees comes back only later, and news of a level takes a while. So at any level, all
+// that a turn writes must also fit in the disk's allowance: see [disk.Disk.Spend].
 //
 // A turn is judged by what its handler did, and one that is held is dropped as a crash would drop it.
 // That is no failure, and parks nothing. History expires, and outboxes are trimmed, without any turn.
@@ -19,7 +25,7 @@ import (
 const (
 	// smallGrowth is what a turn may add while room is low.
 	smallGrowth = 4 << 10
-	// turnOverhead is roughly what any turn adds, for its record and its id.
+	// turnOverhead is roughly what a turn's rows take beside their keys.
 	turnOverhead = 256
 )
 
@@ -31,15 +37,51 @@ var (
 	errNoRoomForMail = api.Errorf(api.CodePredecessorMissing, noRoom)
 )
 
-func (sh *shard) room() ident.Room { return sh.RoomFor(sh.session.Shard()) }
+// Room is what a shard's disks can take.
+type Room struct {
+	Level ident.Room
+	Disk  *disk.Disk // this node's; nil sets no limit
+}
+
+func (r Room) spend(bytes int, background bool) bool {
+	return r.Disk == nil || r.Disk.Spend(r.Level, bytes, background)
+}
+
+func (sh *shard) disks() Room { return sh.RoomFor(sh.session.Shard()) }
+
+func (sh *shard) room() ident.Room { return sh.disks().Level }
 
 // checkRoom says why there is no space for a turn. A refusal has no output.
 func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
-	room := a.shard.room()
-	if room == ident.RoomAmple {
+	room, written := a.shard.disks(), a.overhead(j)+len(j.body)+len(j.result.GetData())
+	if !refused {
+		written += out.Size()
+	}
+	switch allowed, err := a.allowedAt(room.Level, j, out, refused); {
+	case err != nil:
+		return err
+	case allowed && room.spend(written, false):
 		return nil
 	}
-	stored, growth := len(a.journal.State().Data), turnOverhead
+	return noRoomFor(j)
+}
+
+// overhead is roughly what any turn adds, for its record and its id.
+func (a *activation) overhead(j *job) int { return turnOverhead + 2*(len(a.actor.Key)+len(j.id)) }
+
+func noRoomFor(j *job) error {
+	if j.from != "" && j.order == nil {
+		return errNoRoomForMail
+	}
+	return errNoRoom
+}
+
+// allowedAt judges a turn by what it adds once all that it replaces has been freed.
+func (a *activation) allowedAt(room ident.Room, j *job, out *app.Output, refused bool) (bool, error) {
+	if room == ident.RoomAmple {
+		return true, nil
+	}
+	stored, growth := len(a.journal.State().Data), a.overhead(j)
 	if j.kind == sendJob { // any other message only moves to the history
 		growth += len(j.body)
 	}
@@ -47,21 +89,30 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 	if !refused {
 		net, err := a.netChange(out)
 		if err != nil {
-			return err
+			return false, err
 		}
-		growth += net.bytes - stored
+		if growth += net.bytes - stored; out.Ends && growth > 0 {
+			freed, err := a.journal.FreedByEnd(out.Erases, growth)
+			if err != nil {
+				return false, err
+			}
+			growth, deletes = growth-freed, deletes || freed > 0
+		}
 		deletes = (deletes || net.deletes) && !net.addsToRows
 	}
-	switch small, more := growth <= smallGrowth, offspring(out); {
-	case growth <= 0,
-		small && deletes,
-		small && room <= ident.RoomSpent && j.from != "" && more == 0,
-		small && room == ident.RoomLow && (j.kind == sendJob || more <= 1):
-		return nil
-	case j.from != "" && j.order == nil:
-		return errNoRoomForMail
+	small, more := growth <= smallGrowth, offspring(out)
+	return growth <= 0 ||
+		small && room <= ident.RoomSpent && (deletes || j.from != "" && more == 0) ||
+		small && room == ident.RoomLow && (j.kind == sendJob || more <= 1), nil
+}
+
+// park saves a message as parked, unless there is no room for that second copy of it.
+func (a *activation) park(j *job, p *pb.Stuck, saved func()) error {
+	room, size := a.shard.disks(), turnOverhead+p.SizeVT()
+	if allowed := room.Level == ident.RoomAmple || room.Level == ident.RoomLow && size <= smallGrowth; !allowed || !room.spend(size, true) {
+		return noRoomFor(j)
 	}
-	return errNoRoom
+	return a.aside(j, journal.Park(p), saved)
 }
 
 // change is what an output does to the space that its actor takes.

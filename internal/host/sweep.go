@@ -31,22 +31,40 @@ func (s *sweeper) run() {
 	for _, sweep := range s.sweeps {
 		all.Go(sweep.Run)
 	}
-	all.Go(journal.NewIDExpiry(s.session, s.step).Run)
+	all.Go(journal.NewIDExpiry(s.session, s.stepThatFrees).Run)
 	all.Wait()
 }
 
 // step returns once the changes of some visits are saved. They take only time, memory and disk space that is spare.
-func (s *sweeper) step(visits []*journal.Visit) error {
+func (s *sweeper) step(visits []*journal.Visit) error { return s.stepDownTo(ident.RoomAmple, visits) }
+
+// stepThatFrees is for visits that delete. A disk that is short needs those most.
+func (s *sweeper) stepThatFrees(visits []*journal.Visit) error {
+	return s.stepDownTo(ident.RoomGone, visits)
+}
+
+func (s *sweeper) stepDownTo(worst ident.Room, visits []*journal.Visit) error {
 	ctx := s.session.Context()
 	for wait := s.sweepPace.wait(s.requests.Load(), len(visits)); wake.After(ctx, wait); wait = retryFailed {
 		task := admission.Task{Flow: admission.Flow{Class: admission.Background}, Cost: 1 + len(visits)}
-		if _, refusal := s.Queue.Wait(ctx, task); refusal == nil && s.room() < ident.RoomSpent {
+		if _, refusal := s.Queue.Wait(ctx, task); refusal == nil && s.hasRoom(worst, visits) {
 			if visits = s.try(visits); len(visits) == 0 && ctx.Err() == nil {
 				return nil
 			}
 		}
 	}
 	return journal.ErrEnded
+}
+
+func (s *sweeper) hasRoom(worst ident.Room, visits []*journal.Visit) bool {
+	room, bytes := s.disks(), 0
+	for _, v := range visits {
+		bytes += turnOverhead + v.Bytes
+	}
+	if len(visits) == 0 { // only its progress is saved
+		worst = max(worst, ident.RoomLow)
+	}
+	return room.Level <= worst && room.spend(bytes, true)
 }
 
 // try returns the visits that have not been made.

@@ -17,6 +17,9 @@ import (
 // One entry takes only so many rows, or bytes in them, since the shard's turns wait meanwhile.
 const eraseRows, eraseBytes = 256, 4 << 20
 
+// redactedRowBytes is roughly what is left of a row. That is written long before the old one is freed.
+const redactedRowBytes = 256
+
 // erasedUpTo is the position up to which the actor's receipts may have replies that must not be shown.
 func (a *Actor) erasedUpTo() (uint64, error) {
 	if a.erased == nil {
@@ -129,6 +132,9 @@ func (s *Session) finishErasure(o owner, upTo uint64) error {
 
 // commitRedaction is only for [Session.Maintain], since an entry has room for one.
 func (s *Session) commitRedaction(r *pb.Redaction) error {
+	if err := s.awaitRoom(r.SizeVT() + (1+len(r.Keys))*redactedRowBytes); err != nil {
+		return err
+	}
 	saved := make(chan *pb.Meta, 1)
 	s.enqueue(func(b *batch) (size int) {
 		b.entry.Redaction, b.awaited = r, append(b.awaited, saved)

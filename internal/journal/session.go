@@ -42,6 +42,8 @@ type Config struct {
 	Retention time.Duration
 	Keeping   map[string]app.Keeping // by type
 	Queue     *admission.Queue       // paces erasures
+	// Spend, unless nil, reports whether the shard's disks have room for so many bytes of background work just now.
+	Spend func(bytes int) bool
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row

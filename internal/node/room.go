@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host"
 )
 
 // watchRoom gossips how short of space the disk is, until ctx ends.
@@ -15,8 +16,12 @@ func (l *life) watchRoom(ctx context.Context) {
 	})
 }
 
-// roomFor is how short of space a shard is.
-func (l *life) roomFor(id ident.Shard) ident.Room {
+func (l *life) roomFor(id ident.Shard) host.Room {
+	return host.Room{Level: l.levelOf(id), Disk: l.disk}
+}
+
+// levelOf is how short of space a shard is.
+func (l *life) levelOf(id ident.Shard) ident.Room {
 	view := l.members.View()
 	if !view.AnyShort() {
 		return ident.RoomAmple
