@@ -77,3 +77,33 @@ func TestRepairOfAZoneWaitsForCapacityAndSaysSo(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairThatWaitsForRoomOutlastsRestarts(t *testing.T) {
+	memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {
+		var short atomic.Bool
+		short.Store(true)
+		for range 5 {
+			n := c.Add()
+			n.Config.RepairAfter = 10 * time.Second
+			n.Tune = func(e *env.Env) { e.FS = barelyAmpleDisk{e.FS, &short} }
+		}
+		c.Found(5, `"shards": 10`)
+		c.Nodes[4].Kill()
+		waiting := func() int {
+			time.Sleep(40 * time.Second)
+			var v api.Vitals
+			_, body := c.Nodes[0].Get("/v1/cluster/vitals")
+			c.Must(json.Unmarshal([]byte(body), &v))
+			return v.Cluster.Shards.UnderReplicated
+		}
+		before := waiting()
+		for _, n := range c.Nodes[:4] {
+			c.Must(n.Stop())
+			time.Sleep(4 * time.Second)
+			n.Start()
+			if after := waiting(); after != before || before < 6 {
+				t.Fatalf("%d shards waited for room, and %d do after a restart", before, after)
+			}
+		}
+	})
+}

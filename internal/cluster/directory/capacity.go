@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ func (m *capacityMeter) next(t *placement.Table, now readings) capacities {
 			}
 			loads[n] = append(loads[n][max(0, len(loads[n])+1-loadSamples):], load)
 		}
-		capacity := placement.Capacity{Overloaded: c.GetOverloaded() && was.GetOverloaded()}
+		capacity := placement.Capacity{Unmeasured: c.GetUsage().GetRoomBytes() == 0, Overloaded: c.GetOverloaded() && was.GetOverloaded()}
 		if len(loads[n]) > 0 {
 			capacity.ProcessorsPerReplica = slices.Max(loads[n])
 		}
@@ -64,13 +65,22 @@ func (m *capacityMeter) next(t *placement.Table, now readings) capacities {
 	return all
 }
 
-// watchCapacity measures the nodes for the planner, while any is absent.
+// watchCapacity measures the nodes for the planner, while any is absent or a plan depends on their room.
 func (g *governor) watchCapacity(ctx context.Context) {
 	var meter capacityMeter
-	for wake.After(ctx, g.Env.Pulse.Until(placement.SampleEvery)) {
+	for {
+		select {
+		case <-time.After(g.Env.Pulse.Until(placement.SampleEvery)):
+		case <-g.measureNow:
+		case <-ctx.Done():
+			return
+		}
 		t, view := g.Table(), g.members.View()
-		if slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Willing(m.ID) }) {
+		if g.weighsRoom.Load() || slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Willing(m.ID) }) {
 			g.capacities.Store(new(meter.next(t, g.readAll(ctx))))
+			if g.weighsRoom.Load() {
+				wake.Up(g.wake)
+			}
 		} else {
 			meter = capacityMeter{}
 			g.capacities.Store(nil)
@@ -80,12 +90,20 @@ func (g *governor) watchCapacity(ctx context.Context) {
 
 // plan is [placement.Plan] within the capacities that were last measured.
 func (g *governor) plan(t *placement.Table, outlook placement.Outlook) placement.Rows {
-	if known := g.capacities.Load(); known != nil {
-		outlook.Capacities = *known
+	outlook.Capacities = make(capacities, len(t.Members))
+	for _, m := range t.Members {
+		outlook.Capacities[m.ID] = placement.Capacity{Unmeasured: true}
+	}
+	known := g.capacities.Load()
+	if known != nil {
+		maps.Copy(outlook.Capacities, *known)
 	}
 	rows, held := placement.PlanAndExplain(t, outlook)
+	if !g.weighsRoom.Swap(held.WeighedRoom) && held.WeighedRoom && known == nil {
+		wake.Up(g.measureNow)
+	}
 	var wait *api.RepairWait
-	if len(held.Shards) > 0 {
+	if len(held.Shards) > 0 && known != nil {
 		wait = &api.RepairWait{Shards: len(held.Shards), Room: held.Nodes(placement.ShortOfRoom), Processors: held.Nodes(placement.ShortOfProcessors)}
 	}
 	if g.repairWait.Swap(wait) == nil && wait != nil {
@@ -106,12 +124,6 @@ func (d *Directory) usage() *pb.Usage {
 	u := new(pb.Usage)
 	if u.StoreBytes, u.RoomBytes = d.Disk.Usage(); d.Env.Busy != nil {
 		u.BusyNs = int64(d.Env.Busy())
-	}
-	// A store that was set aside gives up its room only once a copy has found none, so that must be tried.
-	if u.RoomBytes > 0 {
-		if aside, _ := d.Disk.SetAside(); len(aside) > 0 {
-			u.RoomBytes = 0
-		}
 	}
 	return u
 }

@@ -59,6 +59,8 @@ type governor struct {
 	cramps       cramps
 	unreached    unreached
 	capacities   atomic.Pointer[capacities]
+	weighsRoom   atomic.Bool // the last plan did
+	measureNow   chan struct{}
 	repairWait   atomic.Pointer[api.RepairWait]
 	leapFrom     atomic.Uint64 // a version at which a node was vouched for, or zero
 
@@ -79,7 +81,7 @@ type edit struct {
 }
 
 func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
-	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), unreached: unreached{}, reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
+	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), measureNow: make(chan struct{}, 1), unreached: unreached{}, reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()

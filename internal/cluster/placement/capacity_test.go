@@ -53,3 +53,32 @@ func TestSmallZoneGetsTheLongWait(t *testing.T) {
 		t.Fatal("began to copy a third of the cluster")
 	}
 }
+
+// Node 1 is dead, and its zone's other node has room for only some of its replicas.
+func TestNoKindOfMoveOverfillsADisk(t *testing.T) {
+	const shards, each, most = 32, 16, 18
+	for name, c := range map[string]struct {
+		zones    int
+		capacity Capacity
+		want     int
+	}{
+		"spreading":  {3, Capacity{DiskPerReplica: fullestDisk / (most + 0.5)}, most},
+		"balancing":  {1, Capacity{DiskPerReplica: fullestDisk / (each + 0.5)}, each},
+		"unmeasured": {3, Capacity{Unmeasured: true}, each},
+	} {
+		w := newWorld(t, nodes(6, c.zones), Charter{Shards: shards})
+		w.absent[1] = testGrace
+		outlook := Outlook{Absent: w.absent, Grace: testGrace, Moves: shards, Capacities: map[ident.Node]Capacity{4: c.capacity}}
+		table := w.table
+		for range 5 {
+			rows := Plan(table, outlook)
+			for i, s := range rows.Shards {
+				rows.Shards[i].Replicas, rows.Shards[i].Target = s.Goal(), nil
+			}
+			table = table.With(table.Version+1, rows)
+		}
+		if got := count(table.Shards, func(s Shard) bool { return slices.Contains(s.Replicas, 4) }); got != c.want {
+			t.Errorf("%s: node 4 has %d replicas, not %d", name, got, c.want)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (l *leveller) feed(to *site) bool {
 			best, fullest = m, max(fullest, from.replicas)
 		}
 	}
-	if best.shard == nil {
+	if best.shard == nil || l.wouldFill(to) {
 		return false
 	}
 	goal := l.lookup(best.shard.Replicas)

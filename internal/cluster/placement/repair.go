@@ -224,7 +224,10 @@ func (p *planner) respread() {
 		for _, old := range heaviestFirst(set) {
 			i := slices.Index(set, old)
 			rest := without(set, i)
-			if next := p.recruit(s, rest, size); next != nil && !p.lacksRoom(s, next) && p.addedRisk(rest, next, size) < p.addedRisk(rest, old, size) {
+			safer := slices.DeleteFunc(p.roomiest(s, rest, size), func(c *site) bool {
+				return p.lacksRoom(s, c) || p.addedRisk(rest, c, size) >= p.addedRisk(rest, old, size) || s.ID != ident.Directory && p.wouldFill(c)
+			})
+			if next := p.choose(s, safer, rest); next != nil {
 				set[i] = next
 				p.aim(s, set)
 				break
