@@ -34,6 +34,7 @@ type Config struct {
 	Cluster string
 	// History, if set, is the only one in which sends are applied, as "keelhaul status" shows it. After a forced recovery
 	// they are retried in vain, and so none passes a message that the recovery has lost. Watch for that, and make a new Client.
+	// If it is empty, it is that of the first send, and after a forced recovery sends end with [CodeWrongCluster]. See also [AnyHistory].
 	History string
 
 	// WaitOut has codes that would end a send, and are to be retried instead. The message then keeps
