@@ -218,6 +218,13 @@ var badHistories = []struct {
 		s.send(44*sec+500*ms, "f", SetDeadline, Body{Name: "later", DueMs: wall(time.Hour)})
 		s.fire(45*sec, later)
 	}},
+	{"a timer passes an earlier one", Timers, "passes", func(s *story) {
+		sooner := Body{Name: "sooner", DueMs: later.DueMs - 1}
+		s.send(44*sec, "e", SetDeadline, later)
+		s.send(44*sec+20*ms, "f", SetDeadline, sooner)
+		s.fire(45*sec, later)
+		s.fire(45*sec, sooner)
+	}},
 	{"a timer fires early", Timers, "1 ms early", func(s *story) { s.turn(5).TimeMs-- }},
 	{"a timer fires late", Timers, "had not fired", func(s *story) { s.send(44*sec, "e", SetDeadline, later); s.fire(61*sec, later) }},
 	{"a timer is forgotten", Timers, "had not fired", func(s *story) { s.send(44*sec, "e", SetDeadline, later); s.final(box).At = 61 * sec }},
