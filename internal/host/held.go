@@ -149,7 +149,7 @@ func inquiryJobs(d *Delivery, done func(Receipt, error)) jobList {
 // screenInquiry puts off one time-out, or else says whether the mail is held.
 func (a *activation) screenInquiry(j *job, now time.Time) error {
 	if j.exchange != "" {
-		return a.putOffTimeout(j, now.Add(answerAwaited).UnixMilli())
+		return a.putOffTimeout(j, now, nil)
 	}
 	standing, err := a.journal.Expects(j.from, j.number, true)
 	free := func() { a.shard.answer(j, api.Ack{}, nil) }
@@ -165,18 +165,19 @@ func (a *activation) screenInquiry(j *job, now time.Time) error {
 	return a.aside(j, journal.Readmit(j.from, j.number), free)
 }
 
-func (a *activation) putOffTimeout(j *job, dueMs int64) error {
-	name := app.SequelTimer(j.exchange)
+// putOffTimeout is for an answer that waits behind other mail. Unless it returns an error, the job then gets the outcome.
+func (a *activation) putOffTimeout(j *job, now time.Time, outcome error) error {
+	name, dueMs := app.SequelTimer(j.exchange), now.Add(answerAwaited).UnixMilli()
 	sequel, err := a.journal.Timer(name)
 	if err != nil {
 		return err
 	} else if sequel == nil || sequel.Parked || sequel.DueMs > dueMs-putOffAtLeast.Milliseconds() { // the first two have timed out already
-		a.answerWhenSaved(j, api.Ack{}, nil)
+		a.answerWhenSaved(j, api.Ack{}, outcome)
 		return nil
 	}
 	sequel.DueMs = dueMs
 	return a.aside(j, journal.Reschedule(name, sequel), func() {
 		a.shard.timers.expect(a.actor.Slice(), dueMs)
-		a.shard.answer(j, api.Ack{}, nil)
+		a.shard.answer(j, api.Ack{}, outcome)
 	})
 }

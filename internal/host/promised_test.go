@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/host"
 )
 
 // crowdOut keeps an actor busy for a second, with a mailbox that takes nothing more from clients.
@@ -120,5 +121,24 @@ func TestSkipOfARepeatingTimerDropsOneBeat(t *testing.T) {
 		w.Must(w.unpark(w.wantParked(1)[0], true).err)
 		time.Sleep(20 * time.Second)
 		w.wantLines("a", append([]string{"set"}, slices.Repeat([]string{"beat"}, 4-1)...)...)
+	})
+}
+
+// The time-out is in the mailbox before the sender can say that the answer waits.
+func TestAnswerThatIsTurnedBackForEarlierMailPutsItsTimeOutOff(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.intercept.Store(new(host.DeliverFunc(func(d *host.Delivery, done func(host.Receipt)) {
+			if d.From.Key == "b" && len(d.Mail) == 1 && d.Mail[0].Ending == 0 { // until it comes with the answer
+				done(host.Receipt{Busy: true})
+				return
+			}
+			w.host.Load().Receive(d, func(r host.Receipt, _ error) { done(r) })
+		})))
+		w.tell("b", "a", note{Line: "first", PanicUntil: time.Now().Add(3 * time.Second)})
+		asked := w.begin("a", "ask", "", note{Line: "ask", Errand: &errand{Ask: "b", Query: note{Line: "q"}, Within: time.Second}})
+		w.begin("a", "slow", "", takes(1500*time.Millisecond))
+		w.Must((<-asked).err)
+		time.Sleep(10 * time.Second)
+		w.wantLines("a", "ask", "first", "re q")
 	})
 }

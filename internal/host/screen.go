@@ -30,7 +30,10 @@ func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error
 	case inquiryJob:
 		return false, a.screenInquiry(j, now.wall)
 	case mailJob:
-		owed, err = a.screenMail(j)
+		if owed, err = a.screenMail(j); j.result != nil && api.HasCode(err, api.CodePredecessorMissing) {
+			// The answer has come in time. An inquiry would say so too, but from behind the time-out in the mailbox.
+			return false, a.putOffTimeout(j, now.wall, err)
+		}
 	case orderJob:
 		owed, err = a.screenOrder(j)
 	case errandJob:
