@@ -30,7 +30,7 @@ They have an agenda of their own, which costs a bounded call one more row. It go
 with a minute to live must not leave an hour later.
 
 To pause deadlines under the hold, we thought of a second clock in each shard. A restore merges shards of different ages, so that clock would jump. Instead a row says when its
-deadline was last right, and the table when calls were released, and the difference is added. No row is rewritten for a hold. A call gains at most the time from its last attempt to the hold.
+deadline was last right, and the table when calls were released, and the difference is added. No row is rewritten for a hold. A call gains at most the time from its last attempt to the hold, which [was a bug](bug-expired-call-leaves-after-a-release.md).
 
 ## Seeing a failing call
 

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,6 +65,8 @@ func StopCall(call *pb.Timer, ending app.Result) {
 type CallHold struct {
 	Held       bool
 	ReleasedMs int64 // the date of the last release, or 0
+	// HoldsMs has the dates at which holds began and ended, up to the beginning of the last. It is empty if that is not known.
+	HoldsMs []int64
 	// AfterLoss says that the cluster has had a restore or a recovery. A lost message may be sent again at any time.
 	AfterLoss bool
 }
@@ -81,7 +84,20 @@ func (h CallHold) DeadlineMs(call *pb.Timer) int64 {
 	if h.Held || call.Call.GetDeadlineMs() == 0 {
 		return Never
 	}
-	return call.Call.DeadlineMs + max(h.ReleasedMs-call.Call.CountedMs, 0)
+	deadline := call.Call.DeadlineMs
+	allowFor := func(fromMs, toMs int64) {
+		if fromMs = max(fromMs, call.Call.CountedMs); fromMs <= deadline {
+			deadline += max(toMs-fromMs, 0)
+		}
+	}
+	var lastFromMs int64
+	for dates := range slices.Chunk(h.HoldsMs, 2) {
+		if lastFromMs = dates[0]; len(dates) == 2 {
+			allowFor(dates[0], dates[1])
+		}
+	}
+	allowFor(lastFromMs, h.ReleasedMs)
+	return deadline
 }
 
 // CountTime brings a call's deadline up to date, as of a moment before it.

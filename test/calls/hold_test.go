@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 func TestNoCallLeavesAfterLostTurnsUntilItIsReleased(t *testing.T) {
@@ -129,4 +132,42 @@ func TestRepeatThatIsCancelledAfterTheReleaseMayHaveActed(t *testing.T) {
 		s.wantTaken(900)
 		s.wantEndings("cancelled, in doubt")
 	})
+}
+
+func TestDeadlineThatPassedBeforeTheHoldStaysPassed(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		s.be(unreachable)
+		s.order("1", order{Cents: 1, Deadline: new(2 * time.Minute)})
+		lose := mark(s)
+		time.Sleep(3 * time.Minute) // of which the new history knows nothing
+		lose()
+		s.be(sound)
+		s.release()
+		s.wantTaken(0)
+		s.wantEndings("deadline, in doubt")
+	})
+}
+
+func TestDeadlinePausesUnderEachOfTwoHolds(t *testing.T) {
+	const made, deadline = 1000, 1100
+	call := &pb.Timer{Call: &pb.Call{CountedMs: made, DeadlineMs: deadline}}
+	for _, c := range []struct {
+		holds [][2]int64
+		want  int64
+	}{
+		{[][2]int64{{900, 1010}}, deadline + 10},
+		{[][2]int64{{1010, 1030}, {1110, 1150}}, deadline + 20 + 40},
+		{[][2]int64{{1010, 1030}, {1130, 1150}}, deadline + 20},
+	} {
+		settings := placement.Settings{ClusterVersion: journal.Version}
+		for _, hold := range c.holds {
+			settings.CallHoldsMs, settings.CallsReleasedMs = settings.WithHoldFrom(time.UnixMilli(hold[0])), hold[1]
+		}
+		if got := (journal.CallHold{HoldsMs: settings.CallHoldsMs, ReleasedMs: settings.CallsReleasedMs}).DeadlineMs(call); got != c.want {
+			t.Errorf("after the holds %v the deadline is %d, want %d", c.holds, got, c.want)
+		}
+	}
+	if dates := (placement.Settings{ClusterVersion: 11}).WithHoldFrom(time.Now()); dates != nil {
+		t.Errorf("a table that old nodes share has the dates %v", dates)
+	}
 }

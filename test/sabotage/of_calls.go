@@ -60,7 +60,7 @@ var _ = guard([]safeguard{
 	{
 		name: "calls: deadlines pause under the hold",
 		file: "internal/journal",
-		find: "return call.Call.DeadlineMs + max(", put: "if BROKEN { return call.Call.DeadlineMs }; return call.Call.DeadlineMs + max(",
+		find: "fromMs <= deadline {", put: "!BROKEN && fromMs <= deadline {",
 		pkg: "test/calls", test: "TestDeadlinesPauseUnderTheHold",
 		unseen: "its calls are not bounded",
 	},

@@ -32,7 +32,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Stamp: s.Stamp, Cluster: uint64(s.Cluster), ClusterVersion: s.ClusterVersion, History: uint64(s.History),
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
-			CallsReleased: uint64(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs,
+			CallsReleased: uint64(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, FoundedAt: s.Descent.FoundedAt, TokenFloor: uint64(s.Descent.TokenFloor),
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
@@ -51,7 +51,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Stamp: s.Stamp, Cluster: ident.Cluster(s.Cluster), ClusterVersion: s.ClusterVersion, History: ident.History(s.History),
 			Replicas: int(s.Replicas), Retention: time.Duration(s.RetentionMs) * time.Millisecond,
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
-			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs,
+			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored,
 			Descent: placement.Descent{

@@ -178,6 +178,9 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if t, err = placement.Found(cluster, version, founders, charter); err != nil {
 		return nil, api.Errorf(api.CodeConflict, "%v", err)
 	}
+	if t.CallsHeld() {
+		t.CallHoldsMs = placement.Settings{ClusterVersion: version}.WithHoldFrom(d.Env.Now())
+	}
 	if err := checkMemory(t, mostReplicas); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	d.Env.Log.Warn("recovering by force", "history", history, "shards", len(told.Shards), "directory", told.Directory, "retiring", nameList(t, plan.Retire), "giving_up", told.GivesUp)
 	if history != t.History {
 		plan.Found(history)
+		plan.Rows.Settings.CallHoldsMs = t.WithHoldFrom(d.Env.Now())
 	}
 	if plan.Forced {
 		version := placement.NextRestart(t.Version)
@@ -131,7 +132,7 @@ func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 	if planned := rows.Settings; planned != nil { // the other settings may have changed since
 		overtaken = overtaken || !(recovery.History{Ancestors: planned.Descent.Ancestors}).Continues(t.History)
 		rows.Settings = new(t.Settings)
-		rows.Settings.History, rows.Settings.Descent = planned.History, planned.Descent
+		rows.Settings.History, rows.Settings.Descent, rows.Settings.CallHoldsMs = planned.History, planned.Descent, planned.CallHoldsMs
 	}
 	if overtaken {
 		return placement.Rows{}, api.Errorf(api.CodeConflict, "the table changed meanwhile, and nothing was done; try again")

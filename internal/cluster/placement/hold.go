@@ -1,6 +1,11 @@
 package placement
 
-import "github.com/keelhaul/keelhaul/internal/base/ident"
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
 
 // CallsHeld reports whether calls wait for an operator. Every restore and recovery founds a history,
 // which nobody has released. So nothing has to set the hold, and a release cannot outlast its own.
@@ -20,4 +25,24 @@ func (c Charter) firstRelease() ident.History {
 		return 0
 	}
 	return c.History
+}
+
+const (
+	// holdDatesVersion is the first cluster version whose table says when a hold began.
+	holdDatesVersion = 12
+	// keptHolds is how many the table remembers.
+	keptHolds = 16
+)
+
+// WithHoldFrom is CallHoldsMs for a history that is founded now, and follows these settings.
+func (s Settings) WithHoldFrom(now time.Time) []int64 {
+	dates := slices.Clone(s.CallHoldsMs)
+	if s.CallsHeld() || s.ClusterVersion < holdDatesVersion {
+		return dates
+	} else if len(dates) > 0 {
+		dates = append(dates, s.CallsReleasedMs)
+	} else if s.CallsReleasedMs != 0 { // an earlier version did not note when that hold began
+		dates = []int64{0, s.CallsReleasedMs}
+	}
+	return append(dates[max(len(dates)-2*(keptHolds-1), 0):], now.UnixMilli())
 }

@@ -70,6 +70,8 @@ type Settings struct {
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
 	CallsReleased   ident.History
 	CallsReleasedMs int64
+	// CallHoldsMs has the dates at which holds began and ended, in turn. It ends with the beginning of the last.
+	CallHoldsMs []int64
 
 	// Changing is the member that was last admitted or retired, until a quorum is known
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.

@@ -136,6 +136,7 @@ type Settings struct {
 	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
 	CallsReleased      uint64                 `protobuf:"fixed64,90,opt,name=calls_released,json=callsReleased,proto3" json:"calls_released,omitempty"`
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
+	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"` // from cluster version 12
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -297,6 +298,13 @@ func (x *Settings) GetCallsReleasedMs() int64 {
 		return x.CallsReleasedMs
 	}
 	return 0
+}
+
+func (x *Settings) GetCallHoldsMs() []int64 {
+	if x != nil {
+		return x.CallHoldsMs
+	}
+	return nil
 }
 
 func (x *Settings) GetAncestor() uint64 {
@@ -2563,7 +2571,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x9b\x05\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xbf\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2584,7 +2592,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\trestoring\x18\t \x01(\bR\trestoring\x12\x19\n" +
 	"\bswept_at\x18A \x01(\x04R\asweptAt\x12%\n" +
 	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
-	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\x1a\n" +
+	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\"\n" +
+	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
