@@ -133,7 +133,7 @@ func (a *activation) turnAway(j *job, why error) {
 	} else if ok && failure.Code == api.CodeNotYet && j.kind == sendJob {
 		a.tellNotYet(j, failure)
 		return
-	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage && failure.Code != api.CodeNotYet {
+	} else if !isProgramsFailure(why) {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.kind == sendJob {
