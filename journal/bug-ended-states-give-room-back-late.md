@@ -13,3 +13,5 @@
 **Cost.** Neither runs while a backup or a copy of a shard holds a snapshot.
 
 **What failed.** To compact the tables with many deletions did not fit, or waited for good behind a compaction that did not. A rewrite that began with few deletions used up the room of the turns that would have brought more, so it must now be sure of its end, or free a sixth.
+
+At first a reader could miss a row, since Pebble cuts the old rows out a moment before it shows the new ones. On real processes one replica then diverged. A read that overlaps such a step is now repeated: `TestReadersMissNoRowDuringARewrite`.

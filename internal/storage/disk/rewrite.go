@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -104,8 +106,9 @@ func (t *tree) rewriteSome(s Span, size uint64) (next []byte, err error) {
 		} else if next != nil {
 			s.End = next
 		}
-		t.excising <- struct{}{}
-		defer func() { <-t.excising }()
+		defer t.latest.hold()()
+		t.latest.edges.Add(1)
+		defer t.latest.edges.Add(1)
 		switch cut := (pebble.KeyRange{Start: s.Start, End: s.End}); {
 		case t.db.Metrics().Snapshots.Count > 0:
 			next = s.Start
@@ -139,6 +142,47 @@ func (t *tree) copyRows(table *Table, s Span, size uint64) (next []byte, err err
 		copied += uint64(len(it.Key()) + len(value))
 	}
 	return nil, nil
+}
+
+// latestRows reads Pebble, but never during an excision. That takes the old rows away a moment before it shows the new ones.
+type latestRows struct {
+	*pebble.DB
+	excising chan struct{} // held for one, and to open a snapshot
+	edges    atomic.Uint64 // their beginnings and ends, so odd during one
+}
+
+func (r *latestRows) hold() (release func()) {
+	r.excising <- struct{}{}
+	return func() { <-r.excising }
+}
+
+// missedNothing reports whether no excision has been under way since edges had that value. If one has, it waits for its end.
+func (r *latestRows) missedNothing(edges uint64) bool {
+	if edges%2 == 0 && r.edges.Load() == edges {
+		return true
+	}
+	r.hold()()
+	return false
+}
+
+func (r *latestRows) Get(key []byte) ([]byte, io.Closer, error) {
+	for {
+		edges := r.edges.Load()
+		if value, closer, err := r.DB.Get(key); err == nil || r.missedNothing(edges) {
+			return value, closer, err
+		}
+	}
+}
+
+func (r *latestRows) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	for {
+		edges := r.edges.Load()
+		it, err := r.DB.NewIter(o)
+		if err != nil || r.missedNothing(edges) {
+			return it, err
+		}
+		_ = it.Close() // it has read nothing
+	}
 }
 
 // virtualSpans are those of the tables that have been cut. Their files still hold the rows that were cut out.

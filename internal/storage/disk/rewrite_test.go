@@ -2,7 +2,9 @@ package disk
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,4 +95,47 @@ func TestPurgeReachesRowsThatARewriteHasCutOut(t *testing.T) {
 		}
 		wantOddRows(t, d.DB)
 	})
+}
+
+// Pebble takes the old rows away a moment before it shows the new ones. It takes real threads to come in between.
+func TestReadersMissNoRowDuringARewrite(t *testing.T) {
+	d := mustOpen(t, vfs.NewMem())
+	defer d.Close()
+	key, all := rowOf(kindInPebble, 1), memtable.KindSpan(kindInPebble)
+	writeOut(t, d, func(b *Batch) { b.Set(key, nil) })
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer done.Store(true)
+	for name, finds := range map[string]func() bool{
+		"a lookup": func() bool { return has(d, string(key)) },
+		"an iterator": func() bool {
+			it, err := d.DB.NewIter(all)
+			if err != nil {
+				return false
+			}
+			defer it.Close()
+			return it.First()
+		},
+		"a snapshot": func() (found bool) {
+			view := d.DB.NewSnapshot()
+			_ = get(view, key, func([]byte) error { found = true; return nil })
+			view.Close()
+			time.Sleep(100 * time.Microsecond)
+			return found
+		},
+	} {
+		readers.Go(func() {
+			for ; !done.Load(); runtime.Gosched() {
+				if !finds() {
+					t.Errorf("%s has missed the row", name)
+					return
+				}
+			}
+		})
+	}
+	for range 500 {
+		_, err := d.DB.tree.rewriteSome(all, 1<<20)
+		must(t, err)
+	}
 }

@@ -67,7 +67,7 @@ func openRuns(db *pebble.DB, cfg runs.Config) (*runs.Store, error) {
 }
 
 // rowsBeneath opens the first of [runKinds] in which Pebble may have a row, or else the last.
-func rowsBeneath(db *pebble.DB) (it *pebble.Iterator, mayHave bool, err error) {
+func rowsBeneath(db pebble.Reader) (it *pebble.Iterator, mayHave bool, err error) {
 	for _, s := range runKinds {
 		if it != nil {
 			_ = it.Close() // it has no error
@@ -101,7 +101,7 @@ func (t *tree) saveRuns() error { return t.runs.Commit(runs.Change{}, t.saveWith
 // adopt moves some of the rows beneath into the runs.
 func (t *tree) adopt(ctx context.Context) (dropped Span, more bool, err error) {
 	more, err = t.runs.Adopt(ctx, func() (runs.Rows, error) {
-		it, _, err := rowsBeneath(t.db)
+		it, _, err := rowsBeneath(t.latest)
 		return it, err
 	}, func(adopted runs.Span) runs.Save {
 		return func(changes []runs.Listing) error {

@@ -18,8 +18,7 @@ type tree struct {
 	runs    *runs.Store
 	scratch *scratch      // nil if it is only read
 	stirred chan struct{} // wakes the [merger]
-	// excising is held to open a snapshot, and while none may be opened: see [tree.rewriteSome].
-	excising chan struct{}
+	latest  *latestRows   // for every read of db
 }
 
 // openTree takes over db, even if it fails.
@@ -28,7 +27,7 @@ func openTree(db *pebble.DB, cfg runs.Config, s *scratch) (*tree, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &tree{db, sorted, s, make(chan struct{}, 1), make(chan struct{}, 1)}, nil
+	return &tree{db, sorted, s, make(chan struct{}, 1), &latestRows{DB: db, excising: make(chan struct{}, 1)}}, nil
 }
 
 func (t *tree) Close() error {
@@ -54,10 +53,10 @@ func (t *tree) ingest(tables []*Table, replaces bool) error {
 
 func (t *tree) Get(key []byte) ([]byte, io.Closer, error) {
 	if !inRuns(key) {
-		return t.db.Get(key)
+		return t.latest.Get(key)
 	}
 	for {
-		r := treeReader{t.db, t.runs.View()}
+		r := treeReader{t.latest, t.runs.View()}
 		value, closer, err := r.Get(key)
 		if r.runs.Release(); err == nil || !t.mayHaveAdoptedSince(r.runs) {
 			return value, closer, err
@@ -67,7 +66,7 @@ func (t *tree) Get(key []byte) ([]byte, io.Closer, error) {
 
 func (t *tree) NewIter(s Span) (memtable.Base, error) {
 	for {
-		r := treeReader{t.db, t.runs.View()}
+		r := treeReader{t.latest, t.runs.View()}
 		it, err := r.NewIter(s)
 		if r.runs.Release(); err != nil || !t.mayHaveAdoptedSince(r.runs) {
 			return it, err
@@ -78,8 +77,7 @@ func (t *tree) NewIter(s Span) (memtable.Base, error) {
 
 // snapshot returns the rows as they are now. The caller closes it.
 func (t *tree) snapshot() treeReader {
-	t.excising <- struct{}{}
-	defer func() { <-t.excising }()
+	defer t.latest.hold()()
 	for {
 		view := t.runs.View()
 		r := treeReader{t.db.NewSnapshot(), view}
