@@ -191,7 +191,7 @@ func (c *caller) claimCall(f journal.Firing) (_ *pb.Timer, end func(unrecorded b
 		return nil, nil
 	}
 	call, _ := c.session.Timer(f.Actor, f.Name) // an error ends the session
-	if awaits(call, f.DueMs) && c.mayLeave(call) {
+	if awaits(call, f.DueMs) && c.mayLeave(call) && c.hasRoomFor(call) {
 		return call, end
 	}
 	if end(false); awaits(call, f.DueMs) {

@@ -106,6 +106,12 @@ func (a *activation) allowedAt(room ident.Room, j *job, out *app.Output, refused
 		small && room == ident.RoomLow && (j.kind == sendJob || more <= 1), nil
 }
 
+// hasRoomFor reports whether the disks can take what an attempt finds. That is kept whatever their room, so this is the last time to ask.
+func (c *caller) hasRoomFor(call *pb.Timer) bool {
+	room := c.shard.disks()
+	return room.Level < ident.RoomGone && room.spend(turnOverhead+call.SizeVT()+int(c.bulk.Load()/2), false)
+}
+
 // park saves a message as parked, unless there is no room for that second copy of it.
 func (a *activation) park(j *job, p *pb.Stuck, saved func()) error {
 	room, size := a.shard.disks(), turnOverhead+p.SizeVT()

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"context"
 	"crypto/sha512"
 	"encoding/json"
 	"fmt"
@@ -32,9 +33,13 @@ type (
 		Panics bool
 	}
 	clearOut struct{ Note []byte }
+	junkCame struct{}
 )
 
-const atticBoxes = actor.Collection[attic, string, []byte]("boxes")
+const (
+	atticBoxes = actor.Collection[attic, string, []byte]("boxes")
+	junkDealer = actor.Service[int, []byte]("dealer")
+)
 
 func junk(bytes int) []byte {
 	b := make([]byte, bytes)
@@ -50,6 +55,8 @@ func (m hoardIn) Answer(t *actor.Turn[attic]) (reply []byte, _ error) {
 		t.State.Junk = junk(m.Bytes)
 	case "reply":
 		reply = junk(m.Bytes)
+	case "call":
+		actor.Call(t, junkDealer, m.Bytes, junkCame{})
 	case "item":
 		atticBoxes.Put(t, "box", junk(m.Bytes))
 	case "timer", "failing timer":
@@ -70,24 +77,33 @@ func (clearOut) Apply(t *actor.Turn[attic]) error {
 	return nil
 }
 
+func (junkCame) Resume(*actor.Turn[attic], []byte, error) error { return nil }
+
 const atticDisk = 64 << 20
 
 // attics is one node on a small disk.
 type attics struct {
 	*memcluster.Cluster
-	t     *testing.T
-	disk  smalldisk.FS
-	count int
+	t      *testing.T
+	disk   smalldisk.FS
+	count  int
+	opened chan struct{} // the dealer answers once it is closed
 }
 
 func runAttics(t *testing.T, retention time.Duration, options []actor.Part[attic], story func(*attics)) {
-	options = append(options, actor.Holds(atticBoxes), actor.OnQuestion[hoardIn]("hoard"), actor.On[rummage]("rummage"), actor.On[clearOut]("clear"))
+	options = append(options, actor.Holds(atticBoxes), actor.OnQuestion[hoardIn]("hoard"), actor.On[rummage]("rummage"), actor.On[clearOut]("clear"), actor.OnAnswer[junkCame]("delivered"))
 	memcluster.Run(t, []actor.Definition{actor.Define("attic", options...)}, func(t *testing.T, c *memcluster.Cluster) {
-		a := &attics{Cluster: c, t: t}
+		a := &attics{Cluster: c, t: t, opened: make(chan struct{})}
 		c.Add().Tune = func(e *env.Env) {
 			a.disk = smalldisk.New(memcluster.Data, atticDisk).Wrap(e.FS)
 			e.FS = a.disk
 		}
+		services, err := actor.Services(junkDealer.Provide(func(_ context.Context, _ string, bytes int) ([]byte, error) {
+			<-a.opened
+			return junk(bytes), nil
+		}, actor.Limits{Concurrency: 16}))
+		c.Must(err)
+		c.Nodes[0].Config.Services = services
 		c.Found(1, `"shards": 2`, fmt.Sprintf(`"retention_ms": %d`, retention.Milliseconds()))
 		story(a)
 		if status, body := c.Nodes[0].Get("/v1/actors/attic"); c.Nodes[0].Died() || status != http.StatusOK {
@@ -163,10 +179,12 @@ func TestEndsThatAddMoreThanTheyFreeDoNotFillADisk(t *testing.T) {
 		}
 		small := a.count
 		a.fill(atticDisk, "state", 16<<10)
-		for first := 0; a.insist(10*time.Second, first, "clear", func() any { return clearOut{junk(3000)} }); first += atticsInBatch {
-			if first >= small {
-				a.t.Fatal("no end was held back")
-			}
+		ended := 0
+		for ended < small && a.insist(10*time.Second, ended, "clear", func() any { return clearOut{junk(2000)} }) {
+			ended += atticsInBatch
+		}
+		if ended == 0 || ended == small {
+			a.t.Fatalf("%d of %d ends were taken", ended, small)
 		}
 		if !a.insist(10*time.Second, small, "clear", func() any { return clearOut{} }) {
 			a.t.Error("ends that free room are held back too")
@@ -243,5 +261,20 @@ func TestErasuresAndTheExpiryOfBodiesDoNotFillADisk(t *testing.T) {
 				a.t.Errorf("a body has not expired: %s", turns)
 			}
 		})
+	})
+}
+
+func TestAnswersToCallsDoNotFillADisk(t *testing.T) {
+	runAttics(t, time.Hour, nil, func(a *attics) {
+		for ; a.count < 1200; a.count += atticsInBatch {
+			a.send(a.batch(a.count, "hoard", func() any { return hoardIn{Place: "call", Bytes: 64 << 10} }))
+		}
+		close(a.opened)
+		time.Sleep(time.Minute)
+		a.disk.Resize(4 * atticDisk)
+		time.Sleep(2 * time.Minute)
+		if turns := int(gauge(a.Nodes[0], "keelhaul_host_turns_total")); turns != 2*a.count {
+			a.t.Errorf("with room again, %d of %d calls have had their sequel", turns-a.count, a.count)
+		}
 	})
 }
