@@ -195,6 +195,9 @@ With --hold it releases only the hold that "calls list" showed under that id, an
 fails if another restore or recovery has followed.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if hold == "" && cmd.Flags().Changed("hold") { // as from an unset variable
+				return usagef("--hold is empty; give the id that `keelhaul calls list` has shown")
+			}
 			ctx, seen := cmd.Context(), ""
 			if !yes {
 				seen, err = c.askToRelease(ctx)

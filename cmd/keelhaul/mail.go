@@ -61,6 +61,9 @@ func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
 	for after := ""; ; {
 		var page api.StuckList
 		err := c.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page)
+		if err == nil && len(page.Unreachable) > 0 {
+			return nil, api.Errorf(api.CodeUnavailable, "what is parked cannot be counted, since the shards %v did not answer", page.Unreachable)
+		}
 		for _, m := range page.Messages {
 			if m.Doubt != "" && m.Doubt != api.ErasedAnswer {
 				counts[m.Doubt]++
@@ -123,6 +126,9 @@ func (c *cli) mailCommand() *cobra.Command {
 					if f.Count > 0 {
 						n = fmt.Sprint(f.Count)
 					}
+					if f.Judged > 0 {
+						n += fmt.Sprintf(" (less those that you skipped, of %d that had been parked as possible repeats)", f.Judged)
+					}
 					row(w, f.Kind, printable(cmp.Or(f.From, "any")), printable(cmp.Or(f.To, "any")), cmp.Or(f.Message, "-"), n)
 				}
 				if all.More {
@@ -147,12 +153,16 @@ func (c *cli) mailRelease() *cobra.Command {
 		Short: "Let through the mail that is parked because of untraced or lost mail",
 		Long: `Takes untraced and lost mail off the list. What is parked because of it is applied within
 seconds, repeats too: skip those first, with "keelhaul parked skip". Traced mail stays on the
-list, so its repeats are still dropped or parked. Without --yes, this only counts.
+list, so its repeats are still dropped or parked. But what is parked only for being like traced
+mail of another client's message is applied too. Without --yes, this only counts.
 
 With --history it releases only the list that "keelhaul mail" showed under that id, and fails
 if another recovery or restore has followed. Without, it releases the list as it is now.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if order.History == "" && cmd.Flags().Changed("history") { // as from an unset variable
+				return usagef("--history is empty; give the id that `keelhaul mail` has shown")
+			}
 			// The list is read first in any case, since that fails if a shard could not be released.
 			all, err := c.forgotten(cmd.Context(), nil, 0)
 			if err == nil && yes {
@@ -164,6 +174,9 @@ if another recovery or restore has followed. Without, it releases the list as it
 			}
 			if !order.Traced {
 				all.Traced = 0
+				if n := all.Parked[api.Traced]; n > 0 {
+					fmt.Fprintf(c.log, "Parked for traced mail: %d. A release applies those of them whose reason, in `keelhaul parked`, says so.\n", n)
+				}
 				delete(all.Parked, api.Traced)
 			}
 			if err := c.print(all, func(w io.Writer) {

@@ -49,3 +49,19 @@ func TestNoMailIsReleasedWhileAShardScans(t *testing.T) {
 	})
 	expect(t, "--url "+url+" --timeout 200ms mail release --yes", exitUnavailable, `scripted`)
 }
+
+func TestParkedMailIsNotCountedWithoutEveryShard(t *testing.T) {
+	node := http.NewServeMux()
+	node.Handle("GET /v1/parked", saying(200, `{"messages": [], "unreachable": [3]}`))
+	node.Handle("/", saying(200, `{"mail": [], "history": "1f"}`))
+	url := scripted(t, node.ServeHTTP)
+	for _, command := range []string{"mail", "mail release", "mail release --yes"} {
+		expect(t, command+" --url "+url, exitUnavailable, `shards \[3\] did not answer`)
+	}
+}
+
+func TestAnEmptyIDReleasesNothing(t *testing.T) {
+	url := scripted(t, failing(api.CodeForbidden))
+	expect(t, "mail release --history= --yes --url "+url, exitUsage, "--history is empty")
+	expect(t, "calls release --hold= --yes --url "+url, exitUsage, "--hold is empty")
+}

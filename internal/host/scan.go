@@ -16,7 +16,8 @@ type scan struct {
 	*shard
 	history ident.History // by this node's table, before the session took any mail
 
-	hold      atomic.Pointer[api.MailHold] // while mail waits for it
+	hold      atomic.Pointer[api.MailHold] // while mail, or the list of what is lost, waits for it
+	complete  atomic.Bool
 	forgotten atomic.Pointer[journal.Forgotten]
 }
 
@@ -33,13 +34,17 @@ func (s *scan) run() {
 	if err != nil {
 		return
 	}
-	if s.forgotten.Store(forgotten); s.hold.Swap(nil) != nil {
+	if s.forgotten.Store(forgotten); s.hold.Load() != nil {
 		s.Env.Log.Info("the scan for forgotten mail is complete, and the shard's mail leaves again; see `keelhaul mail`", "shard", s.session.Shard())
 	}
 	var losses sync.WaitGroup
 	defer losses.Wait()
-	scanner.Waits = func(ident.Slice, error) {}
-	losses.Go(func() { _ = scanner.ListLosses() }) // the next host goes on with it
+	losses.Go(func() {
+		if scanner.ListLosses() == nil { // or the next host goes on with it
+			s.hold.Store(nil)
+			s.complete.Store(true)
+		}
+	})
 	s.relay.serve(s.outbox, forgotten)
 }
 
@@ -96,6 +101,10 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 			sh.session.Close()
 			return nil, ErrNotHost
 		}
+	}
+	// After a restore or a split, the shard's rows do not say at once that it has to scan again.
+	if reviews := q.For == pb.ScanQuestion_LIST || q.For == pb.ScanQuestion_RELEASE || q.For == pb.ScanQuestion_FORGET; reviews && sh.session.Epoch() > 0 && !sh.scan.complete.Load() {
+		return nil, journal.ErrScanning
 	}
 	answer, err := sh.session.Answer(ctx, q)
 	if err == journal.ErrEnded {

@@ -24,3 +24,19 @@ func PutInherited(name string, value []byte) Aside {
 		return nil
 	}
 }
+
+// NumberAsAfterRecovery numbers the next mail to an actor as an earlier cluster version did in a shard's first epoch.
+func NumberAsAfterRecovery(to string) Aside {
+	return func(d *Draft) error {
+		d.put(kindSent, to, &pb.Count{Last: seriesNumbers})
+		return nil
+	}
+}
+
+// ParkInherited parks mail as such a version did, without its number in the count.
+func ParkInherited(p *pb.Stuck, last uint64) Aside {
+	return func(d *Draft) error {
+		d.put(kindReceived, p.Record.From, &pb.Count{Last: last, Parked: true})
+		return d.putParked(IDOf(p), p)
+	}
+}

@@ -26,6 +26,8 @@ import (
 //   - A piece that equals one on the list is a repeat. It strikes that one off, and only its number is delivered.
 //   - Any other piece with the root of one on a list may be a repeat that has taken another course. Its receiver
 //     parks it, until an operator decides or all of that root's pieces are struck off.
+//   - Work that two clients' messages share has the root of whichever came last, so it may come again under the other. Until
+//     a release, a piece is therefore parked if it equals a listed one of any root, or is a timer's and has the route and name of one.
 //   - While a list has mail whose root is not known, every piece is parked.
 //
 // Every repeat begins with a turn on a recovered shard, so no other shard looks at a list. But it need not begin on
@@ -37,8 +39,11 @@ const (
 	tagSeries  = 's' // → Count, whose Last is added to the numbers of the slice's mail
 	tagPiece   = 'p' // root, likeness, number → Forgotten
 	tagDecided = 'd' // root: an operator has judged a piece with that root, which may stand for any on the list
+	tagAlike   = 'a' // a digest of route and name, one of the body, number: a traced piece, until a release
+	tagNumbers = 'n' // a digest of the route, and a note: see losses.go
 	// In the receiver's.
-	tagLost = 'l' // a digest of the route → Forgotten
+	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
+	tagLost    = 'l' // a digest of the route → Forgotten
 	// In the first slice of a recovered shard.
 	tagRoot = 'r' // root, and a slice that had a piece with it
 )
@@ -54,6 +59,16 @@ func forgottenKey(slice ident.Slice, tag byte, rest ...[]byte) []byte {
 func likeness(from, to, message string, way uint64, body []byte) []byte {
 	d := digest(appendText(appendText(appendText(be64(way), from), to), message), app.Unmarked(body))
 	return binary.BigEndian.AppendUint64(be64(d[0]), d[1])
+}
+
+func likenessOf(r Route, m *pb.Mail) []byte {
+	return likeness(r.From.String(), r.To.String(), m.Message, wayOf(m.Scope, m.Cause), m.Body)
+}
+
+func contentOf(body []byte) []byte { return likeness("", "", "", 0, body) }
+
+func alikeKey(from owner, to, message string) []byte {
+	return forgottenKey(from.slice, tagAlike, likeness(from.address, to, message, 0, nil))
 }
 
 // Peers puts a question to the host of the slice where its cursor is.
@@ -86,7 +101,7 @@ func (f *Forgotten) Check(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 	if err != nil {
 		return nil, err
 	}
-	return run, f.doubt(run)
+	return run, f.doubt(r, run)
 }
 
 // runBytes bounds a read of mail that the relay has not counted.
@@ -109,13 +124,12 @@ func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
 	if err != nil || len(run) == 0 {
 		return false, err
 	}
-	run[0].Body = nil
-	err = f.doubt(run)
+	err = f.doubt(r, run)
 	return run[0].Doubt == pb.Doubt_NO_DOUBT, err
 }
 
 // doubt marks the pieces that may be repeats.
-func (f *Forgotten) doubt(run []*pb.Mail) error {
+func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 	untraced, err := f.listed(anyRoot)
 	listed := map[string]bool{"": false} // the original of a piece with no root had none either
 	for _, m := range run {
@@ -132,7 +146,21 @@ func (f *Forgotten) doubt(run []*pb.Mail) error {
 			}
 		} else if untraced {
 			m.Doubt = pb.Doubt_UNTRACED
+		} else if err == nil {
+			err = f.doubtAlike(r, m)
 		}
+	}
+	return err
+}
+
+func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
+	alike := alikeKey(ownerOf(r.From), r.To.String(), m.Message)
+	if !m.Timed {
+		alike = append(alike, contentOf(m.Body)...)
+	}
+	key, err := f.s.firstKey(prefixed(alike))
+	if key != nil {
+		m.Doubt = pb.Doubt_LISTED_ALIKE
 	}
 	return err
 }
@@ -165,12 +193,12 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 			root := listedRoot(m)
 			pieces, decided := forgottenKey(slice, tagPiece, root), forgottenKey(slice, tagDecided, root)
 			if len(root) > 0 && has(pieces, pieces) && !has(decided, decided) && it.Error() == nil {
-				alike := append(pieces, likeness(from.address, to, m.Message, wayOf(m.Scope, m.Cause), m.Body)...)
+				alike := append(pieces, likenessOf(r, m)...)
 				if has(alike, slices.Concat(alike, struck[string(alike)])) {
 					struck[string(alike)] = slices.Concat(it.Key()[len(alike):], []byte{0})
-					run[i] = &pb.Mail{Number: m.Number, Repeat: true, Emptied: rootAndName(m)}
+					run[i] = f.s.drop(r, m, step)
 					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())},
-						&pb.Row{Key: from.key(kindOutbox, r.Topic.order(), mailName(to, m.Number)), Value: codec.Encode(run[i])})
+						&pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), contentOf(m.Body), it.Key()[len(alike):])})
 				}
 			}
 			if it.Error() != nil {
@@ -183,6 +211,15 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 		return run, err
 	}
 	return run, f.s.commitScan(step)
+}
+
+// drop has a step leave only the number of a piece in the outbox, and returns that.
+func (s *Session) drop(r Route, m *pb.Mail, step *pb.ScanStep) *pb.Mail {
+	from, to := ownerOf(r.From), r.To.String()
+	left := &pb.Mail{Number: m.Number, Repeat: true, Emptied: rootAndName(m)}
+	step.Rows = append(step.Rows, &pb.Row{Key: from.key(kindOutbox, r.Topic.order(), mailName(to, m.Number)), Value: codec.Encode(left)})
+	step.Rows = append(step.Rows, s.note(from, to, noteDropped, m.Number)...)
+	return left
 }
 
 // askTimeout is short, since a root whose shard does not answer only stays listed.
@@ -214,6 +251,9 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 func (f *Forgotten) NoteDecided(r Route, saved []*pb.Mail) error {
 	step := new(pb.ScanStep)
 	for _, m := range saved {
+		if m.Doubt != pb.Doubt_NO_DOUBT {
+			step.Rows = append(step.Rows, f.s.note(ownerOf(r.From), r.To.String(), noteJudged, m.Number)...)
+		}
 		if m.Doubt == pb.Doubt_LISTED_ROOT || m.Doubt == pb.Doubt_LISTED_SUM {
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(r.From.Slice(), tagDecided, listedRoot(m)), Value: []byte{}})
 		}

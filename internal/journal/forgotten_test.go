@@ -25,8 +25,10 @@ func charge(number uint64) *journal.Turn {
 func (w world) scanned(s *journal.Session) *journal.Session {
 	w.Must(w.Nodes[0].Store.Recover(rig.Shard, s.Range(), 2, 1))
 	s, _ = w.host(w.Nodes[0], week)
-	_, err := journal.Scanner{Session: s, Peers: s.Answer, Waits: func(ident.Slice, error) {}}.List()
+	scanner := journal.Scanner{Session: s, Peers: s.Answer, Waits: func(ident.Slice, error) {}}
+	_, err := scanner.List()
 	w.Must(err)
+	w.Must(scanner.ListLosses())
 	return s
 }
 
@@ -112,4 +114,39 @@ func TestSweepDeletesOnlyTheRowsThatMailUsedToLeave(t *testing.T) {
 			t.Error("a scope that had gone on behind a gap has changed, and with it the keys of its calls")
 		}
 	})
+}
+
+// Three pieces with no root are in the outbox. Some have had their turns, and the next is parked.
+func TestInheritedMailThatHasArrivedIsNotDeliveredAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		sinceRecovery bool
+		applied       int
+	}{"parked before a recovery": {}, "parked since": {true, 0}, "applied and parked since": {true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 1, func(t *testing.T, w world) {
+				s, _ := w.oldHost()
+				sender, receiver := w.activate(s, box), w.activate(s, acme)
+				if c.sinceRecovery {
+					w.Must(<-w.append(sender.PrepareAside(journal.NumberAsAfterRecovery(acme.String()))))
+				}
+				piece := app.Send{To: acme, Message: "charge", Body: []byte("1")}
+				sent, last := w.sendInScope(sender, nil, "", piece, piece, piece), uint64(0)
+				if c.applied > 0 {
+					last = sent[c.applied-1].Number
+				}
+				m := sent[c.applied]
+				parked := &pb.Stuck{Record: &pb.Record{From: box.String(), Message: m.Message, Body: m.Body}, Number: m.Number, Cause: m.Cause, Scope: m.Scope}
+				w.Must(<-w.append(receiver.PrepareAside(journal.ParkInherited(parked, last))))
+				run, _, err := w.scanned(s).Outbox(m.Route, sent[0].Number, journal.MaxMails, 1<<10)
+				if w.Must(err); len(run) != len(sent) {
+					t.Fatalf("the outbox has %v", run)
+				}
+				for i, m := range run {
+					if m.Repeat != (i <= c.applied) {
+						t.Errorf("piece %d counts as a repeat: %v", i+1, m.Repeat)
+					}
+				}
+			})
+		})
+	}
 }

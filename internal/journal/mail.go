@@ -35,6 +35,14 @@ type Route struct {
 	Topic    Topic
 }
 
+func (s *Session) routeOf(pair *pb.Pair) (Route, error) {
+	from, _ := ident.ParseActor(pair.From)
+	to, _ := ident.ParseActor(pair.To)
+	var count pb.Count
+	_, err := s.get(ownerOf(from).key(kindSent, nil, []byte(pair.To)), &count)
+	return Route{From: from, To: to, Topic: Topic(count.Topic)}, s.checked(err)
+}
+
 // KindOf is the topic that a piece of the route's mail has by itself. A pair that never pauses keeps filing its mail under its first.
 func (r Route) KindOf(m *pb.Mail) Topic { return cmp.Or(Topic(m.Kind), r.Topic) }
 
@@ -68,6 +76,7 @@ func (d *Draft) send(t *Turn) error {
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last++
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i], Summed: t.Summed}
+		mail.Timed = t.Record.Timer != "" && d.actor.s.notesNumbers()
 		if kind != route.Topic {
 			mail.Kind = uint32(kind)
 		}
@@ -130,7 +139,12 @@ func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 			return err
 		}
 	}
-	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost + missing(old.Last, number)}
+	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost, Passed: old.Passed}
+	if s := d.actor.s; number > old.Last+1 && s.desc.Epoch > 0 && s.notesNumbers() {
+		count.Passed = append(count.Passed, &pb.Numbers{After: old.Last, Last: number - 1})
+	} else {
+		count.Lost += missing(old.Last, number)
+	}
 	count.Gap, count.BehindGap = d.actor.gapBefore(p, &old)
 	if at != 0 && p.Result == nil {
 		p.Record.Number, p.Root, p.Way = number, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause)

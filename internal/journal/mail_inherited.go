@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -25,6 +26,55 @@ func inheritedScan(epoch uint32) *pb.Scan {
 		return &pb.Scan{Epoch: epoch}
 	}
 	return &pb.Scan{Epoch: epoch, Stage: pb.Scan_PIECES, Unscanned: true}
+}
+
+// dropArrived empties the pieces of a pair's outbox that have surely reached the receiver, and takes them out of what the scan lists.
+// They will be delivered in a new series, and without a root nothing else would know them for repeats. That goes for:
+//
+//   - A piece that such a version numbered after the shard's last recovery, since no other can have had its number.
+//   - One that equals the parked piece of its number. It would wait behind that unseen, so no operator could skip it.
+func (s *Session) dropArrived(pair *pb.Pair, delivered uint64) error {
+	r, err := s.routeOf(pair)
+	series, had := pair.Above-delivered, max(pair.Last, pair.Parked.GetNumber())
+	for first, more := delivered+1, true; more && err == nil && first+series <= had; {
+		var run []*pb.Mail
+		run, more, err = s.Outbox(r, first, MaxMails, runBytes)
+		step := new(pb.ScanStep)
+		for _, m := range run {
+			first = m.Number + 1
+			epoch, parked := m.Number/seriesNumbers, pair.Parked
+			switch {
+			case series == 0 && m.Number <= had && epoch > 0 && epoch%api.RecoveriesPerRestore == uint64(s.desc.Epoch)%api.RecoveriesPerRestore:
+				pair.Above = m.Number
+			case m.Number+series == parked.GetNumber() && len(parked.Root) == 0 && (m.Repeat || bytes.Equal(parked.Likeness, likenessOf(r, m))):
+				pair.Parked = nil
+			default:
+				continue
+			}
+			if !m.Repeat {
+				s.drop(r, m, step)
+			}
+		}
+		if err == nil && len(step.Rows) > 0 {
+			err = s.commitScan(step)
+		}
+	}
+	return err
+}
+
+// inheritedParked finds the number of a sender's parked piece, which such a version did not put in the count. It is 0 if there is none.
+func (s *Session) inheritedParked(to ident.Actor, from string) (uint64, error) {
+	for name := ""; ; {
+		page, next, err := s.ParkedOf(to, name, scanItems)
+		for _, p := range page {
+			if p.Record.GetFrom() == from {
+				return p.Number, nil
+			}
+		}
+		if name = next; name == "" || err != nil {
+			return 0, err
+		}
+	}
 }
 
 // inheritedGap is what such a version set a scope apart by after a gap, or 0. The keys of the scope's calls depend on it.

@@ -76,9 +76,12 @@ func (sc Scanner) List() (*Forgotten, error) {
 	return &Forgotten{s: s, peers: sc.Peers, series: series}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
 }
 
-// ListLosses comes after [Scanner.List]. It is only for the operator, so nothing waits for it.
+// ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.
 func (sc Scanner) ListLosses() error {
-	return sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses)
+	if err := sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses); err != nil {
+		return err
+	}
+	return sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses)
 }
 
 // stage does what is left of one.
@@ -114,7 +117,11 @@ func (sc Scanner) endStage(step *pb.ScanStep) {
 		}
 		scan.Inherited, scan.Unscanned = false, false
 	}
-	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > pb.Scan_LOSSES || scan.Released {
+	last := pb.Scan_LOSSES
+	if sc.Session.notesNumbers() {
+		last = pb.Scan_MORE_LOSSES
+	}
+	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > last || scan.Released {
 		scan.Stage = pb.Scan_DONE
 	}
 }
@@ -152,6 +159,12 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 		if scan.Unscanned { // nothing says what that recovery forgot, or whether it has been sent again
 			found, scan.Unscanned = append(found, &pb.Forgotten{From: pair.From, Kind: pb.Forgotten_UNTRACED}), false
 		}
+		if had := max(pair.Last, pair.Parked.GetNumber()); had > pair.Above {
+			step.Rows = append(step.Rows, s.note(ownerOf(from), pair.To, noteAbandoned, had-had%seriesNumbers+delivered%seriesNumbers, had)...)
+			if err := s.dropArrived(pair, delivered); err != nil {
+				return err
+			}
+		}
 		if pair.Parked.GetNumber() > pair.Above {
 			found = append(found, pair.Parked)
 		}
@@ -164,24 +177,27 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 		traces, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_TRACES, Cursor: CursorAt(to.Slice()), Pairs: ahead})
 		if err != nil {
 			return err
-		} else if err := s.commitScan(&pb.ScanStep{Rows: pieceRows(traces.Forgotten, scan)}); err != nil {
+		} else if err := s.commitScan(&pb.ScanStep{Rows: s.pieceRows(traces.Forgotten, scan)}); err != nil {
 			return err
 		}
 		ahead = traces.Pairs
 	}
-	step.Rows = pieceRows(found, scan)
+	step.Rows = append(step.Rows, s.pieceRows(found, scan)...)
 	return nil
 }
 
-func pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
+func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
 	for _, f := range found {
 		row := &pb.Forgotten{From: f.From, To: f.To, Message: f.Message, Pieces: f.Pieces}
 		root, alike := f.Root, f.Likeness
 		if len(root) < rootLen || len(root) > rootLen && scan.Inherited {
-			row.Kind, root, alike = pb.Forgotten_UNTRACED, anyRoot, likeness(f.From, f.To, "", 0, nil)
+			row.Kind, root, alike = pb.Forgotten_UNTRACED, anyRoot, pairDigest(f.From, f.To)
 		}
 		from, _ := ident.ParseActor(f.From)
 		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
+		if row.Kind == pb.Forgotten_TRACED && s.notesNumbers() {
+			rows = append(rows, &pb.Row{Key: slices.Concat(alikeKey(ownerOf(from), f.To, f.Message), f.Content, be64(f.Number)), Value: []byte{}})
+		}
 	}
 	return rows
 }
@@ -190,22 +206,6 @@ func pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
 func (sc Scanner) roots(page *pb.ScanAnswer, step *pb.ScanStep) error {
 	for _, r := range page.Roots {
 		step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(sc.Session.desc.Range.Start, tagRoot, r[2:], r[:2]), Value: []byte{}})
-	}
-	return nil
-}
-
-// losses lists what a page's senders know to be delivered beyond what their receivers have.
-func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
-	s := sc.Session
-	for _, pair := range page.Pairs {
-		to, _ := ident.ParseActor(pair.To)
-		var count pb.Count
-		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
-			return s.checked(err)
-		} else if lost := count.Lost + missing(count.Last, pair.Number+1); lost > 0 {
-			row := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: lost, Kind: pb.Forgotten_LOST}
-			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, likeness(pair.From, pair.To, "", 0, nil)), Value: codec.Encode(row)})
-		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"unicode/utf8"
@@ -32,10 +33,12 @@ func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAns
 		err = s.received(q, a)
 	case q.For == pb.ScanQuestion_TRACES:
 		err = s.trace(q.Pairs, a)
-	case q.For == pb.ScanQuestion_SENT:
-		err = s.sent(q, a)
 	case !scanned(s.meta.Load(), s.desc.Epoch):
 		err = ErrScanning
+	case q.For == pb.ScanQuestion_SENT:
+		err = s.sent(q, a)
+	case q.For == pb.ScanQuestion_ABANDONED:
+		err = s.abandoned(q, a)
 	case q.For == pb.ScanQuestion_ROOTS, q.For == pb.ScanQuestion_ROOT:
 		err = s.listedRoots(q, a)
 	default:
@@ -93,15 +96,17 @@ var errUnparked = api.Errorf(api.CodeUnavailable, "a parked message has had its 
 
 // traceParked describes a piece that is parked. It counts as having come, since its copy may have a turn at any time.
 func (s *Session) traceParked(pair *pb.Pair) error {
-	number := pair.Parked.Number
-	if number == 0 { // an earlier cluster version parked it
-		pair.Parked = &pb.Forgotten{From: pair.From, To: pair.To, Pieces: 1, Number: pair.Last + 1}
-		return nil
-	}
 	to, _ := ident.ParseActor(pair.To)
-	p, _, err := findParked(ParkedID(pair.From, "", number), func(name string, into *pb.Stuck) (bool, error) {
+	read := func(name string, into *pb.Stuck) (bool, error) {
 		return s.get(ownerOf(to).key(kindParked, nil, []byte(name)), into)
-	})
+	}
+	number := cmp.Or(pair.Parked.Number, pair.Last+1) // an earlier cluster version did not note it
+	p, _, err := findParked(ParkedID(pair.From, "", number), read)
+	if p == nil && err == nil && pair.Parked.Number == 0 { // it came after a recovery
+		if number, err = s.inheritedParked(to, pair.From); err == nil {
+			p, _, err = findParked(ParkedID(pair.From, "", number), read)
+		}
+	}
 	if err := s.checked(err); err != nil {
 		return err
 	} else if p == nil {
@@ -117,6 +122,7 @@ func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64)
 	f := &pb.Forgotten{From: pair.From, To: pair.To, Message: r.Message, Pieces: 1, Number: number}
 	if !r.Erased {
 		f.Root, f.Likeness = root, likeness(pair.From, pair.To, r.Message, way, r.Body)
+		f.Content = contentOf(r.Body)
 	}
 	return f
 }
@@ -181,10 +187,22 @@ func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	})
 	for i, pair := range a.Pairs {
 		if err == nil {
-			pair.Number, err = s.delivered(senders[i], pair.To)
+			err = s.describeSent(senders[i], pair)
 		}
 	}
 	return err
+}
+
+func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
+	if pair.Number, err = s.delivered(from, pair.To); err != nil {
+		return err
+	}
+	var series pb.Count
+	if recovered, err := s.get(forgottenKey(from.slice, tagSeries), &series); !recovered || err != nil {
+		return s.checked(err)
+	}
+	pair.Number += series.Last
+	return s.readNotes(from, pair)
 }
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
@@ -213,22 +231,28 @@ func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) 
 func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	step := &pb.ScanStep{Releases: true}
 	tags := []byte{tagLost, tagPiece}
-	if q.For != pb.ScanQuestion_LIST {
-		if tags = []byte{tagDecided, tagLost, tagPiece, tagRoot}; s.scan().Stage != pb.Scan_DONE {
-			return ErrScanning
-		}
+	if s.scan().GetStage() != pb.Scan_DONE {
+		return ErrScanning
+	} else if q.For != pb.ScanQuestion_LIST {
+		tags = []byte{tagAlike, tagDecided, tagLost, tagPiece, tagRoot}
 	}
 	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {
 		key := it.Key()
 		tag := key[sliceKeyLen]
-		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
+		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
 			return key[:sliceKeyLen+1], nil // anyRoot sorts first
 		}
-		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag == tagDecided || tag == tagRoot {
+		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag != tagLost && tag != tagPiece {
 			return nil, nil
 		}
-		a.Forgotten = append(a.Forgotten, new(pb.Forgotten))
-		return nil, current(it, a.Forgotten[len(a.Forgotten)-1])
+		f := new(pb.Forgotten)
+		a.Forgotten = append(a.Forgotten, f)
+		if err := current(it, f); err != nil || tag != tagLost || q.For == pb.ScanQuestion_LIST {
+			return nil, err
+		}
+		settled, err := s.settleLoss(it, f)
+		step.Rows = append(step.Rows, settled...)
+		return nil, err
 	})
 	if err != nil || q.For == pb.ScanQuestion_LIST || s.desc.Epoch == 0 {
 		return err

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -19,13 +18,10 @@ func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), 
 func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	f.striking.Lock()
 	defer f.striking.Unlock()
-	from, _ := ident.ParseActor(parked.From)
-	to, _ := ident.ParseActor(parked.To)
-	var count pb.Count
-	if _, err := f.s.get(ownerOf(from).key(kindSent, nil, []byte(parked.To)), &count); err != nil {
-		return f.s.checked(err)
+	r, err := f.s.routeOf(parked)
+	if err != nil {
+		return err
 	}
-	r := Route{From: from, To: to, Topic: Topic(count.Topic)}
 	number := parked.Number - f.Series(r)
 	run, _, err := f.s.Outbox(r, number, 1, 0)
 	if err != nil || len(run) == 0 || run[0].Number != number {

@@ -175,6 +175,7 @@ func recoveredAndSentAgain(t *testing.T, mayPark bool, draw func(ledger string) 
 			t.Errorf("%d pieces of mail were parked", skipped)
 		}
 		b.want("after a recovery", 1, flows...)
+		loss.releaseMail() // until then, mail that equals a listed piece is in doubt under any id
 		b.play("b", flows...)
 		b.want("after other ids", 2, flows...)
 	})

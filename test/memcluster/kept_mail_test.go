@@ -21,6 +21,7 @@ func TestMailOfAKeptTurnArrives(t *testing.T) {
 		f.fee("lost")
 		f.recover()
 		f.fee("kept")
+		f.releaseMail() // until then, a charge that equals a listed one is in doubt under any id
 		if fees, charges := f.books(); fees != 2 {
 			t.Fatalf("the story failed: %d fees", fees)
 		} else if charges != 3 {
@@ -36,6 +37,7 @@ func TestKeptMailThatCameUnderAnotherNumberIsNotAppliedAgain(t *testing.T) {
 		f.fee("lost")
 		f.fee("kept")
 		f.recover()
+		f.releaseMail() // until then, a charge that equals a listed one is in doubt under any id
 		f.fee("after")
 		if skipped := f.skipParked(); skipped != 1 { // it bears another fee's number
 			t.Errorf("%d charges were parked", skipped)

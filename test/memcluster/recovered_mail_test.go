@@ -250,6 +250,7 @@ func TestMailOfALostIDThatExpiresIsParked(t *testing.T) {
 	withFeeLossOf(t, forgetfulShipments, "shipment", func(f *feeLoss) {
 		f.fee("lost")
 		f.recover()
+		f.releaseMail() // until then, a charge that equals a listed one is in doubt under any id
 		for _, id := range []string{"new", "lost", "newer"} {
 			f.fee(id)
 		}

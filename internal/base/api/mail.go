@@ -27,6 +27,8 @@ type Forgotten struct {
 	To      string `json:"to,omitempty"`
 	Message string `json:"message,omitempty"`
 	Count   uint64 `json:"count"` // 0 if it is not known
+	// Judged is how many of the lost ones had been parked as possible repeats. Those that were skipped are no loss.
+	Judged uint64 `json:"judged,omitempty"`
 }
 
 // The kinds of [Forgotten] mail.

@@ -130,6 +130,7 @@ const (
 	Doubt_BEHIND_GAP    Doubt = 3 // its receiver has forgotten mail before it
 	Doubt_LISTED_SUM    Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
 	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
+	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail of another root is like it; from cluster version 12
 )
 
 // Enum value maps for Doubt.
@@ -141,6 +142,7 @@ var (
 		3: "BEHIND_GAP",
 		4: "LISTED_SUM",
 		5: "ERASED_ANSWER",
+		6: "LISTED_ALIKE",
 	}
 	Doubt_value = map[string]int32{
 		"NO_DOUBT":      0,
@@ -149,6 +151,7 @@ var (
 		"BEHIND_GAP":    3,
 		"LISTED_SUM":    4,
 		"ERASED_ANSWER": 5,
+		"LISTED_ALIKE":  6,
 	}
 )
 
@@ -231,10 +234,11 @@ func (Catalog_Stage) EnumDescriptor() ([]byte, []int) {
 type Scan_Stage int32
 
 const (
-	Scan_DONE   Scan_Stage = 0
-	Scan_PIECES Scan_Stage = 1 // lists the mail that the shard has sent and forgotten
-	Scan_ROOTS  Scan_Stage = 2 // copies the roots on all shards' lists
-	Scan_LOSSES Scan_Stage = 3 // lists the mail that the shard has taken and forgotten
+	Scan_DONE        Scan_Stage = 0
+	Scan_PIECES      Scan_Stage = 1 // lists the mail that the shard has sent and forgotten
+	Scan_ROOTS       Scan_Stage = 2 // copies the roots on all shards' lists
+	Scan_LOSSES      Scan_Stage = 3 // lists the mail that the shard has taken and forgotten
+	Scan_MORE_LOSSES Scan_Stage = 4 // likewise, where its sender has forgotten it too; from cluster version 12
 )
 
 // Enum value maps for Scan_Stage.
@@ -244,12 +248,14 @@ var (
 		1: "PIECES",
 		2: "ROOTS",
 		3: "LOSSES",
+		4: "MORE_LOSSES",
 	}
 	Scan_Stage_value = map[string]int32{
-		"DONE":   0,
-		"PIECES": 1,
-		"ROOTS":  2,
-		"LOSSES": 3,
+		"DONE":        0,
+		"PIECES":      1,
+		"ROOTS":       2,
+		"LOSSES":      3,
+		"MORE_LOSSES": 4,
 	}
 )
 
@@ -332,15 +338,16 @@ func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
 type ScanQuestion_For int32
 
 const (
-	ScanQuestion_RECEIVED ScanQuestion_For = 0 // pairs whose sender is in the range
-	ScanQuestion_TRACES   ScanQuestion_For = 1 // the pieces of pairs
-	ScanQuestion_ROOTS    ScanQuestion_For = 2 // roots that are listed
-	ScanQuestion_ROOT     ScanQuestion_For = 3 // whether the root in the cursor is
-	ScanQuestion_SENT     ScanQuestion_For = 4 // pairs whose receiver is in the range
-	ScanQuestion_LIST     ScanQuestion_For = 5 // forgotten mail, for an operator
-	ScanQuestion_RELEASE  ScanQuestion_For = 6 // likewise, and takes all but traced mail off the list
-	ScanQuestion_FORGET   ScanQuestion_For = 7 // and that too
-	ScanQuestion_SKIP     ScanQuestion_For = 8 // whether the summed piece that a pair names may be skipped
+	ScanQuestion_RECEIVED  ScanQuestion_For = 0 // pairs whose sender is in the range
+	ScanQuestion_TRACES    ScanQuestion_For = 1 // the pieces of pairs
+	ScanQuestion_ROOTS     ScanQuestion_For = 2 // roots that are listed
+	ScanQuestion_ROOT      ScanQuestion_For = 3 // whether the root in the cursor is
+	ScanQuestion_SENT      ScanQuestion_For = 4 // pairs whose receiver is in the range
+	ScanQuestion_LIST      ScanQuestion_For = 5 // forgotten mail, for an operator
+	ScanQuestion_RELEASE   ScanQuestion_For = 6 // likewise, and takes all but traced mail off the list
+	ScanQuestion_FORGET    ScanQuestion_For = 7 // and that too
+	ScanQuestion_SKIP      ScanQuestion_For = 8 // whether the summed piece that a pair names may be skipped
+	ScanQuestion_ABANDONED ScanQuestion_For = 9 // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
 )
 
 // Enum value maps for ScanQuestion_For.
@@ -355,17 +362,19 @@ var (
 		6: "RELEASE",
 		7: "FORGET",
 		8: "SKIP",
+		9: "ABANDONED",
 	}
 	ScanQuestion_For_value = map[string]int32{
-		"RECEIVED": 0,
-		"TRACES":   1,
-		"ROOTS":    2,
-		"ROOT":     3,
-		"SENT":     4,
-		"LIST":     5,
-		"RELEASE":  6,
-		"FORGET":   7,
-		"SKIP":     8,
+		"RECEIVED":  0,
+		"TRACES":    1,
+		"ROOTS":     2,
+		"ROOT":      3,
+		"SENT":      4,
+		"LIST":      5,
+		"RELEASE":   6,
+		"FORGET":    7,
+		"SKIP":      8,
+		"ABANDONED": 9,
 	}
 )
 
@@ -393,7 +402,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -2272,14 +2281,15 @@ type Count struct {
 	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	Topic uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"` // at the sender: what the mail is filed under in the outbox
 	// At the receiver.
-	Parked       bool   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"`                                   // the next is
-	ParkedNumber uint64 `protobuf:"varint,105,opt,name=parked_number,json=parkedNumber,proto3" json:"parked_number,omitempty"` // which that has
-	Doubt        Doubt  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`       // as in its Stuck
-	Position     uint64 `protobuf:"varint,107,opt,name=position,proto3" json:"position,omitempty"`                             // of the last turn whose Record has a number
-	Unrecorded   uint64 `protobuf:"varint,108,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                         // how many numbers have been consumed since that one
-	Lost         uint64 `protobuf:"varint,109,opt,name=lost,proto3" json:"lost,omitempty"`                                     // how many forced recoveries have made the receiver forget
-	Gap          uint64 `protobuf:"varint,110,opt,name=gap,proto3" json:"gap,omitempty"`                                       // the number that came after the last of those
-	BehindGap    bool   `protobuf:"varint,111,opt,name=behind_gap,json=behindGap,proto3" json:"behind_gap,omitempty"`          // and no operator has called a piece news since
+	Parked       bool       `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"`                                   // the next is
+	ParkedNumber uint64     `protobuf:"varint,105,opt,name=parked_number,json=parkedNumber,proto3" json:"parked_number,omitempty"` // which that has
+	Doubt        Doubt      `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`       // as in its Stuck
+	Position     uint64     `protobuf:"varint,107,opt,name=position,proto3" json:"position,omitempty"`                             // of the last turn whose Record has a number
+	Unrecorded   uint64     `protobuf:"varint,108,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                         // how many numbers have been consumed since that one
+	Lost         uint64     `protobuf:"varint,109,opt,name=lost,proto3" json:"lost,omitempty"`                                     // how many forced recoveries have made the receiver forget
+	Gap          uint64     `protobuf:"varint,110,opt,name=gap,proto3" json:"gap,omitempty"`                                       // the number that came after the last of those
+	BehindGap    bool       `protobuf:"varint,111,opt,name=behind_gap,json=behindGap,proto3" json:"behind_gap,omitempty"`          // and no operator has called a piece news since
+	Passed       []*Numbers `protobuf:"bytes,112,rep,name=passed,proto3" json:"passed,omitempty"`                                  // that a recovered receiver has gone past; from cluster version 12, in place of more in lost
 	// Unused since cluster version 11.
 	Epoch          uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
@@ -2389,6 +2399,13 @@ func (x *Count) GetBehindGap() bool {
 	return false
 }
 
+func (x *Count) GetPassed() []*Numbers {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
 func (x *Count) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
@@ -2433,6 +2450,7 @@ type Mail struct {
 	Doubt         Doubt                  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // in a delivery
 	Summed        bool                   `protobuf:"varint,107,opt,name=summed,proto3" json:"summed,omitempty"`                           // its turn stood for several beats
 	Emptied       uint64                 `protobuf:"fixed64,108,opt,name=emptied,proto3" json:"emptied,omitempty"`                        // in a repeat: a digest of the root and the name that it had
+	Timed         bool                   `protobuf:"varint,109,opt,name=timed,proto3" json:"timed,omitempty"`                             // a timer's turn sent it; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2556,6 +2574,13 @@ func (x *Mail) GetEmptied() uint64 {
 		return x.Emptied
 	}
 	return 0
+}
+
+func (x *Mail) GetTimed() bool {
+	if x != nil {
+		return x.Timed
+	}
+	return false
 }
 
 // Scope is the work that one actor does for one client's message. See scope.go.
@@ -3539,10 +3564,12 @@ type Forgotten struct {
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
 	Pieces  uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
 	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
+	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried
 	// In an answer.
 	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
+	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3612,6 +3639,13 @@ func (x *Forgotten) GetKind() Forgotten_Kind {
 	return Forgotten_TRACED
 }
 
+func (x *Forgotten) GetJudged() uint64 {
+	if x != nil {
+		return x.Judged
+	}
+	return 0
+}
+
 func (x *Forgotten) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -3633,16 +3667,27 @@ func (x *Forgotten) GetLikeness() []byte {
 	return nil
 }
 
+func (x *Forgotten) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 // Pair is where one end of a route stands.
 type Pair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`     // that the sender knows to be delivered, or that of a turn of the receiver
-	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // of that turn
-	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`         // the highest number that the receiver has had
-	Parked        *Forgotten             `protobuf:"bytes,6,opt,name=parked,proto3" json:"parked,omitempty"`
-	Above         uint64                 `protobuf:"varint,7,opt,name=above,proto3" json:"above,omitempty"` // in a question: the number down to which to trace
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Number   uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`     // that the sender knows to be delivered, or that of a turn of the receiver
+	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // of that turn
+	Last     uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`         // the highest number that the receiver has had
+	Parked   *Forgotten             `protobuf:"bytes,6,opt,name=parked,proto3" json:"parked,omitempty"`
+	Above    uint64                 `protobuf:"varint,7,opt,name=above,proto3" json:"above,omitempty"` // in a question: the number down to which to trace
+	// In an answer to SENT, from cluster version 12: see losses.go.
+	Abandoned     []*Numbers `protobuf:"bytes,8,rep,name=abandoned,proto3" json:"abandoned,omitempty"` // that had come, and that a recovery made the sender forget
+	Dropped       []*Numbers `protobuf:"bytes,9,rep,name=dropped,proto3" json:"dropped,omitempty"`     // as repeats; without their series
+	Judged        []*Numbers `protobuf:"bytes,10,rep,name=judged,proto3" json:"judged,omitempty"`      // by an operator; likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3726,6 +3771,80 @@ func (x *Pair) GetAbove() uint64 {
 	return 0
 }
 
+func (x *Pair) GetAbandoned() []*Numbers {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *Pair) GetDropped() []*Numbers {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Pair) GetJudged() []*Numbers {
+	if x != nil {
+		return x.Judged
+	}
+	return nil
+}
+
+// Numbers are those of some pieces of mail in a row.
+type Numbers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Numbers) Reset() {
+	*x = Numbers{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Numbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Numbers) ProtoMessage() {}
+
+func (x *Numbers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
+func (*Numbers) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Numbers) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Numbers) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // ScanQuestion is for the host of the slice where its cursor is. Each asks for one page.
 type ScanQuestion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3744,7 +3863,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3875,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3888,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -3833,7 +3952,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3964,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3977,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -3900,7 +4019,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4031,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4078,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4090,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4311,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12\x17\n" +
 	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
-	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\x8f\x03\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xc2\x03\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
@@ -4206,11 +4325,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04lost\x18m \x01(\x04R\x04lost\x12\x10\n" +
 	"\x03gap\x18n \x01(\x04R\x03gap\x12\x1d\n" +
 	"\n" +
-	"behind_gap\x18o \x01(\bR\tbehindGap\x12\x14\n" +
+	"behind_gap\x18o \x01(\bR\tbehindGap\x121\n" +
+	"\x06passed\x18p \x03(\v2\x19.keelhaul.journal.NumbersR\x06passed\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\"\xe9\x02\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xff\x02\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -4224,7 +4344,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06repeat\x18i \x01(\bR\x06repeat\x12-\n" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
-	"\aemptied\x18l \x01(\x06R\aemptied\"\xb1\x01\n" +
+	"\aemptied\x18l \x01(\x06R\aemptied\x12\x14\n" +
+	"\x05timed\x18m \x01(\bR\x05timed\"\xb1\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
@@ -4301,7 +4422,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x06 \x01(\fR\x05cause\x12-\n" +
 	"\x05doubt\x18i \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\xa9\x02\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\xba\x02\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.keelhaul.journal.Scan.StageR\x05stage\x12\x16\n" +
@@ -4310,14 +4431,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\broots_at\x18\x05 \x01(\rR\arootsAt\x12\x1c\n" +
 	"\tinherited\x18\x06 \x01(\bR\tinherited\x12\x1c\n" +
 	"\tunscanned\x18\a \x01(\bR\tunscanned\x12\x1a\n" +
-	"\breleased\x18\b \x01(\bR\breleased\"4\n" +
+	"\breleased\x18\b \x01(\bR\breleased\"E\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06PIECES\x10\x01\x12\t\n" +
 	"\x05ROOTS\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOSSES\x10\x03\"}\n" +
+	"\x06LOSSES\x10\x03\x12\x0f\n" +
+	"\vMORE_LOSSES\x10\x04\"}\n" +
 	"\bScanStep\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.keelhaul.journal.RowR\x04rows\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x1a\n" +
@@ -4325,21 +4447,24 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\x8b\x02\n" +
+	"\x06_value\"\xbd\x02\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
 	"\x06pieces\x18\x04 \x01(\x04R\x06pieces\x124\n" +
 	"\x04kind\x18\x05 \x01(\x0e2 .keelhaul.journal.Forgotten.KindR\x04kind\x12\x16\n" +
+	"\x06judged\x18\t \x01(\x04R\x06judged\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04root\x18\a \x01(\fR\x04root\x12\x1a\n" +
-	"\blikeness\x18\b \x01(\fR\blikeness\"*\n" +
+	"\blikeness\x18\b \x01(\fR\blikeness\x12\x18\n" +
+	"\acontent\x18\n" +
+	" \x01(\fR\acontent\"*\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06TRACED\x10\x00\x12\f\n" +
 	"\bUNTRACED\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"\xbd\x01\n" +
+	"\x04LOST\x10\x02\"\xde\x02\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4347,7 +4472,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x123\n" +
 	"\x06parked\x18\x06 \x01(\v2\x1b.keelhaul.journal.ForgottenR\x06parked\x12\x14\n" +
-	"\x05above\x18\a \x01(\x04R\x05above\"\xcf\x02\n" +
+	"\x05above\x18\a \x01(\x04R\x05above\x127\n" +
+	"\tabandoned\x18\b \x03(\v2\x19.keelhaul.journal.NumbersR\tabandoned\x123\n" +
+	"\adropped\x18\t \x03(\v2\x19.keelhaul.journal.NumbersR\adropped\x121\n" +
+	"\x06judged\x18\n" +
+	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\"3\n" +
+	"\aNumbers\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xde\x02\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -4355,7 +4487,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\rR\x03end\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"k\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"z\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -4367,7 +4499,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aRELEASE\x10\x06\x12\n" +
 	"\n" +
 	"\x06FORGET\x10\a\x12\b\n" +
-	"\x04SKIP\x10\b\"\x9f\x01\n" +
+	"\x04SKIP\x10\b\x12\r\n" +
+	"\tABANDONED\x10\t\"\x9f\x01\n" +
 	"\n" +
 	"ScanAnswer\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +
@@ -4381,7 +4514,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*g\n" +
+	"\aSKIPPED\x10\x02*y\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -4390,7 +4523,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"BEHIND_GAP\x10\x03\x12\x0e\n" +
 	"\n" +
 	"LISTED_SUM\x10\x04\x12\x11\n" +
-	"\rERASED_ANSWER\x10\x05B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\rERASED_ANSWER\x10\x05\x12\x10\n" +
+	"\fLISTED_ALIKE\x10\x06B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once
@@ -4405,7 +4539,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4449,10 +4583,11 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Row)(nil),           // 39: keelhaul.journal.Row
 	(*Forgotten)(nil),     // 40: keelhaul.journal.Forgotten
 	(*Pair)(nil),          // 41: keelhaul.journal.Pair
-	(*ScanQuestion)(nil),  // 42: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 43: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 44: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 45: keelhaul.journal.Indexed.Entry
+	(*Numbers)(nil),       // 42: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 43: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 44: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 45: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 46: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -4472,37 +4607,41 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	37, // 14: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
 	18, // 15: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
 	23, // 16: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	44, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	45, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	45, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	46, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
 	1,  // 19: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	26, // 20: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
 	2,  // 21: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	30, // 22: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 23: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	31, // 24: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	32, // 25: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	30, // 26: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	26, // 27: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	35, // 28: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	26, // 29: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	25, // 30: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 31: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	30, // 32: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 33: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	39, // 34: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	37, // 35: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 36: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	40, // 37: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	6,  // 38: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	41, // 39: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	41, // 40: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	40, // 41: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 42: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	42, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	30, // 23: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 24: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	31, // 25: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	32, // 26: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	30, // 27: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	26, // 28: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	35, // 29: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	26, // 30: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	25, // 31: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 32: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	30, // 33: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 34: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	39, // 35: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	37, // 36: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 37: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	40, // 38: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	42, // 39: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	42, // 40: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	42, // 41: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	6,  // 42: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	41, // 43: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	41, // 44: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	40, // 45: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 46: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4518,7 +4657,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ func MailHolds(v *api.Vitals) (found []api.Finding) {
 	}
 	if scans := holds[api.HeldForScan]; len(scans) > 0 {
 		slowest := slices.MinFunc(scans, func(a, b api.MailHold) int { return int(a.Slice) - int(b.Slice) })
-		advice := "It is kept, and leaves by itself when every shard has answered."
+		advice := "It is kept, and leaves by itself when every shard has answered. The list is complete when they have all been asked once more."
 		if slowest.Error != "" {
 			advice += " One has not: " + slowest.Error + "."
 		}

@@ -1,0 +1,166 @@
+package host_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// The shop loses the turns of a and b, and goes on. Then the ledger goes back, to before or after their mail.
+func TestLostMailIsCountedAcrossItsSendersRecovery(t *testing.T) {
+	for name, c := range map[string]struct {
+		since         string
+		before, after int
+	}{
+		"nothing since":        {"", 2, 0},
+		"news":                 {"c d", 4, 2},
+		"repeats":              {"a b", 2, 0},
+		"news around a repeat": {"c a d", 4, 2},
+	} {
+		for back, lost := range []int{c.before, c.after} {
+			t.Run(fmt.Sprint(name, ", copy ", back), func(t *testing.T) {
+				inStory(t, func(s *story) {
+					s.set("a: w; b: x; c: y; d: z")
+					sender, receivers := s.copyOf(shop), []replica{s.copyOf(ledger)}
+					s.play("a b")
+					receivers = append(receivers, s.copyOf(ledger))
+					s.recover(sender)
+					s.play(c.since)
+					s.recover(receivers[back])
+					s.wantForgotten("after both", 2-strings.Count(c.since, "a")-strings.Count(c.since, "b"), 0, lost)
+				})
+			})
+		}
+	}
+}
+
+func TestLostMailThatWasJudgedIsToldApart(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x; b: y")
+		sender := s.copyOf(shop)
+		s.play("a")
+		receiver := s.copyOf(ledger)
+		s.recover(sender)
+		s.set("a: changed")
+		s.play("a b")
+		s.judge(func(string) bool { return true })
+		time.Sleep(time.Minute)
+		s.recover(receiver)
+		time.Sleep(5 * time.Second)
+		list, err := s.host.Load().Answer(t.Context(), &pb.ScanQuestion{For: pb.ScanQuestion_LIST, Cursor: journal.CursorAt(s.ranges[ledger].Start)})
+		if s.Must(err); len(list.Forgotten) != 1 || list.Forgotten[0].Pieces != 2 || list.Forgotten[0].Judged != 1 {
+			t.Errorf("the list has %v", list.Forgotten)
+		}
+	})
+}
+
+func TestMailThatIsParkedAgainIsNotLost(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x y; x: panic")
+		s.play("a")
+		time.Sleep(time.Minute)
+		survivor := s.copyOf(ledger)
+		s.set("x:")
+		s.judge(func(string) bool { return false })
+		time.Sleep(time.Minute)
+		s.set("x: panic")
+		s.recover(survivor)
+		s.wantForgotten("with x parked again", 0, 0, 1)
+	})
+}
+
+// Mail comes meanwhile, in the series of its sender's recovery, and passes the gap.
+func TestListWaitsUntilAllLossesAreFound(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x; b: y; c: z")
+		sender := s.copyOf(shop)
+		s.play("a")
+		receiver := s.copyOf(ledger)
+		s.recover(sender)
+		s.play("b")
+		s.askHook.Store(new(func(q *pb.ScanQuestion) error {
+			if q.For == pb.ScanQuestion_SENT {
+				return errors.New("no answer")
+			}
+			return nil
+		}))
+		s.recover(receiver)
+		s.play("c")
+		_, err := s.host.Load().Answer(t.Context(), &pb.ScanQuestion{For: pb.ScanQuestion_LIST, Cursor: journal.CursorAt(s.ranges[ledger].Start)})
+		if holds := s.host.Load().MailHolds(); !errors.Is(err, journal.ErrScanning) || len(holds) != 1 || holds[0].Reason != api.HeldForScan {
+			t.Errorf("the list gets %v, and the host says %+v", err, holds)
+		}
+		s.askHook.Store(nil)
+		s.want("meanwhile", "x z")
+		s.wantForgotten("in the end", 1, 0, 1)
+	})
+}
+
+// In each round the shop may lose that round's turns, and the ledger those of any number of rounds.
+// Clients send some of the lost messages again, and an operator makes up for what is listed as lost.
+func TestBooksBalanceThroughDrawnRecoveriesAndReleases(t *testing.T) {
+	for seed := range uint64(*recoveryRuns / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inStory(t, func(s *story) {
+				r, fees := rand.New(rand.NewPCG(seed, 3)), 0
+				var receivers []replica
+				someAgain := func() {
+					for range r.IntN(3) {
+						s.play(fmt.Sprint("fee", 1+r.IntN(fees)))
+					}
+					time.Sleep(5 * time.Second)
+				}
+				for round := range 5 {
+					sender := s.copyOf(shop)
+					for range 1 + r.IntN(3) {
+						fees, receivers = fees+1, append(receivers, s.copyOf(ledger))
+						s.set(fmt.Sprintf("fee%d: charge%[1]d", fees))
+						s.play(fmt.Sprint("fee", fees))
+					}
+					if r.IntN(3) > 0 {
+						s.recover(sender)
+					}
+					if someAgain(); r.IntN(3) > 0 {
+						receivers = receivers[:1+r.IntN(len(receivers))]
+						s.recover(receivers[len(receivers)-1])
+					}
+					someAgain()
+					for i := range s.forgotten(pb.ScanQuestion_RELEASE)[pb.Forgotten_LOST] {
+						s.Must(<-s.post(s.at("1"), "task", fmt.Sprint(round, "/", i), task{t.Name(), "amends"}))
+					}
+					if done := s.done("1"); len(done) != fees {
+						t.Fatalf("after round %d, %d fees are booked as %q", round, fees, done)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The work that b has done is lost, and a does it instead.
+func TestMailThatComesAgainUnderAnotherRootIsParkedUntilARelease(t *testing.T) {
+	for name, again := range map[string]string{"equal": "x", "by a timer": "later>toY"} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("b: x; c: x; toY: y; a:" + again)
+				survivor := s.copyOf(shop)
+				s.play("b")
+				s.recover(survivor)
+				s.play("a")
+				s.judge(func(string) bool { return true })
+				s.play("c")
+				s.want("before the release", "x")
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				time.Sleep(10 * time.Second)
+				s.want("after it", "x x")
+			})
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package journal
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// A receiver has lost every piece that is known to have reached it, and that it has not now. Both ends keep only
+// facts about numbers, which no later recovery or restore makes untrue, and each scan works the count out from those.
+//
+//   - The sender knows how far it has delivered. For each of its recoveries it knows which numbers the receiver had beyond
+//     that, and it knows which of the numbers since were repeats of those, or were left to an operator.
+//   - The receiver knows its last number, the one that is parked, those that it has gone past, and
+//     how many losses an operator has made up for.
+
+// What a row of tagNumbers says, after the pair's digest.
+const (
+	noteAbandoned = 'a' // the number before the first, and the last → Pair
+	noteDropped   = 'd' // a number
+	noteJudged    = 'j' // a number
+)
+
+// numbersVersion is the cluster version from which those facts are recorded, and mail is doubted across roots.
+const numbersVersion = 12
+
+func (s *Session) notesNumbers() bool {
+	return s.ClusterVersion == nil || s.ClusterVersion() >= numbersVersion
+}
+
+func pairDigest(from, to string) []byte { return likeness(from, to, "", 0, nil) }
+
+// note gives the row, if any, that records a fact about a pair's numbers.
+func (s *Session) note(from owner, to string, what byte, numbers ...uint64) []*pb.Row {
+	if !s.notesNumbers() {
+		return nil
+	}
+	key := append(forgottenKey(from.slice, tagNumbers, pairDigest(from.address, to)), what)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	value := []byte{}
+	if what == noteAbandoned {
+		value = codec.Encode(&pb.Pair{From: from.address, To: to})
+	}
+	return []*pb.Row{{Key: key, Value: value}}
+}
+
+// abandoned describes a page of the pairs that have such numbers. A sender may have forgotten that it ever wrote to the receiver.
+func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
+	noteAt := len(forgottenKey(0, tagNumbers, pairDigest("", "")))
+	a.Next, err = s.eachTagged(q.Cursor, []byte{tagNumbers}, scanItems, func(it *disk.Iterator) (_ []byte, err error) {
+		key, pair := slices.Clone(it.Key()), new(pb.Pair)
+		if len(key) <= noteAt {
+			return nil, malformed(key)
+		} else if key[noteAt] == noteAbandoned {
+			err = current(it, pair)
+		}
+		from, _ := ident.ParseActor(pair.From)
+		if to, ok := ident.ParseActor(pair.To); ok && err == nil && asker.Contains(to.Slice()) {
+			a.Pairs, err = append(a.Pairs, pair), s.describeSent(ownerOf(from), pair)
+		}
+		return key[:noteAt], err
+	})
+	return err
+}
+
+// readNotes adds them to a pair.
+func (s *Session) readNotes(from owner, pair *pb.Pair) error {
+	prefix := forgottenKey(from.slice, tagNumbers, pairDigest(pair.From, pair.To))
+	return s.checked(s.walk(prefixed(prefix), func(it *disk.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			switch note := it.Key()[len(prefix):]; {
+			case len(note) == 17 && note[0] == noteAbandoned:
+				pair.Abandoned = append(pair.Abandoned, &pb.Numbers{After: lastNumber(note[:9]), Last: lastNumber(note)})
+			case len(note) == 9 && note[0] == noteDropped:
+				pair.Dropped = extend(pair.Dropped, lastNumber(note)%seriesNumbers)
+			case len(note) == 9 && note[0] == noteJudged:
+				pair.Judged = extend(pair.Judged, lastNumber(note)%seriesNumbers)
+			default:
+				return malformed(it.Key())
+			}
+		}
+		return nil
+	}))
+}
+
+func extend(runs []*pb.Numbers, number uint64) []*pb.Numbers {
+	if n := len(runs); n > 0 && runs[n-1].Last+1 == number {
+		runs[n-1].Last++
+		return runs
+	}
+	return append(runs, &pb.Numbers{After: number - 1, Last: number})
+}
+
+func countUpTo(runs []*pb.Numbers, number uint64) (n uint64) {
+	for _, r := range runs {
+		n += excess(min(number, r.Last), r.After)
+	}
+	return n
+}
+
+func excess(a, b uint64) uint64 { return a - min(a, b) }
+
+// piecesUpTo counts the pieces that a pair's receiver has been given up to a number, and those of them that were judged.
+func piecesUpTo(pair *pb.Pair, number uint64) (pieces, judged uint64) {
+	remembered := number % seriesNumbers
+	for _, r := range pair.Abandoned {
+		if number <= r.Last {
+			remembered = min(remembered, r.After%seriesNumbers)
+		}
+	}
+	return remembered - countUpTo(pair.Dropped, remembered) + countUpTo(pair.Abandoned, number), countUpTo(pair.Judged, remembered)
+}
+
+// lostOf is all that a receiver has ever lost of a pair's mail. pair.Number is the last that is known to be delivered, with its series.
+func lostOf(pair *pb.Pair, count *pb.Count) (pieces, judged uint64) {
+	lacked, last := slices.Clone(count.Passed), count.Last
+	if count.Parked { // its copy can still have its turn
+		last = max(count.ParkedNumber, count.Last+1)
+		lacked = append(lacked, &pb.Numbers{After: count.Last, Last: last - 1})
+	}
+	pieces = count.Lost
+	for _, r := range append(lacked, &pb.Numbers{After: last, Last: pair.Number}) {
+		before, judgedBefore := piecesUpTo(pair, r.After)
+		with, judgedWith := piecesUpTo(pair, r.Last)
+		pieces, judged = pieces+excess(with, before), judged+excess(judgedWith, judgedBefore)
+	}
+	return pieces, judged
+}
+
+// losses lists what the receivers of a page's pairs have lost, beyond what has been made up for.
+func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
+	s := sc.Session
+	for _, pair := range page.Pairs {
+		to, _ := ident.ParseActor(pair.To)
+		var count pb.Count
+		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
+			return s.checked(err)
+		}
+		pieces, judged := lostOf(pair, &count)
+		if pieces == 0 {
+			continue
+		}
+		var settled pb.Forgotten
+		digest := pairDigest(pair.From, pair.To)
+		if _, err := s.get(forgottenKey(to.Slice(), tagSettled, digest), &settled); err != nil {
+			return s.checked(err)
+		} else if pieces > settled.Pieces {
+			row := &pb.Forgotten{From: pair.From, To: pair.To, Kind: pb.Forgotten_LOST, Pieces: pieces - settled.Pieces, Judged: excess(judged, settled.Judged)}
+			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(row)})
+		}
+	}
+	return nil
+}
+
+// settleLoss gives the row, if any, that records the release of a listed loss. It reads by the iterator
+// that has found that, so two releases at once write the same sum. The iterator stays where it is.
+func (s *Session) settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, error) {
+	if !s.notesNumbers() {
+		return nil, nil
+	}
+	at := slices.Clone(it.Key())
+	key, sum := forgottenKey(sliceOf(at), tagSettled, pairDigest(lost.From, lost.To)), new(pb.Forgotten)
+	if it.SeekGE(key) && slices.Equal(it.Key(), key) {
+		if err := current(it, sum); err != nil {
+			return nil, err
+		}
+	} else if err := it.Error(); err != nil {
+		return nil, err
+	}
+	it.SeekGE(at)
+	sum.Pieces, sum.Judged = sum.Pieces+lost.Pieces, sum.Judged+lost.Judged
+	return []*pb.Row{{Key: key, Value: codec.Encode(sum)}}, it.Error()
+}
