@@ -85,7 +85,7 @@ func (c *stateCodec[S]) at(number uint32) version[S] {
 func (c *stateCodec[S]) places() (places []app.Place) {
 	for n := uint32(1); n <= c.version(); n++ {
 		v := c.at(n)
-		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: v.codec.Schema(), Written: n == c.version(), Judge: v.judge, Fits: v.codec.Fits, NoOldValues: v.marshalers.Stated()})
+		places = append(places, app.Place{Name: fmt.Sprint("state/", n), Schema: v.codec.Schema(), Codec: v.codec, Written: n == c.version(), Judge: v.judge, Fits: v.codec.Fits, NoOldValues: v.marshalers.Stated()})
 	}
 	return places
 }

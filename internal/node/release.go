@@ -22,7 +22,7 @@ func (c Config) build() string {
 // schemas joins the node's gate to the directory, which keeps the record, and to the API.
 type schemas struct{ life *life }
 
-// Copy, Changed and Swap make it a [gate.Cluster].
+// Copy, Version, Changed and Swap make it a [gate.Cluster].
 func (s schemas) Copy() (record string, swept, ok bool) {
 	t := s.life.directory.Table()
 	if t == nil {
@@ -30,6 +30,8 @@ func (s schemas) Copy() (record string, swept, ok bool) {
 	}
 	return t.Schemas.Record, t.Swept(), true
 }
+
+func (s schemas) Version() uint32 { return s.life.directory.Table().ClusterVersion }
 
 func (s schemas) Changed() <-chan struct{} { return s.life.directory.Changed() }
 

@@ -100,7 +100,7 @@ func (d *describer) node(t placed, path string) *node {
 		return n
 	}
 	n := &node{kind: builtIn[t.Type], layout: layout{typ: t.Type, stride: t.Size()}}
-	d.nodes[t] = n
+	d.nodes[t], n.leafType = n, sync.OnceValue(n.findLeafType)
 	said, isDeclared := declarationOf(t.Type)
 	hasMethods := t.Type == d.binary || hasJSONMethods(t.Type)
 	switch {
@@ -265,7 +265,7 @@ func (d *describer) union(n *node, t placed, kinds map[string]reflect.Type, path
 
 func (d *describer) sealed(n *node, forms []string, path string) {
 	var fields strings.Builder
-	outline(&fields, n.typ, map[reflect.Type]int{})
+	outline(&fields, n.typ, map[reflect.Type]int{}, false)
 	sum := sha256.Sum256([]byte(fields.String()))
 	n.kind, n.form, n.outline, n.reads = kindSealed, forms[0], string(sum[:8]), forms[1:]
 	switch {
@@ -282,13 +282,16 @@ func (d *describer) sealed(n *node, forms []string, path string) {
 var standard = strings.Fields("bufio bytes container context crypto database encoding hash image internal io log math net os reflect regexp strings sync text time unique weak")
 
 // outline writes all of a sealed type's Go fields. It leaves out the standard library's, so that a new Go is no new form.
-func outline(w *strings.Builder, t reflect.Type, given map[reflect.Type]int) {
+// If asked, it writes the argument of a generic one, such as sql.Null. Each of those has that in its first field.
+func outline(w *strings.Builder, t reflect.Type, given map[reflect.Type]int, arguments bool) {
 	if number, ok := given[t]; ok {
 		fmt.Fprint(w, "^", number)
 		return
 	} else if first, _, _ := strings.Cut(t.PkgPath(), "/"); slices.Contains(standard, first) {
-		name, _ := genericName(t)
-		w.WriteString(name)
+		name, generic := genericName(t)
+		if w.WriteString(name); arguments && generic && t.Kind() == reflect.Struct && t.NumField() > 0 {
+			outline(w, t.Field(0).Type, given, arguments)
+		}
 		return
 	}
 	if t.Name() != "" && t.Kind() >= reflect.Array && t.Kind() != reflect.String { // only those can recur
@@ -300,17 +303,17 @@ func outline(w *strings.Builder, t reflect.Type, given map[reflect.Type]int) {
 		for f := range t.Fields() {
 			if f.Tag.Get("store") != "-" {
 				fmt.Fprintf(w, " %s %q", f.Name, f.Tag.Get("json"))
-				outline(w, f.Type, given)
+				outline(w, f.Type, given, arguments)
 			}
 		}
 	case reflect.Map:
-		outline(w, t.Key(), given)
-		outline(w, t.Elem(), given)
+		outline(w, t.Key(), given, arguments)
+		outline(w, t.Elem(), given, arguments)
 	case reflect.Array:
 		fmt.Fprint(w, t.Len())
 		fallthrough
 	case reflect.Pointer, reflect.Slice:
-		outline(w, t.Elem(), given)
+		outline(w, t.Elem(), given, arguments)
 	}
 	w.WriteString(")")
 }

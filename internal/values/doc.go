@@ -13,6 +13,7 @@
 //	leaf.go       words and sealed types, which their own methods write
 //	marks.go      what is stored of a word beside its text
 //	echo.go       whether a word is written again as it was read
+//	leaf_types.go what the gate records of those, which no schema says
 //	codec.go      a type with its earlier forms, and the choice among those
 //	beside.go     the fields of a message, beside its JSON
 //	digest.go     the fingerprint of a message

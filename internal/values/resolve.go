@@ -41,6 +41,8 @@ type resolution struct {
 	gained  int // how many fields the reader has and the writer had not
 	// retypesWord says that both have Go types, and that a word has another. No schema shows that.
 	retypesWord bool
+	// unsetEnums has the paths of those within the gained fields, if the reader has Go types.
+	unsetEnums []string
 }
 
 // refuse makes every value wait. A misfit of some field comes first, since it says more.
@@ -99,6 +101,8 @@ func (x *resolver) resolve(w, r *node, path string) op {
 	}
 }
 
+const otherFields = "has other Go fields than when it was stored in the form %q: give the new form a new name, and list the old one in actor.ByMethods or convert"
+
 // rule is the table: what a reader r does with what a writer w has stored.
 func (x *resolver) rule(w, r *node, path string) op {
 	switch {
@@ -135,7 +139,7 @@ func (x *resolver) rule(w, r *node, path string) op {
 	case w.kind != r.kind || w.size != r.size && w.kind != kindWord:
 		return x.never(path, "was stored as %v, and is now %v: convert", w, r)
 	case w.kind == kindSealed && w.form == r.form && w.outline != r.outline:
-		return x.never(path, "has other Go fields than when it was stored in the form %q: give the new form a new name, and list the old one in actor.ByMethods or convert", w.form)
+		return x.never(path, otherFields, w.form)
 	case w.kind == kindSealed && w.form != r.form && !slices.Contains(r.reads, w.form):
 		return x.never(path, "was stored in the form %q, and now has the form %q: list the old one in actor.ByMethods, or convert", w.form, r.form)
 	case w.kind == kindList || w.kind == kindArray:
@@ -220,6 +224,9 @@ func (x *resolver) fields(w, r *node, path string) op {
 	for _, f := range r.fields {
 		if f.kind != kindDropped && w.find(f.name) < 0 {
 			gained, x.gained = f.name, x.gained+1
+		}
+		if i := w.find(f.name); i < 0 || w.fields[i].kind == kindDropped {
+			x.noteUnset(path+"."+f.name, f.node)
 		}
 	}
 	steps := make([]step, len(w.fields))

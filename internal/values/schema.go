@@ -69,6 +69,8 @@ type layout struct {
 	readKey op
 	// plainKey says of a word that JSON passes over its methods where it is a map's key.
 	plainKey bool
+	// leafType is that of a word or a sealed type. It is found once.
+	leafType func() LeafType
 }
 
 type field struct {

@@ -71,6 +71,12 @@ var _ = guard([]safeguard{
 		test: "TestValueIsNotConvertedAgainWhenItsEarlierTypeChanges", unseen: soundValues,
 	},
 	{
+		name: "values: the gate knows the types of words",
+		file: "internal/values/gate",
+		find: "|| ever == nil {", put: "|| BROKEN || ever == nil {",
+		test: "TestVerdictsOnTypesWithMethods", unseen: soundValues,
+	},
+	{
 		name: "values: nothing is converted twice",
 		file: "internal/values",
 		find: "superseded[nearest] = nearest > 0", put: "superseded[nearest] = nearest > 0 && !BROKEN",

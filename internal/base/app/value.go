@@ -88,6 +88,8 @@ type Place struct {
 	Name string
 	// Schema is that of the type, and of the earlier ones that it is converted from.
 	Schema []byte
+	// Codec is the *values.Codec that has that schema.
+	Codec any
 	// Written is false for a place that the program only reads, which is an earlier version of the state.
 	Written bool
 	// Judge fails for a stored value that the program could not read. It runs no conversion.

@@ -16,6 +16,8 @@ import (
 type Cluster interface {
 	// Copy returns this node's copy of the record, and whether the sweep is known to have ended. There is none before it has joined.
 	Copy() (record string, swept, ok bool)
+	// Version is the cluster version of that copy.
+	Version() uint32
 	// Changed is closed at the next change of the copy. Take it before looking at that.
 	Changed() <-chan struct{}
 	// Swap replaces the record if it is still old, and otherwise fails with [api.CodeConflict]. Either way the copy is then current.
@@ -56,8 +58,10 @@ func New(release Release, cluster Cluster, log *slog.Logger) *Gate {
 	return &Gate{release: release, cluster: cluster, log: log, refusals: make(chan error, 1)}
 }
 
-// Founding is the record that a new cluster begins with.
-func Founding(release Release) string { return Record{Swept: true}.With(release).String() }
+// Founding is the record that a new cluster begins with, at whatever version.
+func Founding(release Release) string {
+	return Record{Swept: true}.With(release.withoutLeaves()).String()
+}
 
 func (g *Gate) parse(text string) *parsedRecord {
 	p := g.parsed.Load()
@@ -158,8 +162,15 @@ func (g *Gate) register(ctx context.Context, p *parsedRecord, swept bool) (refus
 	} else if p.err != nil || p.complete && (p.Swept || !swept) {
 		return nil, nil
 	}
-	next := p.With(g.release)
-	next.Swept = next.Swept || swept
+	r := p.Record
+	r.Swept = r.Swept || swept
+	next := r.With(g.release)
+	if p.knows && len(next.String()) > api.MaxSchemasBytes || g.cluster.Version() < LeavesVersion {
+		next = r.With(g.release.withoutLeaves())
+	}
+	if next.String() == p.text {
+		return nil, nil // until the version rises, or a schema is retired
+	}
 	return nil, g.cluster.Swap(ctx, p.text, next.String())
 }
 

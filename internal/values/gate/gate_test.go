@@ -181,6 +181,7 @@ type register struct {
 	mu     sync.Mutex
 	record string
 	down   bool
+	old    bool // it is held at cluster version 11
 }
 
 type copyOf struct {
@@ -193,6 +194,13 @@ func (c *copyOf) Copy() (string, bool, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.has, true, true
+}
+
+func (c *copyOf) Version() uint32 {
+	if c.old {
+		return gate.LeavesVersion - 1
+	}
+	return gate.LeavesVersion
 }
 
 func (c *copyOf) Changed() <-chan struct{} {

@@ -27,6 +27,9 @@ import (
 // recordFormat changes if an earlier program could misjudge by a later record. It is part of the disk format, as is the JSON.
 const recordFormat = 1
 
+// LeavesVersion is the cluster version from which a cluster's record has [Entry.Leaves].
+const LeavesVersion = 12
+
 // Record is the schemas that releases were admitted with. Its methods leave it as it is.
 type Record struct {
 	Format int `json:"format"`
@@ -46,8 +49,12 @@ type Entry struct {
 	Build  string `json:"build,omitempty"`
 	Fields string `json:"fields,omitempty"`
 	Schema []byte `json:"schema"`
+	// Leaves has the types with methods that releases have had in it. Builds before [LeavesVersion] recorded none.
+	Leaves values.LeafTypes `json:"leaves,omitempty"`
 
-	judge, fits func(value []byte) error // as in app.Place; only in a [Release]
+	// These are as in app.Place, and only in a [Release].
+	codec       *values.Codec
+	judge, fits func(value []byte) error
 }
 
 // Name is what an operator calls a schema: its place, and the start of its id.
@@ -94,14 +101,23 @@ func (r Record) File() []byte {
 	return append(text, '\n')
 }
 
-// Lacks lists those of a release's schemas that are not recorded.
+// Lacks lists those of a release's schemas that are not recorded, or not with its types.
 func (r Record) Lacks(release Release) []Entry {
-	return slices.DeleteFunc(slices.Clone(release), func(e Entry) bool { return slices.ContainsFunc(r.at(e.Place), e.equals) })
+	return slices.DeleteFunc(slices.Clone(release), func(e Entry) bool {
+		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) })
+	})
 }
 
 // With is the record with a release's schemas in it. It judges nothing.
 func (r Record) With(release Release) Record {
-	r.Schemas = slices.Concat(r.Schemas, r.Lacks(release))
+	r.Schemas = slices.Clone(r.Schemas)
+	for _, e := range r.Lacks(release) {
+		if i := slices.IndexFunc(r.Schemas, e.equals); i >= 0 {
+			r.Schemas[i].Leaves = r.Schemas[i].Leaves.With(e.Leaves)
+		} else {
+			r.Schemas = append(r.Schemas, e)
+		}
+	}
 	slices.SortStableFunc(r.Schemas, func(a, b Entry) int { return strings.Compare(string(a.Place), string(b.Place)) })
 	return r
 }
@@ -127,16 +143,17 @@ func (r Record) at(p Place) (entries []Entry) {
 }
 
 // knows reports whether a schema has been admitted to its place, with no conversion that it now lacks.
-// So to delete a Convert is a change, although the type stays the same.
+// So to delete a Convert is a change, although the type stays the same. So is to retype a leaf, or to give an enum another zero.
 // The old type of a Migrate is new whenever the state that it leads to is.
 func (r Record) knows(release Release, own Entry) bool {
 	if present, _ := release.state(own.Place); own.ReadOnly && !r.knows(release, present) {
 		return false
 	}
 	forms := values.IDs(own.Schema)
+	retypes := slices.ContainsFunc(r.at(own.Place), func(e Entry) bool { return r.leafMisfits(e, own) != nil }) // ids do not tell its forms apart
 	return slices.ContainsFunc(r.at(own.Place), func(e Entry) bool {
 		admitted := values.IDs(e.Schema)
-		return admitted[0] == forms[0] && own.ReadOnly == e.ReadOnly &&
+		return admitted[0] == forms[0] && own.ReadOnly == e.ReadOnly && own.codec.HadLeaves(e.Leaves) && (!retypes || e.equals(own)) &&
 			!slices.ContainsFunc(admitted, func(id [16]byte) bool { return !slices.Contains(forms, id) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // Place is where values of one type are kept: an actor type's name, or "service:" and a service's, and then the name of an [app.Place].
@@ -32,16 +33,30 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 	for _, name := range slices.Sorted(maps.Keys(types)) {
 		for _, p := range types[name].Places {
 			if !strings.HasPrefix(p.Name, "reply/") {
-				r = append(r, Entry{Place: PlaceOf(name, p.Name), ReadOnly: !p.Written, Build: build, Schema: p.Schema, judge: p.Judge, fits: p.Fits})
+				r = append(r, entryOf(PlaceOf(name, p.Name), p, build))
 			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		for _, p := range services[name].Places {
 			if p.Name == "request" {
-				r = append(r, Entry{Place: RequestsTo(name), Build: build, Schema: p.Schema, judge: p.Judge, fits: p.Fits})
+				r = append(r, entryOf(RequestsTo(name), p, build))
 			}
 		}
+	}
+	return r
+}
+
+func entryOf(place Place, p app.Place, build string) Entry {
+	codec := p.Codec.(*values.Codec)
+	return Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
+}
+
+// withoutLeaves is the release as a cluster records it before [LeavesVersion].
+func (r Release) withoutLeaves() Release {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].Leaves = nil
 	}
 	return r
 }

@@ -67,6 +67,9 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 			continue
 		}
 		own, misfits := release.misfits(recorded)
+		if own != nil && own.Place == recorded.Place {
+			misfits = append(misfits, r.leafMisfits(recorded, *own)...)
+		}
 		if !r.Swept && own != nil && !known(*own) && !slices.Contains(values.IDs(own.Schema), values.ID(recorded.Schema)) &&
 			!slices.ContainsFunc(misfits, func(m values.Misfit) bool { return m.Refused }) {
 			misfits = append(misfits, unswept)
@@ -82,6 +85,18 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 		}
 	}
 	return v
+}
+
+// leafMisfits is what only the types of leaves show, of a recorded schema and the release's own at that place.
+func (r Record) leafMisfits(recorded, own Entry) []values.Misfit {
+	var ever values.LeafTypes
+	for _, e := range r.at(own.Place) {
+		ever = ever.With(e.Leaves)
+	}
+	if recorded.ReadOnly || ever == nil {
+		return nil
+	}
+	return own.codec.CompareLeaves(recorded.Schema, recorded.Leaves, ever)
 }
 
 // An old value has no schema, so the table cannot say what a changed type would make of it.

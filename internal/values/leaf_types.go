@@ -1,0 +1,179 @@
+package values
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// LeafType is what a schema does not say of a word or a sealed type. The gate records it, so its JSON is part of the disk format.
+type LeafType struct {
+	// Name is a word's Go type, or a sealed type's form.
+	Name string `json:"name"`
+	// Fields is a hash of its Go fields, with those within a generic type of the standard library.
+	Fields string `json:"fields"`
+	// Zero is what an enum writes for 0, if it has a name for that.
+	Zero string `json:"zero,omitempty"`
+}
+
+// LeafTypes has, for each path, the types that releases with one schema have had there.
+type LeafTypes map[string][]LeafType
+
+// With returns the types of both.
+func (l LeafTypes) With(other LeafTypes) LeafTypes {
+	if len(l) == 0 {
+		return other
+	}
+	all := maps.Clone(l)
+	for path, types := range other {
+		for _, t := range types {
+			if !slices.Contains(all[path], t) {
+				all[path] = append(slices.Clip(all[path]), t)
+			}
+		}
+	}
+	return all
+}
+
+// Has reports whether the other adds nothing.
+func (l LeafTypes) Has(other LeafTypes) bool { return maps.EqualFunc(l, l.With(other), slices.Equal) }
+
+// maxLeaves bounds the paths to a type's leaves, of which a type that shares its parts can have any number.
+const maxLeaves = 1 << 10
+
+// eachLeaf visits those within a node, the shallowest first. It does not enter a type within itself.
+func (n *node) eachLeaf(visit func(path string, leaf *node)) {
+	type place struct {
+		*node
+		path  string
+		outer []*node
+	}
+	queue, leads := []place{{node: n}}, map[*node]bool{}
+	for i, leaves := 0, 0; i < len(queue) && i < 16*maxLeaves && leaves < maxLeaves; i++ {
+		at := queue[i]
+		if at.kind == kindWord || at.kind == kindSealed {
+			visit(at.path, at.node)
+			leaves++
+		}
+		at.eachPart(at.path, func(path string, part *node) {
+			if _, known := leads[part]; !known {
+				leads[part] = part.hasLeaves()
+			}
+			if outer := append(slices.Clip(at.outer), at.node); leads[part] && !slices.Contains(outer, part) {
+				queue = append(queue, place{part, path, outer})
+			}
+		})
+	}
+}
+
+// eachPart visits the nodes that lie directly within one, with the paths that a [Misfit] gives them.
+func (n *node) eachPart(path string, visit func(string, *node)) {
+	for _, f := range n.fields {
+		visit(path+"."+f.name, f.node)
+	}
+	switch n.kind {
+	case kindPointer:
+		visit(path, n.elem)
+	case kindList, kindArray:
+		visit(path+"[]", n.elem)
+	case kindMap:
+		visit(path+"{key}", n.key)
+		visit(path+"{}", n.elem)
+	}
+}
+
+// findLeafType runs an enum's methods on its zero.
+func (n *node) findLeafType() LeafType {
+	var fields strings.Builder
+	outline(&fields, n.typ, map[reflect.Type]int{}, true)
+	sum := sha256.Sum256([]byte(fields.String()))
+	t := LeafType{Name: n.form, Fields: hex.EncodeToString(sum[:8])}
+	if n.kind == kindWord {
+		t.Name, _ = genericName(n.typ)
+	}
+	if n.isEnum() && n.namesZero() {
+		zero, _ := n.marshal(reflect.New(n.typ).UnsafePointer())
+		if !n.varies(zero, reflect.New(n.typ).UnsafePointer()) { // as an encrypted number does
+			t.Zero = string(zero)
+		}
+	}
+	return t
+}
+
+// LeafTypes returns those of the type that the codec writes. It looks at every form, so that later comparisons run no method of the program.
+func (c *Codec) LeafTypes() (types LeafTypes) {
+	for _, f := range c.forms[1:] {
+		f.eachLeaf(func(_ string, leaf *node) { leaf.leafType() })
+	}
+	c.forms[0].eachLeaf(func(path string, leaf *node) {
+		if types == nil {
+			types = LeafTypes{}
+		}
+		types[path] = []LeafType{leaf.leafType()}
+	})
+	return types
+}
+
+// HadLeaves reports whether the codec's own are among those that are recorded, at each path that has any.
+func (c *Codec) HadLeaves(recorded LeafTypes) bool {
+	had := true
+	c.forms[0].eachLeaf(func(path string, leaf *node) {
+		was, is := recorded[path], leaf.leafType()
+		had = had && leaf.retyped(was, is) == "" && !is.hasNewZero(was)
+	})
+	return had
+}
+
+func (t LeafType) hasNewZero(was []LeafType) bool {
+	return len(was) > 0 && !slices.ContainsFunc(was, func(other LeafType) bool { return other.Zero == t.Zero })
+}
+
+// CompareLeaves adds to [Compare] what only the types of leaves show. It takes the schema of some stored values,
+// the types that have written it, and those that have written any schema of its place.
+func (c *Codec) CompareLeaves(stored []byte, written, ever LeafTypes) (misfits []Misfit) {
+	r, err := c.readingFor(stored)
+	if err != nil {
+		return nil // which Compare reports
+	}
+	for _, form := range r.chosen { // one that fits is enough
+		misfits = nil
+		c.forms[form].eachLeaf(func(path string, leaf *node) {
+			is := leaf.leafType()
+			if why := leaf.retyped(written[path], is); why != "" {
+				misfits = append(misfits, Misfit{path, why, true})
+			} else if was := ever[path]; slices.Contains(r.forms[form].unsetEnums, path) && is.hasNewZero(was) {
+				misfits = append(misfits, Misfit{path, fmt.Sprintf("is not in such values, which so have its enum's 0. That was %#q, and is now %#q: keep it as it was, or convert", was[0].Zero, is.Zero), true})
+			}
+		})
+		if misfits == nil {
+			break
+		}
+	}
+	return misfits
+}
+
+// retyped says why a leaf is not of the type that it was, if so. A word may get another name or other fields, but not both at once.
+func (n *node) retyped(was []LeafType, is LeafType) string {
+	named := slices.ContainsFunc(was, func(t LeafType) bool { return t.Name == is.Name })
+	switch alike := slices.ContainsFunc(was, func(t LeafType) bool { return t.Fields == is.Fields }); {
+	case alike || len(was) == 0:
+	case n.kind == kindWord && !named:
+		return fmt.Sprintf("was stored as a %s, and is now a %s: convert", was[len(was)-1].Name, is.Name)
+	case n.kind == kindSealed && named:
+		return fmt.Sprintf(otherFields, is.Name)
+	}
+	return ""
+}
+
+// noteUnset lists the enums that are 0 for the reader, since the writer lacks the field that they lie in.
+func (x *resolver) noteUnset(path string, n *node) {
+	if n.typ != nil && n.isEnum() {
+		x.unsetEnums = append(x.unsetEnums, path)
+	} else if n.typ != nil && (n.kind == kindStruct || n.kind == kindArray && n.size > 0) || n.embedded != nil && n.elem.kind == kindWord {
+		n.eachPart(path, x.noteUnset)
+	}
+}
