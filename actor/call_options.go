@@ -71,6 +71,7 @@ func (d deadline) applyTo(call *app.Call, now time.Time, _ *effects) {
 type Retry struct {
 	// Attempts is how many may fail before the sequel gets [Unanswered] with [ErrGaveUp]; any number if zero.
 	// One that a failover cuts short is not counted, so even with 1 the service may see the key again.
+	// Nor is one that never enters the provider, as on a host that cannot read the request.
 	Attempts int
 	// The wait after an attempt doubles from FirstWait to LongestWait, and is then cut by up to half, at random.
 	// They are 0.2 s and 10 s if zero, and at most a year.
