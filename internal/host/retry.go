@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -82,23 +84,46 @@ func (r *retries) start(actor ident.Actor) {
 }
 
 // retry gives an actor its parked messages one at a time. Each may overrun, and its sound messages must not wait for them all.
+//
+// Its timers come last, by their due times. The list has them in no order.
 func (r *retries) retry(actor ident.Actor) {
+	var timers []parkedTimer
+	defer func() { r.Memory.Release(parkedTimerCost * len(timers)) }()
 	for from, more := "", true; more; more = from != "" {
 		var page []*pb.Stuck
 		page, from, _ = r.session.ParkedOf(actor, from, parkedPage) // an error ends the session
 		for _, stuck := range toRetry(page, r.ofCalls) {
-			if !r.retryOne(actor, stuck) {
+			if !r.ofCalls && len(stuck.Timer) > 0 {
+				row, _ := r.session.Timer(actor, string(stuck.Timer)) // likewise
+				r.Memory.Force(parkedTimerCost)
+				timers = append(timers, parkedTimer{idOf(stuck), row.GetDueMs(), stuck.Crash != ""})
+			} else if !r.retryOne(actor, idOf(stuck), stuck.Crash != "") {
 				return
 			}
 		}
 	}
+	slices.SortFunc(timers, func(a, b parkedTimer) int { return cmp.Compare(a.dueMs, b.dueMs) })
+	for _, timer := range timers {
+		if !r.retryOne(actor, timer.id, timer.crashed) {
+			return
+		}
+	}
 }
 
+// parkedTimer is one that waits for its retry, and takes about parkedTimerCost bytes.
+type parkedTimer struct {
+	id      string
+	dueMs   int64
+	crashed bool
+}
+
+const parkedTimerCost = 64
+
 // retryOne reports false if the session ends first. To be refused for memory is no try.
-func (r *retries) retryOne(actor ident.Actor, stuck *pb.Stuck) bool {
+func (r *retries) retryOne(actor ident.Actor, id string, crashed bool) bool {
 	ctx, tried, harmless := r.session.Context(), make(chan error, 1), false
-	o := &order{id: idOf(stuck)}
-	if stuck.Crash != "" && !r.ofCalls { // a call is retried outside its actor's turns
+	o := &order{id: id}
+	if crashed && !r.ofCalls { // a call is retried outside its actor's turns
 		if !r.crashWindow.enter(ctx) {
 			return false
 		}

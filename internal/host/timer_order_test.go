@@ -63,3 +63,19 @@ func TestTimerWaitsForAnEarlierOneThatHasNoRoom(t *testing.T) {
 		w.wantFired("large", "small", "last")
 	})
 }
+
+func TestParkedTimersAreRetriedInTheOrderOfTheirTimes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var names []string
+		for i := range 70 { // more than a page
+			names = append(names, fmt.Sprint(i))
+			w.Must((<-w.setTimer(names[i], time.Second+time.Duration(i)*10*time.Millisecond, note{Line: names[i], Panic: true})).err)
+		}
+		time.Sleep(time.Minute)
+		w.wantParked(len(names))
+		w.mended = true
+		w.moveTo(w.Nodes[1])
+		time.Sleep(10 * time.Second)
+		w.wantLines("a", append(make([]string, len(names)), names...)...)
+	})
+}
