@@ -10,7 +10,7 @@ import (
 // A struct, a slice or a map that has marshalers needs this or [ByMethods], unless it has both MarshalText and UnmarshalText. So does a state with a binary form.
 // Call it from an init function. One call holds for all instances of a generic type.
 //
-// Within T, a field that is unexported or tagged `json:"-"` must be tagged `store:"name"` or `store:"-"`, and an interface needs [Kinds].
+// As anywhere, a field that is unexported or tagged `json:"-"` must be tagged `store:"name"` or `store:"-"`. Within T, an interface needs [Kinds].
 //
 // A stored T does not pass through its unmarshaler. To fill in what is not stored, give *T a method Loaded(). It is called
 // on each T that a handler or a reader is given, also within the zero state. It may be called twice, and must change no stored field.

@@ -126,3 +126,26 @@ func TestRewrittenStateIsStillOwedItsMigrate(t *testing.T) {
 		t.Error("a state that cannot be read is rewritten")
 	}
 }
+
+// The tag may be another library's, from before it meant anything here.
+func TestOldValueWaitsRatherThanLoseAFieldToATag(t *testing.T) {
+	type (
+		foreign struct {
+			Cents int `store:"-"`
+		}
+		meant foreign
+	)
+	actor.ByFields[meant]()
+	d := &depot{t: t, old: true}
+	put(d, []bill{{900}})
+	_, err := get[[]foreign](d)
+	wantNewer(t, "an item", err)
+	_, err = get[[]meant](d)
+	wantNoError(t, "one of a declared type", err)
+
+	typ := compile(t, actor.Define[foreign]("gauge"))
+	_, err = typ.RewriteState(app.State{Version: 1, Data: []byte(`{"Cents":900}`)})
+	if wantNewer(t, "the sweep of a state", err); typ.Places[0].NoOldValues == nil {
+		t.Error("a node would convert an old folder")
+	}
+}

@@ -76,8 +76,12 @@ func readsOldValues(cfg Config) error {
 	}
 	var all values.Unstated
 	for _, p := range places {
-		if unstated, ok := p.NoOldValues.(values.Unstated); ok && !strings.HasPrefix(p.Name, "reply") { // a reply is read at a sequel's place
+		switch unstated, ok := p.NoOldValues.(values.Unstated); {
+		case p.NoOldValues == nil || strings.HasPrefix(p.Name, "reply"): // a reply is read at a sequel's place
+		case ok:
 			all = append(all, unstated...)
+		default:
+			return p.NoOldValues
 		}
 	}
 	if all == nil {

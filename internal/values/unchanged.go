@@ -27,6 +27,8 @@ func DeclareUnchanged(t reflect.Type) {
 type Marshalers struct {
 	of    reflect.Type
 	types []reflect.Type
+	// unstored is set if such a value has a field that is now tagged as not stored, in a type that is not declared. The tag may be another library's.
+	unstored error
 }
 
 // MarshalersOf takes the type of a whole value. Only a state's binary form was ever stored.
@@ -61,13 +63,23 @@ func (m *Marshalers) find(t reflect.Type, seen map[reflect.Type]bool) {
 		for f := range t.Fields() {
 			if (f.IsExported() || f.Anonymous) && f.Tag.Get("json") != "-" {
 				m.find(f.Type, seen)
+				if _, isDeclared := declarationOf(t); !isDeclared && strings.Split(f.Tag.Get("store"), ",")[0] == "-" {
+					m.unstored = Misfit{Why: fmt.Sprintf("would lose %v.%s, which was stored before cluster version 11, to its tag `store:\"-\"`: "+
+						"remove the tag, or if that is meant, call actor.ByFields[%s]() in an init function", t, f.Name, shortName(t))}
+				}
 			}
 		}
 	}
 }
 
 // Stated returns an [Unstated] unless the program has answered for all of them.
-func (m Marshalers) Stated() error { return Stated(m.of, m.types) }
+// It returns a [Misfit] if a tag would lose a field.
+func (m Marshalers) Stated() error {
+	if err := Stated(m.of, m.types); err != nil {
+		return err
+	}
+	return m.unstored
+}
 
 // Stated is the same for some types within a whole value's.
 func Stated(whole reflect.Type, types []reflect.Type) error {
