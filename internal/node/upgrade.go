@@ -74,6 +74,7 @@ func readsOldValues(cfg Config) error {
 	for _, s := range cfg.Services {
 		places = append(places, s.Places...)
 	}
+	const left = "the data folder is an earlier release's, and has been left as it was: %w"
 	var all values.Unstated
 	for _, p := range places {
 		switch unstated, ok := p.NoOldValues.(values.Unstated); {
@@ -81,13 +82,13 @@ func readsOldValues(cfg Config) error {
 		case ok:
 			all = append(all, unstated...)
 		default:
-			return p.NoOldValues
+			return fmt.Errorf(left, p.NoOldValues)
 		}
 	}
 	if all == nil {
 		return nil
 	}
-	return fmt.Errorf("the data folder is an earlier release's, and has been left as it was: %w", all)
+	return fmt.Errorf(left, all)
 }
 
 // A rollCall finds out which release the members run.

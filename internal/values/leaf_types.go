@@ -95,11 +95,12 @@ func (n *node) findLeafType() LeafType {
 	if n.kind == kindWord {
 		t.Name, _ = genericName(n.typ)
 	}
-	if n.isEnum() && n.namesZero() {
-		zero, _ := n.marshal(reflect.New(n.typ).UnsafePointer())
-		if !n.varies(zero, reflect.New(n.typ).UnsafePointer()) { // as an encrypted number does
-			t.Zero = string(zero)
-		}
+	if !n.isEnum() || !n.namesZero() {
+		return t
+	}
+	zero := reflect.New(n.typ).UnsafePointer()
+	if text, _ := n.marshal(zero); !n.varies(text, zero) { // as an encrypted number does
+		t.Zero = string(text)
 	}
 	return t
 }
