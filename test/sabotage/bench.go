@@ -15,9 +15,11 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 const (
+	module = "github.com/keelhaul/keelhaul"
 	intact = "" // the control: nothing is broken
 	// runLimit is real time, for a run that should take about a second.
 	runLimit = 3 * time.Minute
@@ -26,8 +28,9 @@ const (
 // bench is a folder of test programs whose safeguards can be switched off.
 type bench struct {
 	dir      string
-	slots    chan struct{} // one for each program that runs
-	controls *sync.Map     // of func() string, by package, test and round: many safeguards share a test
+	packages map[string]*seeded.Package // by import path
+	slots    chan struct{}              // one for each program that runs
+	controls *sync.Map                  // of func() string, by package, test and seed: many safeguards share a test
 }
 
 func (s safeguard) testPackage() string {
@@ -37,57 +40,61 @@ func (s safeguard) testPackage() string {
 	return cmp.Or(s.pkg, s.file)
 }
 
-// simulator names the program for seeded runs. The tests of test/sim must not share it, since its
+// simulator is the program for simulated runs. The tests of test/sim must not share it, since its
 // edited Pebble is safe only on one thread.
-const simulator = "seeded-sim"
-
-func (b bench) program(pkg string) string { return filepath.Join(b.dir, path.Base(pkg)+".test") }
+func (b bench) simulator() string { return filepath.Join(b.dir, "simulator.test") }
 
 func (b bench) build(chosen []safeguard) error {
 	overlay, err := writeOverlay(b.dir)
 	if err != nil {
 		return err
 	}
-	tests := []string{"test", "-c", "-vet=off", "-trimpath", "-overlay", overlay, "-o", b.dir + string(filepath.Separator)}
+	var patterns []string
 	for _, s := range chosen {
-		tests = append(tests, "./"+s.testPackage())
+		patterns = append(patterns, "./"+s.testPackage())
 	}
-	sweep := []string{"run", "./test/sim/sweep", "-overlay", overlay, "-build", b.program(simulator)}
-	for _, args := range [][]string{tests, sweep} {
-		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("the sabotaged code does not build: %w\n%s", err, output)
-		}
+	packages, err := seeded.Build{Changes: overlay}.Compile(b.dir, patterns)
+	if err != nil {
+		return err
 	}
-	return nil
+	for _, p := range packages {
+		b.packages[p.ImportPath] = p
+	}
+	_, err = seeded.Go("run", "./test/sim/sweep", "-overlay", overlay, "-build", b.simulator())
+	return err
 }
 
-// run runs a package's test program in dir, with one safeguard broken.
-func (b bench) run(broken, pkg, dir string, env []string, args ...string) (output string, err error) {
+// run runs a test program in dir, with one safeguard broken.
+func (b bench) run(broken, program, dir string, env []string, args ...string) (output string, err error) {
 	b.slots <- struct{}{}
 	defer func() { <-b.slots }()
 	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, b.program(pkg), args...)
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir, cmd.Env = dir, append(env, switchVar+"="+broken)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
 
-// byTest checks that the safeguard's test passes with it and fails without.
+// byTest checks that the safeguard's test passes with it and fails without. A test in virtual time
+// runs as under command suite, so its verdict repeats.
 func (b bench) byTest(s safeguard) (cell string, err error) {
 	pkg := s.testPackage()
-	run := func(broken string) string {
-		output, _ := b.run(broken, pkg, pkg, os.Environ(), "-test.v", "-test.run=^"+s.test+"$")
+	run := func(broken string, seed uint64) (output string) {
+		_, _ = b.packages[path.Join(module, pkg)].Run(s.test, seed, func(program string, env []string) (err error) {
+			output, err = b.run(broken, program, pkg, append(os.Environ(), env...), "-test.v", "-test.run=^"+s.test+"$")
+			return err
+		})
 		return output
 	}
 	ends := func(output, verdict string) bool { return strings.Contains(output, "--- "+verdict+": "+s.test+" ") }
-	for round := range *count {
-		control, _ := b.controls.LoadOrStore(fmt.Sprint(pkg, " ", s.test, " ", round), sync.OnceValue(func() string { return run(intact) }))
+	for seed := uint64(1); seed <= *count; seed++ {
+		control, _ := b.controls.LoadOrStore(fmt.Sprint(pkg, " ", s.test, " ", seed), sync.OnceValue(func() string { return run(intact, seed) }))
 		if output := control.(func() string)(); !ends(output, "PASS") {
-			return "NO CONTROL", fmt.Errorf("%s does not pass with nothing broken:\n%s", s.test, output)
+			return "NO CONTROL", fmt.Errorf("%s does not pass with nothing broken, on seed %d:\n%s", s.test, seed, output)
 		}
-		if output := run(s.name); !ends(output, "FAIL") {
-			return "SURVIVED", fmt.Errorf("%s does not report a failure:\n%s", s.test, output)
+		if output := run(s.name, seed); !ends(output, "FAIL") {
+			return "SURVIVED", fmt.Errorf("%s does not report a failure on seed %d:\n%s", s.test, seed, output)
 		}
 	}
 	return path.Base(pkg) + "." + s.test, nil
@@ -165,7 +172,7 @@ func (b bench) simulate(broken string, seed uint64) (violated checker.Verdicts, 
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	_, err = b.run(broken, simulator, dir, []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"},
+	_, err = b.run(broken, b.simulator(), dir, []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"},
 		"-test.run=^TestOne$", "-seed", fmt.Sprint(seed), "-out", ".")
 
 	var verdicts checker.Verdicts

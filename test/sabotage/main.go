@@ -20,12 +20,14 @@ import (
 	"strings"
 	"sync"
 	"text/tabwriter"
+
+	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 var (
 	jobs    = flag.Int("jobs", runtime.NumCPU(), "programs to run at a time; each needs up to 1 GiB")
 	tries   = flag.Uint64("tries", 300, "simulated runs after which a broken safeguard counts as unnoticed")
-	count   = flag.Int("count", 1, "times to run each safeguard's test, to find one that passes or fails only by luck")
+	count   = flag.Uint64("count", 1, "seeds on which to run each safeguard's test, to find one that passes or fails only by luck")
 	all     = flag.Bool("all", false, "simulate also those that clients are not expected to notice")
 	verbose = flag.Bool("v", false, "print the checker's evidence")
 )
@@ -50,7 +52,7 @@ func sabotage(words []string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	b := bench{dir, make(chan struct{}, *jobs), new(sync.Map)}
+	b := bench{dir, map[string]*seeded.Package{}, make(chan struct{}, *jobs), new(sync.Map)}
 	if err := b.build(chosen); err != nil {
 		return err
 	}

@@ -1,13 +1,14 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 // switchVar names the safeguard that a process runs without.
@@ -91,14 +92,5 @@ func writeOverlay(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	replace := map[string]string{}
-	for name, text := range files {
-		replace[name] = filepath.Join(dir, strings.ReplaceAll(name, "/", "_")+".txt")
-		if err := os.WriteFile(replace[name], []byte(text), 0o644); err != nil {
-			return "", err
-		}
-	}
-	list, _ := json.Marshal(map[string]any{"Replace": replace}) // strings only
-	overlay := filepath.Join(dir, "overlay.json")
-	return overlay, os.WriteFile(overlay, list, 0o644)
+	return seeded.Overlay(dir, files, "")
 }

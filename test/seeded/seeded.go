@@ -6,8 +6,8 @@ package seeded
 import (
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -73,17 +73,22 @@ func Apply(source string, edits []Edit) (map[string]string, error) {
 }
 
 // Overlay saves files in dir, and returns the list that shows them to the compiler in place of the real ones.
-// It also has the replacements in others.
-func Overlay(dir string, files, others map[string]string) (list string, err error) {
-	replace := map[string]string{}
-	for path, text := range files {
-		replace[path] = filepath.Join(dir, strings.ReplaceAll(path, "/", "_")+".txt")
-		if err := os.WriteFile(replace[path], []byte(text), 0o644); err != nil {
+// It also has the replacements of an earlier list, unless that is "".
+func Overlay(dir string, files map[string]string, earlier string) (list string, err error) {
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	if earlier != "" {
+		data, err := os.ReadFile(earlier)
+		if err := errors.Join(err, json.Unmarshal(data, &overlay)); err != nil {
 			return "", err
 		}
 	}
-	maps.Copy(replace, others)
-	data, _ := json.Marshal(map[string]any{"Replace": replace}) // strings only
+	for path, text := range files {
+		overlay.Replace[path] = filepath.Join(dir, strings.ReplaceAll(path, "/", "_")+".txt")
+		if err := os.WriteFile(overlay.Replace[path], []byte(text), 0o644); err != nil {
+			return "", err
+		}
+	}
+	data, _ := json.Marshal(overlay) // strings only
 	list = filepath.Join(dir, "overlay.json")
 	return list, os.WriteFile(list, data, 0o644)
 }

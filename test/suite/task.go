@@ -3,31 +3,26 @@ package main
 import (
 	"cmp"
 	_ "embed"
-	"fmt"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/keelhaul/keelhaul/test/seeded"
 )
 
 const (
-	// heapLimit is where the collector begins in a seeded test. From then on its course may vary.
-	heapLimit = "1536MiB"
 	// testLimit and packageLimit are real time, on two busy cores.
 	testLimit    = 20 * time.Minute
 	packageLimit = 45 * time.Minute
 )
 
-var (
-	//go:embed unseeded.txt
-	unseededList string
-	//go:embed long.txt
-	longList string
+//go:embed long.txt
+var longList string
 
-	unseeded, long = firstWords(unseededList), firstWords(longList)
-)
+var long = firstWords(longList)
 
 func firstWords(list string) (words []string) {
 	for line := range strings.Lines(list) {
@@ -40,10 +35,12 @@ func firstWords(list string) (words []string) {
 
 // task is one process: a test, or all those of a package that runs whole.
 type task struct {
-	*pkg
+	*seeded.Package
 	tests []string
 	seed  uint64
 }
+
+func (t task) whole() bool { return t.Real() }
 
 func (t task) cores() int {
 	if t.whole() {
@@ -63,21 +60,19 @@ func (t task) rank() int {
 	return len(long)
 }
 
-func plan(packages []*pkg, wanted func(string) bool) (tasks []task, err error) {
+func plan(packages []*seeded.Package, wanted func(string) bool) (tasks []task, err error) {
 	for _, p := range packages {
-		list := exec.Command(p.plain, "-test.list", "^(Test|Example|Fuzz)")
-		list.Dir, list.Stderr = p.Dir, os.Stderr
-		output, err := list.Output()
+		tests, err := p.Tests()
 		if err != nil {
-			return nil, fmt.Errorf("listing the tests of %s: %w", p.ImportPath, err)
+			return nil, err
 		}
-		tests := slices.DeleteFunc(strings.Fields(string(output)), func(name string) bool { return !wanted(name) })
+		tests = slices.DeleteFunc(tests, func(name string) bool { return !wanted(name) })
 		size := 1
-		if p.whole() {
+		if p.Real() {
 			size = max(len(tests), 1)
 		}
 		for part := range slices.Chunk(tests, size) {
-			tasks = append(tasks, task{pkg: p, tests: part})
+			tasks = append(tasks, task{Package: p, tests: part})
 		}
 	}
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.rank(), b.rank()) })
@@ -95,19 +90,17 @@ type result struct {
 
 func (t task) run() result {
 	var env []string
-	if t.virtual() && !slices.Contains(unseeded, t.tests[0]) {
-		env = append(env, fmt.Sprint(seedVar, "=", t.seed))
-	}
 	if *race {
 		// On more than one thread, large bubbles crash the race detector itself. It still finds
 		// races on one, since it looks for accesses without an order, not for simultaneous ones.
 		env = append(env, "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
 	}
-	r := t.execute(t.plain, env)
-	if exit, ok := r.err.(*exec.ExitError); ok && exit.ExitCode() == wantsSeed {
-		r = t.execute(t.seeded, append(env, "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT="+heapLimit))
-		r.wasSeeded = true
-	}
+	var r result
+	wasSeeded, _ := t.Run(t.tests[0], t.seed, func(program string, more []string) error {
+		r = t.execute(program, slices.Concat(env, more))
+		return r.err
+	})
+	r.wasSeeded = wasSeeded
 	return r
 }
 

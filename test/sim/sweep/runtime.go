@@ -2,8 +2,6 @@ package main
 
 import (
 	_ "embed"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -51,14 +49,7 @@ func build(program string) error {
 	if files["go.mod"], err = copyPebble(filepath.Join(dir, "pebble")); err != nil {
 		return err
 	}
-	var others struct{ Replace map[string]string }
-	if *changes != "" {
-		list, err := os.ReadFile(*changes)
-		if err := errors.Join(err, json.Unmarshal(list, &others)); err != nil {
-			return err
-		}
-	}
-	overlay, err := seeded.Overlay(dir, files, others.Replace)
+	overlay, err := seeded.Overlay(dir, files, *changes)
 	if err != nil {
 		return err
 	}
