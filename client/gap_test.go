@@ -35,6 +35,13 @@ func (t *lateRefusal) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // Later batches wait at the host for what was refused, and fill the window that its retry needs.
 func TestRefusedMessagesPassTheSuccessorsThatWaitForThem(t *testing.T) {
+	// The answer to a batch that waits for nothing may happen to widen the window just after the refusal.
+	t.Run("some batches wait", func(t *testing.T) { refuseAmong(t, 50) })
+	// Each tick has a message for each actor, so no such answer comes.
+	t.Run("all batches wait", func(t *testing.T) { refuseAmong(t, 20) })
+}
+
+func refuseAmong(t *testing.T, actors int) {
 	transport := new(lateRefusal)
 	inWorld(t, client.Config{Transport: transport}, func(w *world) {
 		transport.MaxIdleConnsPerHost = 256
@@ -47,13 +54,13 @@ func TestRefusedMessagesPassTheSuccessorsThatWaitForThem(t *testing.T) {
 				transport.left.Store(3)
 			}
 			for i := range 20 {
-				all = append(all, w.send(w.Context(), keyOn(0, (tick*20+i)%50), fmt.Sprint(tick), client.InOrderNew))
+				all = append(all, w.send(w.Context(), keyOn(0, (tick*20+i)%actors), fmt.Sprint(tick), client.InOrderNew))
 			}
 			time.Sleep(2 * time.Millisecond)
 		}
 		var longest time.Duration
 		for i, s := range all {
-			if longest = max(longest, s.want(nil).took); int(s.ack.Position) != i/50+1 {
+			if longest = max(longest, s.want(nil).took); int(s.ack.Position) != i/actors+1 {
 				w.Fatalf("message %d took position %d", i, s.ack.Position)
 			}
 		}
