@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -54,7 +55,12 @@ func (s *simulation) awaitWholeWithin(limit time.Duration) error {
 	for deadline := time.Now().Add(limit); ; time.Sleep(250 * time.Millisecond) {
 		var err error
 		for i := 0; i < len(s.machines) && err == nil; i++ {
+			before := view
 			view, err = s.wholeView(s.machines[i])
+			// A node whose disk lags may still have the roster from before a fault, and find nothing wrong with it.
+			if err == nil && i > 0 && !maps.Equal(identities(before), identities(view)) {
+				err = fmt.Errorf("%s has the roster %v, and %s has %v", before.Node, identities(before), view.Node, identities(view))
+			}
 		}
 		if err == nil {
 			break
@@ -73,6 +79,14 @@ func (s *simulation) awaitWholeWithin(limit time.Duration) error {
 		m.id = n.ID
 	}
 	return nil
+}
+
+func identities(view api.Cluster) map[string]string {
+	ids := map[string]string{}
+	for _, n := range view.Nodes {
+		ids[n.Name] = n.ID
+	}
+	return ids
 }
 
 func (s *simulation) wholeView(m *machine) (view api.Cluster, err error) {
