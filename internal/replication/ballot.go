@@ -15,11 +15,16 @@ import (
 // campaigns. It says nothing while it waits for anything else, so a vote that is lost holds nobody up.
 // The notice names no term, and Raft never sees it. One that is lost or false costs only time.
 
-// tellBallot sends the notice, if an election waits for this replica's disk and that has not stalled.
+// maxNeededBallot is for a write that waits behind many slow syncs, as while its node installs snapshots.
+// It has a bound only because gossip may be wrong about who else can vote.
+const maxNeededBallot = 4 * maxStanding
+
+// tellBallot sends the notice, if an election waits for this replica's disk and that has not stalled. After [maxStanding]
+// the others go on without it, if they are enough. If not, a new campaign would only throw its vote away, and wait as long for the next.
 func (g *group) tellBallot(now tick) {
 	s := g.store
-	syncing := g.leader == raft.None && g.syncedTerm < g.hard.term && g.fit() && now < g.termSince+maxStanding
-	if !syncing {
+	syncing := g.leader == raft.None && g.syncedTerm < g.hard.term && g.fit() && now < g.termSince+maxNeededBallot
+	if !syncing || now >= g.termSince+maxStanding && g.othersCanElect() {
 		return
 	}
 	for _, r := range g.desc.Replicas {

@@ -94,6 +94,8 @@ type peer struct {
 	starved  bool     // as it last said
 	stutter  stutter  // while it leads
 	lateness lateness // of its acknowledgements; a late replica is not made leader
+	// limpsUntil is how long its own word counts that it limps. To a leader that limps itself, all followers look late.
+	limpsUntil tick
 
 	nodeBehind   bool   // its node is catching up, as it last said; see handback.go
 	returning    bool   // it was absent, and has not been prompt since
@@ -511,7 +513,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 	}
 	if w.Limping {
-		p.lateness = maxLateness
+		p.lateness, p.limpsUntil = maxLateness, now+minDecline
 	}
 	term := g.hard.term
 	_ = g.raft.Step(raftMessage(w)) // fails only for an answer from a replica that has left

@@ -45,14 +45,24 @@ func (h *handBacks) take(leading int, now tick) bool {
 
 // mayHandBack is asked last, when the heir is otherwise ready. A leader that is starved,
 // or that the table has put last, may be what the shard suffers from, and does not wait.
+// Any other also waits for a prompt quorum, or the shard would stand still until a slow disk had synced its vote.
 func (g *group) mayHandBack(heir *peer, now tick) bool {
 	s := g.store
 	order := s.Advisor.Preference(g.shard)
 	if g.shard == ident.Directory || s.starved.Load() || len(order) > 2 && order[len(order)-1] == s.self {
 		return true
 	}
+	if !g.quorumIsPrompt(now) {
+		return false
+	}
 	idle := g.commits[1] == g.entries.last
 	return !heir.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
+}
+
+func (g *group) quorumIsPrompt(now tick) bool {
+	return g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || g.responsive(id, now) && g.peers[id].lateness == 0 && !g.peers[id].returning
+	})
 }
 
 // noteLateness runs at each tick at which a follower is being fed. One that is back from an absence is late for what it has

@@ -129,3 +129,20 @@ func TestBusyLeaderIsMissedSoonerThanAQuietOne(t *testing.T) {
 		})
 	}
 }
+
+// So it is in the middle of a repair, whose newcomer has a slow disk: the election would need that one's vote.
+func TestShardIsNotHandedBackWhileItsQuorumIsLate(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 4, Replicas: 4}, func(t *testing.T, w *world) {
+		l, preferred, slow := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[1], w.Nodes[2]
+		defer w.keepProposing()()
+		w.Nodes[3].Crash()
+		slow.DelaySyncs(1200 * time.Millisecond)
+		time.Sleep(5 * time.Second)
+		w.Favour(preferred)
+		time.Sleep(20 * time.Second)
+		if slow.DelaySyncs(0); l.Over() {
+			t.Error("a sound leader gave the shard up")
+		}
+		w.Leader(rig.Shard, preferred)
+	})
+}

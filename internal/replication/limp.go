@@ -235,10 +235,14 @@ func (g *group) resetGait(now tick) {
 
 // standBack begins to leave the shard to the others, if they are enough to elect a leader.
 func (g *group) standBack(now tick) {
-	others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.store.self })
-	if len(others) > len(g.desc.Voters())/2 {
+	if g.othersCanElect() {
 		g.gait.backUntil = now + standBackFor
 	}
+}
+
+func (g *group) othersCanElect() bool {
+	others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.store.self })
+	return len(others) > len(g.desc.Voters())/2
 }
 
 // standBackUnlessJustDone does not do so twice running: the others may be unable after all.
@@ -251,9 +255,15 @@ func (g *group) standBackUnlessJustDone(now tick) {
 func (g *group) standsBack(now tick) bool { return now < g.gait.backUntil }
 
 // stepAside hands over to any of the others. The next in line might have the
-// same trouble, and hand the shard straight back.
+// same trouble, and hand the shard straight back. One that has lately limped itself is the last resort.
 func (g *group) stepAside(now tick, others []ident.Node) {
 	g.standBackUnlessJustDone(now)
 	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	g.resign(others)
+	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
+		r, _ := g.desc.on(n)
+		return r.ID == g.id || now < g.peers[r.ID].limpsUntil || g.peers[r.ID].offer.putsOff(now)
+	}))
+	if !g.handingOver() {
+		g.resign(others)
+	}
 }

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -134,6 +135,35 @@ func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
 		w.Leader(rig.Shard, preferred)
 		if took := time.Since(start); took > 2*time.Second {
 			t.Errorf("it led again %v after it had caught up", took)
+		}
+	})
+}
+
+// Two nodes of five have slow links to the rest. A leader that limps draws its heir by lot, so this tries many lots.
+func TestShardIsNotHandedBackToALeaderThatLimped(t *testing.T) {
+	for draws := range 32 {
+		t.Run(strconv.Itoa(draws), func(t *testing.T) { limpInTwos(t, draws) })
+	}
+}
+
+func limpInTwos(t *testing.T, draws int) {
+	inWorld(t, rig.Config{Nodes: 5, Replicas: 5}, func(t *testing.T, w *world) {
+		slow, rest := w.Nodes[:2], w.Nodes[2:]
+		lead := w.Prefer(slow[0], rig.Shard)
+		defer w.keepProposing()()
+		time.Sleep(2 * time.Second)
+		for range 4 * draws {
+			slow[0].Env.Rand.Uint64()
+			slow[1].Env.Rand.Uint64()
+		}
+		far := memnet.Conditions{Delay: 900 * time.Millisecond} // near enough to win an election
+		w.Net.Degrade(ips(rest...), ips(slow...), far)
+		w.Await("the leader to step aside", lead.Over)
+		term := statusOf(slow[0], rig.Shard).Term
+		began := time.Now()
+		leader, _ := w.Leader(rig.Shard, rest...)
+		if elections := statusOf(leader, rig.Shard).Term - term; elections > 2 {
+			t.Errorf("the shard left the two after %v, and %d elections", time.Since(began), elections)
 		}
 	})
 }
