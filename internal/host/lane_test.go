@@ -89,6 +89,21 @@ func TestThousandsOfSlowActorsHoldUpNoLaterBatch(t *testing.T) {
 
 // Lanes are handed on at all points of their batches, while more batches come for the same actors.
 func TestTurnsKeepTheirOrderAcrossLanes(t *testing.T) {
+	t.Run("behind one slow turn", func(t *testing.T) {
+		inWorld(t, func(t *testing.T, w *world) {
+			// An actor's next turn comes while the lane of its last is still held up.
+			held := w.beginBatch(keyed{"quick", note{Line: "first"}}, keyed{"slow", note{Line: "x", Hang: 200 * time.Millisecond}})
+			time.Sleep(100 * time.Millisecond)
+			for _, a := range append(w.beginBatch(keyed{"quick", note{Line: "second"}})(), held()...) {
+				w.Must(a.err)
+			}
+			w.wantLines("quick", "first", "second")
+		})
+	})
+	t.Run("at random", handOnAtRandom)
+}
+
+func handOnAtRandom(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		var (
 			random    = rand.New(rand.NewPCG(1, 2))

@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	jobs    = flag.Int("jobs", runtime.NumCPU(), "programs to run at a time; each needs up to 1 GiB")
+	jobs    = flag.Int("jobs", runtime.NumCPU(), "programs to run at a time; each needs up to 2 GiB")
 	tries   = flag.Uint64("tries", 300, "simulated runs after which a broken safeguard counts as unnoticed")
 	count   = flag.Uint64("count", 1, "seeds on which to run each safeguard's test, to find one that passes or fails only by luck")
 	all     = flag.Bool("all", false, "simulate also those that clients are not expected to notice")

@@ -70,11 +70,11 @@ var _ = guard([]safeguard{
 		unseen: "it has no such burst",
 	},
 	{
-		name: "a burst of timers keeps each actor's in order",
-		file: "internal/host",
-		find: "if fromMs > timer.DueMs {", put: "if BROKEN || fromMs > timer.DueMs {",
-		test:   "TestABurstOfTimersDelaysOnlyItself",
-		unseen: "it has no such burst",
+		name: "an actor's timers fire in order",
+		file: "internal/host/timer_order.go",
+		find: "if len(earlier) == 0 ||", put: "if BROKEN || len(earlier) == 0 ||",
+		test:   "TestTimerWaitsForEarlierOnesThatAreNotYetSaved",
+		unseen: "its timers mostly reach their mailboxes in order",
 	},
 	{
 		name: "a lane appends its turns before it frees their actors",
