@@ -48,7 +48,7 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "values: an unset enum gets no name",
-		file: "internal/values",
+		file: "internal/values/resolve.go",
 		find: "&& n.namesZero() {", put: "&& !BROKEN && n.namesZero() {",
 		test: "TestZeroThatHadNoTextIsNotGivenAName", unseen: soundValues,
 	},
