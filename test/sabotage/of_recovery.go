@@ -104,7 +104,7 @@ var _ = guard([]safeguard{
 	{
 		name: "reboot: a disk is trusted on the setting only if it is on",
 		file: "internal/cluster/witness",
-		find: "!t.DisksNeverRestored ||", put: "!BROKEN && !t.DisksNeverRestored ||",
+		find: "&& t.DisksNeverRestored", put: "&& (BROKEN || t.DisksNeverRestored)",
 		pkg: "test/memcluster", test: "TestDisksNeverRestoredCanBeChanged",
 		unseen: inItsOwnTest,
 	},

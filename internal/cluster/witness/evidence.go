@@ -110,7 +110,9 @@ func (e *evidence) proven() bool {
 
 // stated reports whether the operator's standing word lets a rebooted node do without the peers that are down.
 // It does not for a machine that is known to have been reverted, whose page is still there.
-func (e *evidence) stated(t *placement.Table) bool { return t.DisksNeverRestored && e.origin.Rebooted }
+func (e *evidence) stated(t *placement.Table) bool { return neverRestored(t) && e.origin.Rebooted }
+
+func neverRestored(t *placement.Table) bool { return t != nil && t.DisksNeverRestored }
 
 // disputed reports whether any peer has seen another disk of this identity.
 func (e *evidence) disputed() bool {

@@ -187,7 +187,7 @@ const gossipDelay = 3 * time.Second
 // Excuses reports whether a replica may vote without having heard from a peer. It may if the operator
 // has stated that disks are never restored, and the peer is down. One that runs may know better, and is asked.
 func (w *Witness) Excuses(id ident.Node) bool {
-	if t := w.cfg.Table(); t == nil || !t.DisksNeverRestored || w.cfg.Alive()[id] != "" {
+	if !neverRestored(w.cfg.Table()) || w.cfg.Alive()[id] != "" {
 		return false
 	}
 	w.mu.Lock()
