@@ -10,4 +10,4 @@
 
 **Test.** `TestFullDiskStartsWithoutItsLitter`, `TestFullDiskStartsByFreeingItsLogAsItGoes` and `TestFullDiskThatIsDamagedKeepsEveryFile`.
 
-**Cost.** Such a start reads the log several times. It still fails if the free room and the litter together cannot take the rows of one segment.
+**Cost.** Such a start reads the log several times. It still fails if the free room and the litter together cannot take the rows of one segment. We saw that on one of nine folders that the earlier release had filled by parking. Another started, and filled up again as its replicas caught up.

@@ -6,7 +6,7 @@
 
 **The cause.** A room that was not known counted as unlimited: for a new leader of the directory, and for a node that had missed a sample, had a stalled disk, or kept any disk set aside.
 
-**The fix.** A capacity says whether it was measured, and a node that was not is given nothing. The planner waits for it rather than take a less safe place. A node that has set a corrupt disk aside counts all of its file system as room, since that disk goes only once a copy has found none.
+**The fix.** A capacity says whether it was measured, and a node that was not is given nothing. Nor is one whose own store is past the limit, whatever the mean size of a replica. The planner waits for it rather than take a less safe place. A node that has set a corrupt disk aside counts all of its file system as room, since that disk goes only once a copy has found none.
 
 **Test.** `TestRepairThatWaitsForRoomOutlastsRestarts` and `TestNoKindOfMoveOverfillsADisk`.
 

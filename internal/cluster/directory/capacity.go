@@ -58,6 +58,7 @@ func (m *capacityMeter) next(t *placement.Table, now readings) capacities {
 		}
 		if room := c.GetUsage().GetRoomBytes(); room > 0 && allReplicas > 0 {
 			capacity.DiskPerReplica = allBytes / allReplicas / float64(room)
+			capacity.DiskUsed = float64(c.Usage.GetStoreBytes()) / float64(room)
 		}
 		all[n] = capacity
 	}

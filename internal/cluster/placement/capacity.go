@@ -24,7 +24,8 @@ const (
 type Capacity struct {
 	// Unmeasured says that nobody knows its room just now. It is given nothing until somebody does.
 	Unmeasured     bool
-	DiskPerReplica float64
+	DiskPerReplica float64 // by the mean of all stores
+	DiskUsed       float64 // by its own
 	// ProcessorsPerReplica includes hosting, which does not grow with the replicas. So it errs on the safe side.
 	ProcessorsPerReplica float64
 	Overloaded           bool
@@ -33,7 +34,8 @@ type Capacity struct {
 // wouldFill reports whether one more replica of a shard might be too much for a site's disk.
 func (p *planner) wouldFill(s *site) bool {
 	p.held.WeighedRoom = true
-	return p.unmeasured(s) || float64(s.replicas+1)*p.Capacities[s.ID].DiskPerReplica > fullestDisk
+	c := p.Capacities[s.ID]
+	return c.Unmeasured || max(float64(s.replicas+1)*c.DiskPerReplica, c.DiskUsed) > fullestDisk
 }
 
 func (p *planner) unmeasured(s *site) bool { return p.Capacities[s.ID].Unmeasured }

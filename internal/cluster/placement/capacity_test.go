@@ -62,9 +62,10 @@ func TestNoKindOfMoveOverfillsADisk(t *testing.T) {
 		capacity Capacity
 		want     int
 	}{
-		"spreading":  {3, Capacity{DiskPerReplica: fullestDisk / (most + 0.5)}, most},
-		"balancing":  {1, Capacity{DiskPerReplica: fullestDisk / (each + 0.5)}, each},
-		"unmeasured": {3, Capacity{Unmeasured: true}, each},
+		"spreading":        {3, Capacity{DiskPerReplica: fullestDisk / (most + 0.5)}, most},
+		"balancing":        {1, Capacity{DiskPerReplica: fullestDisk / (each + 0.5)}, each},
+		"fuller than most": {3, Capacity{DiskUsed: 0.9}, each},
+		"unmeasured":       {3, Capacity{Unmeasured: true}, each},
 	} {
 		w := newWorld(t, nodes(6, c.zones), Charter{Shards: shards})
 		w.absent[1] = testGrace
