@@ -54,7 +54,7 @@ func (c *commit) add(d *journal.Draft, next flight) {
 	}
 	f := &c.room[0]
 	*f, c.room, c.flights = next, c.room[1:], append(c.flights, f)
-	f.bytes = int64(d.Weight())
+	f.bytes, f.calls = int64(d.Weight()), append(f.calls, d.Unparked()...)
 	f.job.to.takeOff(f)
 	c.drafts.Stage(d)
 }
@@ -100,6 +100,7 @@ func (c *commit) settle(err error) {
 		case err != nil:
 			f.job.tell(api.Ack{}, ErrLost)
 		case f.saved != nil:
+			sh.calls.expectAll(f.job.to.actor, f.calls)
 			f.saved()
 		default:
 			f.release()

@@ -215,6 +215,9 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	} else if err != nil {
 		return err
 	}
+	if t.Output.Erases {
+		sh.untold.forget(a.actor)
+	}
 	size := max(draft.Size(), len(t.Output.State.Data))
 	sh.workspace.settle(&j.work, &a.working, size)
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))

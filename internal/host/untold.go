@@ -83,6 +83,16 @@ func (u *untold) take(a ident.Actor, j *job) *api.Error {
 	return f.err
 }
 
+// forget drops the failures of an actor that is being erased, since they may quote its state.
+func (u *untold) forget(a ident.Actor) {
+	if !u.any.Load() {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	maps.DeleteFunc(u.by, func(key untoldKey, _ lateFailure) bool { return key.actor == a })
+}
+
 // retell answers a job that is owed a turn with the failure of its last attempt, if that
 // is untold. The caller must be the worker.
 func (a *activation) retell(j *job) (answered bool) {

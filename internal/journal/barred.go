@@ -6,8 +6,8 @@ import (
 )
 
 // A bar keeps out a sender's copies of a message up to one of its requests, and leaves the id free for later ones.
-// Its row is a receipt under a name that no id can have, with the request's number. So it is kept as long as ids
-// are, and the filters spare a message the read that would look for it.
+// Its row is a receipt under a name that no id can have, with the request's number. It is kept for
+// good, and the filters spare a message the read that would look for it.
 
 const barMark = "\xff"
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -120,6 +121,9 @@ func (s *Session) MayHaveActed(call *pb.Timer) bool {
 
 // nameMark and a named call's key are the name of a [kindSent] row: a Count that has the [app.NameUse].
 // It is written by the sequel's turn. Before that, the call's own timer shows that the name is taken.
+//
+// A name in doubt may be used again, to ask for the same thing. An erased actor cannot know what that was,
+// so for it the name is taken. The row's Position, which is that of the call, shows whether an erasure has come since.
 const nameMark = "\xfa"
 
 // turnCalls writes the calls that one turn makes and cancels. The actor's rows do not show what the draft has written, so it remembers that.
@@ -142,9 +146,15 @@ func (c *turnCalls) noteEnding() {
 		return
 	}
 	use := app.NameUseAfter(app.Result{Ending: app.Ending(r.Result.GetEnding()), Data: r.Result.GetData()})
+	var madeAt uint64
+	if use == app.NameInDoubt && r.Message == api.EraseMessage {
+		use = app.NameTaken
+	} else if use == app.NameInDoubt && c.d.actor.s.mayWrite(erasureVersion) {
+		madeAt = c.t.Fired.SetAt
+	}
 	c.named = map[string]*namedCall{r.Exchange: {use: use}}
 	if use != app.NameFree { // which it was, or the call would have been in doubt
-		c.d.show(c.d.write(kindSent, nil, []byte(nameMark+r.Exchange), codec.Encode(&pb.Count{Last: uint64(use)}), false))
+		c.d.show(c.d.write(kindSent, nil, []byte(nameMark+r.Exchange), codec.Encode(&pb.Count{Last: uint64(use), Position: madeAt}), false))
 	}
 }
 
@@ -159,6 +169,12 @@ func (c *turnCalls) lookUp(key string) (*namedCall, error) {
 	if call == nil && err == nil {
 		row.Last = uint64(app.NameFree)
 		_, err = c.d.actor.search(kindSent, nameMark+key, &row)
+	}
+	if app.NameUse(row.Last) == app.NameInDoubt && err == nil {
+		var erased bool
+		if erased, err = c.d.actor.erasedSince(row.Position); erased {
+			row.Last = uint64(app.NameTaken)
+		}
 	}
 	c.named[key] = &namedCall{app.NameUse(row.Last), call}
 	return c.named[key], err

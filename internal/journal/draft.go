@@ -36,6 +36,7 @@ type Draft struct {
 	keepsOld bool      // it writes a value that [OldValuesJob] must see
 	sweeps   bool      // it is that job's own
 	erases   bool      // it writes a row of kindErasure
+	unparked []Listing
 
 	// What later turns must see, before this one is saved.
 	state app.State

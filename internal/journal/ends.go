@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -77,6 +78,8 @@ func (e IDExpiry) pass(actorType string) error {
 	before := s.age() - s.slack() - min(max(s.Keeping[actorType].IDsAfterEnd, s.Retention), s.age())
 	if before.Milliseconds() <= int64(s.restored.GetAgeMs()) { // a backup's rows have the ages of other shards
 		return nil
+	} else if len(s.inherited) > 0 && !s.mayWrite(erasureVersion) { // an actor's ids go together
+		return nil
 	}
 	for from := s.desc.Range.Start; ; {
 		visits, err := e.due(actorType, before, from)
@@ -122,32 +125,44 @@ func (e IDExpiry) due(actorType string, before time.Duration, slice ident.Slice)
 var forgetIDsJob = &SweepJob{picks: func(sweptRow) bool { return true }, revise: forgetIDs}
 
 func forgetIDs(a *Actor, rows []sweptRow, v *Visit) (Aside, error) {
-	key, receipts := v.keys[0], a.all(kindReceipt)
+	key := v.keys[0]
 	order, position := key[sliceKeyLen:][:len(endsOrder(v.Actor.Type, 0))], lastNumber(key)
-	var ids [][]byte
+	var ids []rowName
 	var next []byte
 	var err error
 	if position == uint64(a.position) {
-		err = a.s.walk(receipts, func(it *disk.Iterator) error {
-			for ok, size := it.SeekGE(slices.Concat(receipts.Start, rows[0].value)), 0; ok && next == nil; ok = it.Next() {
-				var r pb.Receipt
-				switch id, err := bytes.Clone(it.Key()[len(receipts.Start):]), current(it, &r); {
-				case err != nil:
-					return err
-				case len(ids) == idsInAVisit || size >= stepBytes:
-					next = id
-				case !givenFor(&r, api.EraseMessage, []byte("{}")): // whose repeat would erase later turns
-					ids, size = append(ids, id), size+len(r.Reply)
-				}
-			}
-			return nil
-		})
+		ids, next, err = a.idsToForget(string(rows[0].value))
 	}
 	return func(d *Draft) error {
 		for _, id := range ids {
-			d.write(kindReceipt, nil, id, nil, true)
+			d.write(id.kind, nil, []byte(id.name), nil, true)
 		}
 		d.write(kindErasure, order, be64(position), next, next == nil)
 		return nil
 	}, a.s.checked(err)
+}
+
+// idsToForget lists one visit's receipts, from an id on, and returns the id at which the next must go on, or nil.
+func (a *Actor) idsToForget(from string) (found []rowName, next []byte, err error) {
+	walkErr := a.walkIDs(func(ids *idIterator) {
+		for ok, rows, size := ids.seek(from), 0, 0; ok && err == nil; ok, rows = ids.next(), rows+1 {
+			k, id := kind(ids.at.Key()[0]), string(ids.id())
+			if (rows >= idsInAVisit || size >= stepBytes) && id != from {
+				next = []byte(id)
+				return
+			}
+			var r pb.Receipt
+			err = current(ids.at, &r)
+			if size += len(r.Reply); !receiptRing.has(k) && !outlastsEnd(id, &r) { // that ring expires by itself
+				found = append(found, rowName{k, id})
+			}
+		}
+	})
+	return found, next, cmp.Or(walkErr, err)
+}
+
+// outlastsEnd reports whether a receipt must stay. An erasure's does, since its repeat would erase
+// later turns. So does a bar: it is no turn, and may have been promised a moment ago.
+func outlastsEnd(id string, r *pb.Receipt) bool {
+	return r.Erases || givenFor(r, api.EraseMessage, []byte("{}")) || strings.HasPrefix(id, barMark)
 }

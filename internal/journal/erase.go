@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -38,7 +39,7 @@ func (d *Draft) erase(t *Turn) error {
 	case t.Output.Erases:
 		d.noteErasure(upTo)
 		var all bool
-		if all, err = d.dropPending(); !all {
+		if all, err = d.dropPending(t.timerName()); !all {
 			d.size += limits.Change // for the rest, so that the turn is too large
 		}
 	case t.Record.Message == api.EraseMessage: // a call has ended, and the turns since its actor's erasure stay
@@ -73,12 +74,13 @@ func (s *Session) afterErasure(done func(error)) func(error) {
 
 // DropSomePending makes way for the erasure of an actor that has more timers, calls and parked mail than one turn can change.
 func DropSomePending(d *Draft) error {
-	_, err := d.dropPending()
+	_, err := d.dropPending("")
 	return err
 }
 
 // dropPending deletes timers and parked mail, and the sequels of calls. It writes about as much as a handler may, and reports whether that was all.
-func (d *Draft) dropPending() (all bool, err error) {
+// It leaves the timer that has fired for this turn, which deletes that itself.
+func (d *Draft) dropPending(fired string) (all bool, err error) {
 	const rowBytes = 64
 	budget := limits.Output
 	for _, rows := range []struct {
@@ -90,7 +92,9 @@ func (d *Draft) dropPending() (all bool, err error) {
 			return false, err
 		}
 		for _, name := range names {
-			if budget < 0 {
+			if rows.kind == kindTimer && name == fired {
+				continue
+			} else if budget < 0 {
 				return false, nil
 			} else if wrote, err := rows.drop(name); err != nil {
 				return false, err
@@ -145,6 +149,9 @@ func (d *Draft) dropTimer(name string) (wrote int, err error) {
 	if dropSequel(call); call.BulkApart {
 		d.putBulk(name, call)
 	}
+	if old.Parked && !call.Parked {
+		d.unparked = append(d.unparked, ListingsOf(call)...)
+	}
 	return len(name) + len(call.Request), d.replaceTimer(name, old, call)
 }
 
@@ -154,7 +161,15 @@ func dropSequel(call *pb.Timer) {
 	if call.Result != nil {
 		call.Parked = false // its sequel was, and now needs no handler
 	}
+	for _, result := range []*pb.Result{call.Result, call.Call.GetStop()} {
+		if result != nil && app.Ending(result.Ending) != app.Unanswered { // whose data is the runtime's own
+			result.Data = nil
+		}
+	}
 }
+
+// Unparked lists the sequels that an erasure has made due. The host must expect them once the draft is saved.
+func (d *Draft) Unparked() []Listing { return d.unparked }
 
 // clear is for an erasure, since the tail has turns as they were appended.
 func (t *feedTail) clear() {

@@ -355,3 +355,20 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 		})
 	}
 }
+
+func TestErasureIsFinishedThoughLaterOnesOvertakeIt(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, log := w.feedingHost(w.Nodes[0], sevenEras)
+		w.confide(s)
+		a := w.activate(s, box)
+		log.slow.Store(true)
+		go s.Maintain()
+		for i := range 300 { // several in the time that one step takes
+			w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint("erase-", i)}, Output: app.Output{Ends: true, Erases: true}})
+			time.Sleep(100 * time.Millisecond)
+		}
+		if left := w.secretsInRows(w.Nodes[0]); left != nil {
+			t.Errorf("the rows still have %v", left)
+		}
+	})
+}

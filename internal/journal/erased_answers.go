@@ -13,17 +13,31 @@ import (
 // No row tells a late message from a new one. So a call is doubtful if its actor has been erased since the loss.
 // The host parks it for an operator, who has the service's books.
 //
-// Two sorts of [kindSent] row keep those facts, each a Count with a position. A cluster that has lost no turns writes neither.
+// Two sorts of [kindSent] row keep those facts, each a Count whose Last is a position.
 const (
-	erasedMark  = "\xf8" // the actor's last erasure
+	erasedMark  = "\xf8" // the actor's last erasure after a loss, and in Position its last of all
 	vouchedMark = "\xf9" // and a service: the last doubtful call to it that an operator has sent
 )
 
 // noteErasure is for the turn that erases.
 func (d *Draft) noteErasure(position uint64) {
+	var erased pb.Count
 	if d.actor.s.Hold().AfterLoss {
-		d.put(kindSent, erasedMark, &pb.Count{Last: position})
+		erased.Last = position
 	}
+	if d.actor.s.mayWrite(erasureVersion) {
+		erased.Position = position
+	}
+	if erased.Last != 0 || erased.Position != 0 {
+		d.put(kindSent, erasedMark, &erased)
+	}
+}
+
+// erasedSince reports whether the turn at a position, or a later one, has erased the actor.
+func (a *Actor) erasedSince(position uint64) (bool, error) {
+	var erased pb.Count
+	_, err := a.lookup(kindSent, erasedMark, &erased)
+	return erased.Position != 0 && erased.Position >= position, err
 }
 
 // doubtsCallsTo reports whether an earlier turn has erased the actor after a loss, with no operator's word since.
@@ -32,7 +46,7 @@ func (a *Actor) doubtsCallsTo(service string) (bool, error) {
 		return false, nil
 	}
 	var erased, vouched pb.Count
-	if found, err := a.lookup(kindSent, erasedMark, &erased); !found || err != nil {
+	if _, err := a.lookup(kindSent, erasedMark, &erased); erased.Last == 0 || err != nil {
 		return false, err
 	}
 	_, err := a.lookup(kindSent, vouchedMark+service, &vouched)

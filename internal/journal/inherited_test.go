@@ -3,6 +3,7 @@ package journal_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,5 +149,36 @@ func TestInheritedIdsOutlastASnapshot(t *testing.T) {
 			t.Fatal("the replica caught up without a snapshot")
 		}
 		w.wantInherited(s, box)
+	})
+}
+
+func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
+	inWorld(t, 3, func(t *testing.T, w world) {
+		w.bequeath(box)
+		first, log := w.host(w.Nodes[0], sevenEras)
+		var version atomic.Uint32
+		version.Store(journal.Baseline)
+		config := first.Config
+		config.Log, config.ClusterVersion, config.Keeping = log.Lead, version.Load, map[string]app.Keeping{box.Type: {IDsAfterEnd: era}}
+		s, err := journal.Fence(t.Context(), config)
+		w.Must(err)
+		defer s.Close()
+		go journal.NewIDExpiry(s, w.visitor(s, func([]*journal.Visit) {})).Run()
+		w.Must(<-w.begin(w.activate(s, box), &journal.Turn{KeepID: true, Record: &pb.Record{Id: "end"}, Output: app.Output{Ends: true}}))
+		ids := []string{"end"}
+		for e := 4; e <= oldEras; e++ {
+			for i := range oldIDsAnEra {
+				ids = append(ids, oldID(e, i))
+			}
+		}
+		for _, v := range []uint32{journal.Baseline, journal.Version} { // an older replica could not delete them
+			version.Store(v)
+			time.Sleep(sevenEras + era)
+			for _, id := range ids {
+				if r, err := w.activate(s, box).Receipt(id); (r != nil) != (v == journal.Baseline) || err != nil {
+					t.Fatalf("at version %d, %s has the receipt %v, %v", v, id, r, err)
+				}
+			}
+		}
 	})
 }

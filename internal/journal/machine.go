@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -291,6 +292,8 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 	}
 	for _, w := range t.Writes {
 		switch {
+		case w.Delete && w.Kind <= math.MaxUint8 && inheritedRing.has(kind(w.Kind)):
+			a.delete(o, kind(w.Kind), nil, w.Name)
 		case w.Kind <= uint32(kindHead) || w.Kind >= uint32(kindPlainEnd):
 			return fmt.Errorf("a turn writes a row of kind %#x, which this version does not know", w.Kind)
 		case w.Expires && kind(w.Kind) == kindReceipt:

@@ -18,6 +18,8 @@ import (
 // The disk keeps each kind as suits its use. These compile only while it knows which is which.
 var _, _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindReceived-disk.KindReceived], [1]int{}[kindInheritedReceipt-disk.KindReceiptPartition]
 
+func (k kind) isReceipt() bool { return k == kindReceipt || inheritedRing.has(k) || receiptRing.has(k) }
+
 // receiptKinds lists where a saved receipt may be, the likeliest first.
 func (s *Session) receiptKinds() []kind {
 	return slices.Concat([]kind{kindReceipt}, s.inherited, receiptRing.live(s.proposedEras().current))
@@ -144,6 +146,12 @@ func (ids *idIterator) seek(id string) bool {
 	for i, part := range ids.parts {
 		part.SeekGE(ids.key(ids.kinds[i], nil, []byte(id)))
 	}
+	return ids.choose()
+}
+
+// next moves to the following row. Two kinds may have the same id.
+func (ids *idIterator) next() bool {
+	ids.at.Next()
 	return ids.choose()
 }
 

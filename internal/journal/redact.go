@@ -83,9 +83,6 @@ func redact(key, value []byte, upTo uint64) ([]byte, error) {
 	return codec.Encode(&r), nil
 }
 
-// redactedKinds have the rows that an erasure rewrites.
-var redactedKinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k != kindReceipt && k < kindHistory })
-
 // finishErasures is the second stage. It fails only if the session is over.
 func (s *Session) finishErasures() error {
 	if err := s.checked(nil); err != nil {
@@ -106,7 +103,7 @@ func (s *Session) finishErasures() error {
 
 func (s *Session) finishErasure(o owner, upTo uint64) error {
 	commit := func(r *pb.Redaction) error {
-		r.Actor, r.Position = o.address, upTo
+		r.Actor, r.Position, r.Outlasts = o.address, upTo, s.mayWrite(erasureVersion)
 		return s.commitRedaction(r)
 	}
 	step := redactionStep{owner: o, upTo: upTo}
@@ -189,7 +186,8 @@ func (r *redactionStep) gather(it *disk.Iterator) (next []byte, err error) {
 	return nil, nil
 }
 
-// redaction applies a step of the second stage, unless a later erasure has taken that one's place.
+// redaction applies a step of the second stage. It counts even if a later erasure has taken that one's place,
+// or an actor that is erased again and again would never have its rows purged.
 func (a *appender) redaction(r *pb.Redaction) error {
 	if r.Expires != nil {
 		return a.expireBodies(r)
@@ -199,8 +197,12 @@ func (a *appender) redaction(r *pb.Redaction) error {
 		return nil
 	}
 	var pending pb.Erasure
-	if found, err := get(a.Read, o.key(kindErasure, nil, nil), &pending); !found || err != nil || pending.Position != r.Position {
+	if found, err := get(a.Read, o.key(kindErasure, nil, nil), &pending); !found || err != nil {
 		return err
+	}
+	latest := pending.Position == r.Position
+	if !latest && !r.Outlasts {
+		return nil
 	}
 	for _, key := range r.Keys {
 		if o.isRefusal(key, r.Position) {
@@ -213,12 +215,11 @@ func (a *appender) redaction(r *pb.Redaction) error {
 			return err
 		}
 	}
-	if r.Last {
+	if r.Last && latest {
 		a.delete(o, kindErasure, nil, nil)
-		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindSent, kindTimer, kindParked, kindItem}) {
-			a.Purge(o.all(k))
-		}
-		a.Purge(sliceSpan(kindDue, o.slice), sliceSpan(kindIndex, o.slice), sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice)) // these are not in the order of actors
+	}
+	if r.Last {
+		a.Purge(o.purgedSpans()...)
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (s *Session) Maintain() {
 			bodies = s.dueBodyExpiry()
 		}
 		for bodies != nil {
-			if done, err := bodies.step(s); err != nil {
+			if done, err := bodies.step(); err != nil {
 				return
 			} else if done {
 				bodies = s.dueBodyExpiry()

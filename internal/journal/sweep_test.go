@@ -41,7 +41,14 @@ func (w world) itemsOf(s *journal.Session, a ident.Actor) (names []string) {
 
 // sweep runs a job as a host would whose actors have no other work. It calls before ahead of each step's visits.
 func (w world) sweep(s *journal.Session, job *journal.SweepJob, before func([]*journal.Visit)) *journal.Sweep {
-	sweep := s.NewSweep(job, func(visits []*journal.Visit) error {
+	sweep := s.NewSweep(job, w.visitor(s, before))
+	go sweep.Run()
+	w.t.Cleanup(s.Close)
+	return sweep
+}
+
+func (w world) visitor(s *journal.Session, before func([]*journal.Visit)) func([]*journal.Visit) error {
+	return func(visits []*journal.Visit) error {
 		before(visits)
 		for _, v := range visits {
 			a, err := s.Activate(v.Actor)
@@ -63,10 +70,7 @@ func (w world) sweep(s *journal.Session, job *journal.SweepJob, before func([]*j
 			}
 		}
 		return s.Context().Err()
-	})
-	go sweep.Run()
-	w.t.Cleanup(s.Close)
-	return sweep
+	}
 }
 
 func (w world) awaitEnd(sweep *journal.Sweep) {

@@ -76,6 +76,9 @@ func (d *Draft) consume(t *Turn) error {
 		if r.Outcome != pb.Outcome_APPLIED {
 			receipt.Refused, receipt.Reply = true, []byte(r.Reason)
 		}
+		if t.Output.Erases { // its repeat would erase later turns
+			t.KeepID, receipt.Erases = true, d.actor.s.mayWrite(erasureVersion)
+		}
 		t.Receipt = receipt
 		d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID
 		if !t.KeepID {
@@ -102,10 +105,8 @@ func (d *Draft) consumeUnheard(t *Turn) error {
 	if r.Outcome == pb.Outcome_REFUSED {
 		d.noteRefusal(t)
 	}
-	name := r.Timer
-	if r.Result != nil {
-		name = app.SequelTimer(r.Exchange)
-	} else if name == "" {
+	name := t.timerName()
+	if name == "" {
 		return nil
 	}
 	var err error
@@ -121,4 +122,12 @@ func (d *Draft) consumeUnheard(t *Turn) error {
 	}
 	t.Output.Repeat(timerOf(name, t.Fired), upToMs)
 	return d.deleteTimer(name, t.Fired)
+}
+
+// timerName is that of the timer or the sequel whose turn it is, if any.
+func (t *Turn) timerName() string {
+	if t.Record.Result != nil {
+		return app.SequelTimer(t.Record.Exchange)
+	}
+	return t.Record.Timer
 }

@@ -16,10 +16,14 @@ import (
 // types', and so cannot expire whole. When an era is old enough, the host has the type's rows in it redacted as an
 // erasure would, and the partition purged. So a turn costs one more write, and a partition one rewrite for each such type.
 //
+// A client's refused message has its reason in its receipt too, which may be of any age. So all the type's
+// receipts are read, and each loses its reason unless its turn is in a later era.
+//
 // The shard records the last era that is done, and a new host begins the next one again.
 
 // bodyExpiry is that work, for one type and era.
 type bodyExpiry struct {
+	s         *Session
 	actorType string
 	era       uint32
 	rest      []disk.Span
@@ -32,7 +36,13 @@ func (s *Session) dueBodyExpiry() *bodyExpiry {
 		kept, era := s.Keeping[actorType].Bodies, max(meta.OldestEra, redactedEra(meta, actorType).GetEra()+1)
 		// The disk has all the turns of an era once a later one is committed.
 		if kept > 0 && kept < s.Retention && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
-			return &bodyExpiry{actorType, era, []disk.Span{span(historyRing.at(era), s.desc.Range), span(kindRefused, s.desc.Range)}}
+			e := &bodyExpiry{s, actorType, era, []disk.Span{span(historyRing.at(era), s.desc.Range), span(kindRefused, s.desc.Range)}}
+			if s.mayWrite(erasureVersion) {
+				for _, k := range s.receiptKinds() {
+					e.rest = append(e.rest, span(k, s.desc.Range))
+				}
+			}
+			return e
 		}
 	}
 	return nil
@@ -46,7 +56,8 @@ func redactedEra(meta *pb.Meta, actorType string) *pb.TypeEra {
 }
 
 // step commits the next rows' redaction. It fails only if the session is over.
-func (e *bodyExpiry) step(s *Session) (done bool, err error) {
+func (e *bodyExpiry) step() (done bool, err error) {
+	s := e.s
 	r := &pb.Redaction{Expires: &pb.TypeEra{Type: e.actorType, Era: e.era}}
 	if err := s.checked(s.walk(e.rest[0], func(it *disk.Iterator) (err error) {
 		e.rest[0].Start, err = e.gather(it, r)
@@ -85,6 +96,18 @@ func (e *bodyExpiry) gather(it *disk.Iterator, r *pb.Redaction) (next []byte, er
 			ok = it.SeekGE(append(bytes.Clone(key[:len(key)-len(name)-len(actorKey)]), 0xff))
 			continue
 		}
+		if kind(key[0]).isReceipt() {
+			var receipt pb.Receipt
+			if err := current(it, &receipt); err != nil {
+				return nil, err
+			} else if due, err := e.reasonIsDue(owner{address, sliceOf(key)}, &receipt); err != nil {
+				return nil, err
+			} else if due { // with its position, since the id may be forgotten and used again before this step is applied
+				r.Keys = append(r.Keys, slices.Concat(key, be64(receipt.Position)))
+			}
+			ok, size = it.Next(), size+len(receipt.Reply)
+			continue
+		}
 		due := refusal && binary.BigEndian.Uint32(key[sliceKeyLen:]) <= e.era
 		if !refusal {
 			value, err := it.Value()
@@ -103,8 +126,29 @@ func (e *bodyExpiry) gather(it *disk.Iterator, r *pb.Redaction) (next []byte, er
 	return nil, nil
 }
 
-// expireBodies applies a step, unless its era has expired meanwhile: the partition may then be another's.
+// reasonIsDue reports whether a receipt has the reason of a turn in this era, or an earlier one.
+func (e *bodyExpiry) reasonIsDue(o owner, r *pb.Receipt) (bool, error) {
+	if !r.Refused || len(r.Reply) == 0 {
+		return false, nil
+	}
+	for era := e.s.proposedEras().current; era > e.era; era-- {
+		if later, err := get(e.s.DB, o.key(historyRing.at(era), nil, be64(r.Position)), new(pb.Record)); later || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// expireBodies applies a step. It leaves the turns if their era has expired meanwhile: the partition may then be another's.
 func (a *appender) expireBodies(r *pb.Redaction) error {
+	for _, key := range r.Keys {
+		if end := len(key) - 8; end > 0 && kind(key[0]).isReceipt() && span(kind(key[0]), a.Descriptor.Range).Contains(key) {
+			if err := a.redactRow(key[:end], lastNumber(key)); err != nil {
+				return err
+			}
+			a.Purge(disk.Span{Start: bytes.Clone(key[:end]), End: append(bytes.Clone(key[:end]), 0)})
+		}
+	}
 	if r.Expires.Era < a.meta.OldestEra {
 		return nil
 	}
@@ -125,8 +169,10 @@ func (a *appender) expireBodies(r *pb.Redaction) error {
 			a.meta.RedactedEras = append(a.meta.RedactedEras, done)
 		}
 		done.Era = r.Expires.Era
-		// The same bodies lay in these rows while they waited for their turns.
-		a.Purge(turns, refusals, span(kindTimer, a.Descriptor.Range), span(kindSent, a.Descriptor.Range), span(kindParked, a.Descriptor.Range))
+		a.Purge(turns)
+		for _, k := range bodyKinds {
+			a.Purge(span(k, a.Descriptor.Range))
+		}
 	}
 	return nil
 }

@@ -12,3 +12,12 @@ const (
 	// Version is the newest cluster version that this program speaks.
 	Version = 12
 )
+
+// erasureVersion brought what erasure and retention need beyond their first form: the mark on an erasing turn's receipt, the position
+// of an actor's last erasure, steps that outlast a later erasure, and the expiry of reasons and of inherited ids.
+const erasureVersion = 12
+
+// mayWrite reports whether every member understands what a version has brought.
+func (s *Session) mayWrite(version uint32) bool {
+	return s.ClusterVersion == nil || s.ClusterVersion() >= version
+}

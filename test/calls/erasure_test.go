@@ -2,6 +2,7 @@ package calls_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +148,31 @@ func TestDoubtfulCallCanAlwaysBeEnded(t *testing.T) {
 			s.t.Errorf("still pending: %+v, and parked: %+v", calls, parked)
 		}
 	})
+}
+
+// An erased actor cannot know what it had asked for, and the bank would repeat its old receipt.
+func TestErasureUsesUpANameInDoubt(t *testing.T) {
+	for _, story := range [][]string{{"erase", "skip"}, {"skip", "erase"}, {"skip", "erase", "restart"}} {
+		t.Run(strings.Join(story, ", "), func(t *testing.T) {
+			inShop(t, func(s *shop) {
+				skip := func() { s.want(http.StatusOK, "/v1/calls/skip", "", api.EndCall{Actor: "till/a", ID: s.onlyCall().ID}) }
+				steps := map[string]func(){
+					"skip":    skip,
+					"erase":   func() { s.send("till/a/"+api.EraseMessage, "erase", struct{}{}) },
+					"restart": func() { s.restartAll(time.Second) },
+				}
+				s.be(forgetful)
+				s.order("old", order{Name: "a", Cents: 300})
+				for _, step := range story {
+					steps[step]()
+				}
+				s.order("in doubt since the erasure", order{Name: "b", Cents: 5})
+				skip()
+				s.be(sound)
+				s.order("new", order{Name: "a", Cents: 900})
+				s.order("asks again", order{Name: "b", Cents: 5})
+				s.wantEndings("skipped, in doubt", "name used", "paid 5")
+			})
+		})
+	}
 }

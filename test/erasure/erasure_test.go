@@ -202,3 +202,40 @@ func TestRestoreShowsNothingThatWasErasedBeforeItsBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestFailureThatCameTooLateIsNotToldAfterAnErasure(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.tell("1", tell{Confide: true})
+		blurt := tell{Blurt: 500 * time.Millisecond}
+		r.header = http.Header{api.HeaderTimeout: {"300"}}
+		r.want(http.StatusServiceUnavailable, http.MethodPost, ann+"/tell", "2", blurt)
+		r.header = nil
+		r.erase("3")
+		if found := secretsIn(r.want(http.StatusInternalServerError, http.MethodPost, ann+"/tell", "2", blurt)); len(found) > 0 {
+			r.t.Errorf("the retry shows %q", found)
+		}
+	})
+}
+
+func TestErasureEndsAParkedSequel(t *testing.T) {
+	for name, erase := range map[string]func(*registry){
+		"by the route": func(r *registry) { r.erase("") },
+		"by a handler": func(r *registry) { r.tell("last", tell{Erase: true}) },
+		"by the sequel itself": func(r *registry) {
+			r.want(http.StatusOK, http.MethodPost, "/v1/parked/retry", "", map[string]string{"actor": "person/ann", "id": get[api.StuckList](r, "/v1/parked").Messages[0].ID})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegistry(t, func(r *registry) {
+				r.tell("1", tell{JamsUntil: time.Now().Add(time.Minute)})
+				if time.Sleep(time.Minute); len(get[api.StuckList](r, "/v1/parked").Messages) != 1 {
+					r.t.Fatal("the sequel is not parked")
+				}
+				erase(r)
+				if time.Sleep(time.Second); len(get[api.Pending](r, ann+"/pending").Timers) > 0 {
+					r.t.Error("the sequel, which has the service's answer, is still pending")
+				}
+			})
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -61,6 +62,9 @@ type tell struct {
 	Erase   bool   `json:"erase,omitempty"`
 	Refuse  bool   `json:"refuse,omitempty"`
 	Panic   bool   `json:"panic,omitempty"`
+
+	Blurt     time.Duration `json:"blurt,omitempty"`     // its name, in a panic after so long
+	JamsUntil time.Time     `json:"jams_until,omitzero"` // it makes a call whose sequel panics until then, and after that erases
 }
 
 func (m tell) Answer(t *actor.Turn[person]) (string, error) {
@@ -84,6 +88,12 @@ func (m tell) Answer(t *actor.Turn[person]) (string, error) {
 		actor.Call(t, office, "", filed{Unread: secret("sequel") + m.Note})
 	} else if m.Call {
 		actor.Call(t, office, secret("request"), filed{Note: secret("sequel")})
+	}
+	if !m.JamsUntil.IsZero() {
+		actor.Call(t, office, "", filed{JamsUntil: m.JamsUntil})
+	}
+	if time.Sleep(m.Blurt); m.Blurt > 0 {
+		panic(t.State.Name)
 	}
 	if m.Erase {
 		t.Erase()
@@ -110,9 +120,16 @@ func (m mail) Apply(t *actor.Turn[person]) error {
 type filed struct {
 	Note   string
 	Unread string `json:",omitempty"`
+
+	JamsUntil time.Time `json:",omitzero"`
 }
 
 func (m filed) Resume(t *actor.Turn[person], _ string, _ error) error {
+	if t.Now().Before(m.JamsUntil) {
+		panic("as told")
+	} else if !m.JamsUntil.IsZero() {
+		t.Erase()
+	}
 	t.State.Name, t.State.Sequels = m.Note, t.State.Sequels+1
 	return nil
 }
@@ -130,6 +147,7 @@ type registry struct {
 	closed atomic.Bool   // the office
 	filed  sync.Map      // its requests, by key
 	doubt  time.Duration // that each request says it has been in
+	header http.Header   // more for each request
 }
 
 // shortRetention is that of a cluster whose people have more to their definition.
@@ -170,6 +188,7 @@ func (r *registry) do(method, path, id string, body any) (status int, answer str
 	if id != "" {
 		request.Header.Set(api.HeaderID, id)
 	}
+	maps.Copy(request.Header, r.header)
 	if r.doubt > 0 {
 		request.Header.Set(api.HeaderDoubt, strconv.Itoa(int(r.doubt.Seconds())))
 	}

@@ -178,3 +178,65 @@ func TestLargeSequelsBodyLeavesTheFilesWithItsTypesRetention(t *testing.T) {
 		}
 	}, actor.ShortenRetention[person](30*time.Second))
 }
+
+// farewell erases its person.
+type farewell struct{}
+
+func (farewell) Apply(t *actor.Turn[person]) error {
+	t.Erase()
+	return nil
+}
+
+func TestHandlersErasureCountsOnceWhenOtherIDsAreForgotten(t *testing.T) {
+	for name, parts := range map[string][]actor.Part[person]{
+		"after the end":  {actor.On[farewell]("farewell"), actor.KeepIDsAfterEnd[person](time.Second)},
+		"of its message": {actor.On[farewell]("farewell", actor.ForgetID)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegistry(t, func(r *registry) {
+				r.want(http.StatusOK, http.MethodPost, ann+"/farewell", "gdpr", farewell{})
+				time.Sleep(2 * shortRetention)
+				r.tell("back", tell{Name: "Ann"})
+				r.want(http.StatusOK, http.MethodPost, ann+"/farewell", "gdpr", farewell{})
+				r.wantState(2, person{Name: "Ann"})
+			}, parts...)
+		})
+	}
+}
+
+func TestSettledCopyStaysBarredWhenIDsAreForgotten(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.tell("end", tell{End: true})
+		time.Sleep(shortRetention - time.Second)
+		r.header = http.Header{api.HeaderAttempt: {api.Attempt{Sender: "s", Number: 2, Settle: true}.String()}}
+		r.want(http.StatusInternalServerError, http.MethodPost, ann+"/tell", "1", tell{Panic: true})
+		time.Sleep(15 * time.Second)
+		r.header = http.Header{api.HeaderAttempt: {api.Attempt{Sender: "s", Number: 1}.String()}}
+		r.want(http.StatusServiceUnavailable, http.MethodPost, ann+"/tell", "1", tell{Panic: true}) // so its handler has not run
+	}, actor.KeepIDsAfterEnd[person](time.Second))
+}
+
+func TestRefusalsReasonExpiresWithItsTurn(t *testing.T) {
+	const kept = 30 * time.Second
+	inRegistry(t, func(r *registry) {
+		shown := func(id string) bool {
+			return len(secretsIn(r.want(http.StatusUnprocessableEntity, http.MethodPost, ann+"/tell", id, refused))) > 0
+		}
+		shown("old")
+		time.Sleep(kept - time.Second)
+		if !shown("old") || !shown("new") {
+			r.t.Fatal("a reason has gone early")
+		}
+		if time.Sleep(kept - time.Second); shown("old") || !shown("new") {
+			r.t.Fatalf("the old reason is shown: %v, and the new one: %v", shown("old"), shown("new"))
+		}
+		time.Sleep(kept)
+		r.restartAll() // for a purge before the partition expires
+		time.Sleep(55 * time.Second)
+		for _, n := range r.Nodes {
+			if found := r.secretsInFiles(n, memcluster.Data, map[string]string{}); len(found) > 0 {
+				r.t.Errorf("%s still has %v", n.Config.Name, found)
+			}
+		}
+	}, actor.ShortenRetention[person](kept))
+}

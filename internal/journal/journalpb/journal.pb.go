@@ -714,9 +714,10 @@ type Redaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // of the Erasure
-	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`          // with expires, a receipt's is followed by its position
 	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	Expires       *TypeEra               `protobuf:"bytes,175,opt,name=expires,proto3" json:"expires,omitempty"` // in place of actor and position, for a type with a retention of its own
+	Expires       *TypeEra               `protobuf:"bytes,175,opt,name=expires,proto3" json:"expires,omitempty"`    // in place of actor and position, for a type with a retention of its own
+	Outlasts      bool                   `protobuf:"varint,176,opt,name=outlasts,proto3" json:"outlasts,omitempty"` // it counts even after a later erasure; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +785,13 @@ func (x *Redaction) GetExpires() *TypeEra {
 		return x.Expires
 	}
 	return nil
+}
+
+func (x *Redaction) GetOutlasts() bool {
+	if x != nil {
+		return x.Outlasts
+	}
+	return false
 }
 
 type TypeEra struct {
@@ -2162,6 +2170,7 @@ type Receipt struct {
 	Refused          bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reply            []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
 	Erased           bool                   `protobuf:"varint,175,opt,name=erased,proto3" json:"erased,omitempty"`                                         // it had one
+	Erases           bool                   `protobuf:"varint,176,opt,name=erases,proto3" json:"erases,omitempty"`                                         // its turn did; from cluster version 12
 	FingerprintRest  uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
 	NoAnswer         bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
 	unknownFields    protoimpl.UnknownFields
@@ -2257,6 +2266,13 @@ func (x *Receipt) GetReply() []byte {
 func (x *Receipt) GetErased() bool {
 	if x != nil {
 		return x.Erased
+	}
+	return false
+}
+
+func (x *Receipt) GetErases() bool {
+	if x != nil {
+		return x.Erases
 	}
 	return false
 }
@@ -4155,13 +4171,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06slices\x18\x02 \x03(\rR\x06slices\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"\x9b\x01\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\xb8\x01\n" +
 	"\tRedaction\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x124\n" +
-	"\aexpires\x18\xaf\x01 \x01(\v2\x19.keelhaul.journal.TypeEraR\aexpires\"/\n" +
+	"\aexpires\x18\xaf\x01 \x01(\v2\x19.keelhaul.journal.TypeEraR\aexpires\x12\x1b\n" +
+	"\boutlasts\x18\xb0\x01 \x01(\bR\boutlasts\"/\n" +
 	"\aTypeEra\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\"\x92\x01\n" +
@@ -4299,7 +4316,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xd1\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xea\x02\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
@@ -4309,7 +4326,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12\x17\n" +
-	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12)\n" +
+	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12\x17\n" +
+	"\x06erases\x18\xb0\x01 \x01(\bR\x06erases\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
 	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xc2\x03\n" +
 	"\x05Count\x12\x12\n" +
