@@ -37,6 +37,9 @@ type Config struct {
 	// If it is empty, it is that of the first send, and after a forced recovery sends end with [CodeWrongCluster]. See also [AnyHistory].
 	History string
 
+	// IfState has messages applied only to actors that have state. For any other a send ends with [CodeNotFound], and its id stays free.
+	IfState bool
+
 	// WaitOut has codes that would end a send, and are to be retried instead. The message then keeps
 	// its place in its actor's order, as through a change of tokens with [CodeUnauthenticated].
 	WaitOut []Code
@@ -111,6 +114,7 @@ func New(config Config) (*Client, error) {
 		requester: requester{
 			transport:      config.Transport,
 			attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
+			ifState:        config.IfState,
 			name:           strconv.FormatUint(rand.Uint64(), 36),
 		},
 		jitter:    rand.Int64N,

@@ -44,7 +44,7 @@ func (e *BlockedError) Error() string {
 type Error = api.Error
 
 // FirstAnswer is what an id was first answered: the Position and Token of its turn, and a Reply, or
-// if it was Refused a Reason. An [Error] with [CodeIDUnverified] has it as First.
+// if it was Refused a Reason, unless those are Erased. An [Error] with [CodeIDUnverified] has it as First.
 type FirstAnswer = api.FirstAnswer
 
 // Code is the stable name of a way to fail.
@@ -60,6 +60,7 @@ const (
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running
 	CodeExpired         = api.CodeExpired       // a watch came too late; the Position is the oldest that it can have, or 0 after a forced recovery. Or a doubt has outlived its id
 	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore, or a forced recovery may have lost its messages; make a new Client
+	CodeNotFound        = api.CodeNotFound      // the actor has no state, and the Client has [Config.IfState]
 	CodeInvalid         = api.CodeInvalid
 	CodeTooLarge        = api.CodeTooLarge
 	CodeUnknownType     = api.CodeUnknownType

@@ -136,6 +136,9 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 // roundTrip makes a request of the Client's own cluster, and of no other.
 func (q *requester) roundTrip(n *node, req *http.Request, connected func(*link)) (*http.Response, error) {
 	q.identity.name(req)
+	if q.ifState {
+		req.Header.Set(api.HeaderIfState, "true")
+	}
 	api.AskFresh(req)
 	transport := q.transport
 	if req.Context().Value(ownConnectionKey{}) != nil {

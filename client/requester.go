@@ -17,6 +17,7 @@ type requester struct {
 	unshared       *http.Transport // ownTransport, with a connection for each request
 	credentials    atomic.Pointer[api.Credentials]
 	identity       identity
+	ifState        bool // see [Config.IfState]
 	attemptTimeout time.Duration
 	queued         delay  // in nodes' queues, by their answers
 	name           string // and requests: see [api.Attempt]

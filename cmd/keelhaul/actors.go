@@ -94,7 +94,7 @@ Standard input may be gzipped.`,
 				}{id, ack}
 				err = c.print(document, func(w io.Writer) {
 					row(w, "ID", "POSITION", "TOKEN", "DUPLICATE", "REPLY")
-					row(w, id, ack.Position, ack.Token, ack.Duplicate, escapeControls(string(ack.Reply)))
+					row(w, id, ack.Position, ack.Token, ack.Duplicate, answerText(string(ack.Reply), ack.Erased))
 				})
 				if err != nil {
 					return fmt.Errorf("%w (%w)\nTo get that, send it again with --id %q", errUnprinted, err, id)
@@ -105,6 +105,14 @@ Standard input may be gzipped.`,
 	}
 	cmd.Flags().StringVar(&id, "id", "", "the message's id (default: its body's, or else a random one)")
 	return cmd
+}
+
+// answerText is a reply or a reason, for a table.
+func answerText(text string, erased bool) string {
+	if erased {
+		return "(erased)"
+	}
+	return escapeControls(text)
 }
 
 // printFirst shows the answer that an id has had, where that may have been to another message.
@@ -119,7 +127,7 @@ func (c *cli) printFirst(id string, problem *api.Error) error {
 			outcome = "refused"
 		}
 		row(w, "ID", "POSITION", "TOKEN", "FIRST OUTCOME", "FIRST ANSWER")
-		row(w, id, first.Position, first.Token, outcome, escapeControls(first.Reason+string(first.Reply)))
+		row(w, id, first.Position, first.Token, outcome, answerText(first.Reason+string(first.Reply), first.Erased))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/ops/bulk"
 )
 
@@ -24,6 +25,7 @@ type bulkJob struct {
 	rate     float64
 	dryRun   bool
 	anyOrder bool
+	ifState  bool
 	meter    *bulk.Meter
 }
 
@@ -54,12 +56,14 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 	if j.dryRun {
 		return j.show(ctx, items)
 	}
-	cluster, err := j.newClient()
+	config := j.clientConfig()
+	config.IfState = j.ifState
+	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	began, stop := time.Now(), j.meter.Start()
-	err = (&bulk.Sender{Client: cluster, Limiter: bulk.Limiter(j.rate), Meter: j.meter, AnyOrder: j.anyOrder, Patience: j.timeout}).Run(ctx, items)
+	err = (&bulk.Sender{Client: cluster, Limiter: bulk.Limiter(j.rate), Meter: j.meter, AnyOrder: j.anyOrder, IfState: j.ifState, Patience: j.timeout}).Run(ctx, items)
 	counts := stop()
 	if err = errors.Join(err, failuresIn(counts)); err != nil {
 		if counts == (bulk.Counts{}) && !transient(err) {
@@ -70,6 +74,9 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 	return errors.Join(err, j.print(counts, func(w io.Writer) {
 		fmt.Fprintf(w, "%s applied, %s applied before, %s failed, in %v.\n",
 			humanize.Comma(counts.Done), humanize.Comma(counts.Duplicates), humanize.Comma(counts.Failed), time.Since(began).Round(10*time.Millisecond))
+		if counts.Gone > 0 {
+			fmt.Fprintf(w, "%s had ended or been erased meanwhile, and got nothing.\n", humanize.Comma(counts.Gone))
+		}
 	}))
 }
 

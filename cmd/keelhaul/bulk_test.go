@@ -153,3 +153,39 @@ func TestBulkCommandsNameWhatFailsAndGoOn(t *testing.T) {
 	jammed.Store(false)
 	wantSaid(t, "export crate -o "+file+at, "", exitOK, "3 exported")
 }
+
+// condemn erases its crate, and holds up the crate's later messages until it is let go.
+type condemn struct{}
+
+var condemning, condemned = make(chan struct{}), make(chan struct{})
+
+func (condemn) Apply(t *actor.Turn[crate]) error {
+	condemning <- struct{}{}
+	<-condemned
+	t.Erase()
+	return nil
+}
+
+// seal lets that turn go.
+type seal struct{}
+
+func (seal) Apply(t *actor.Turn[crate]) error {
+	if t.Key() == "kept" {
+		condemned <- struct{}{}
+	}
+	return nil
+}
+
+func TestSendAllPassesOverAnActorThatHasGoneSinceItWasListed(t *testing.T) {
+	t.Parallel()
+	url, stop := solo.Start(actor.Define("crate", actor.On[pack]("pack"), actor.On[condemn]("condemn"), actor.On[seal]("seal")))
+	defer stop()
+	at := " --timeout 1m --url " + url
+	wantSaid(t, "import crate pack --key-field key --id load"+at, "key,jams\nkept,false\ngone,false\n", exitOK, "2 applied")
+	go runUntil(t, "send crate/gone condemn {} --id 1"+at, "", nil)
+	<-condemning
+	wantSaid(t, "send-all crate seal {} --id 2"+at, "", exitOK, "1 applied", "1 had ended or been erased")
+	if out := wantSaid(t, "export crate"+at, "", exitOK); strings.Contains(out, "gone") {
+		t.Errorf("it has a state again:\n%s", out)
+	}
+}

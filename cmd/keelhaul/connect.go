@@ -57,12 +57,14 @@ func (c *cli) use(credentials api.Credentials) {
 	c.http = credentials.Client(&http.Transport{Proxy: c.proxy, DialContext: dialInTurn()})
 }
 
-func (c *cli) newClient() (*client.Client, error) {
+func (c *cli) newClient() (*client.Client, error) { return client.New(c.clientConfig()) }
+
+func (c *cli) clientConfig() client.Config {
 	config := client.Config{URLs: c.urls, TLS: c.credentials.TLS, Token: c.credentials.Token}
 	if slices.ContainsFunc(c.urls, c.proxied) { // the client's own transport knows no proxy
 		config.Transport = &http.Transport{Proxy: c.proxy, TLSClientConfig: c.credentials.TLS}
 	}
-	return client.New(config)
+	return config
 }
 
 // proxied reports whether the environment names a proxy for an address.

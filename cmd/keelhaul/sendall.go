@@ -25,7 +25,7 @@ with the same --id: no actor takes it twice, but those that are new by then get 
 		Args:    cobra.RangeArgs(2, 3),
 	}
 	j := c.newSendingJob(cmd)
-	j.anyOrder = true
+	j.anyOrder, j.ifState = true, true // the list may be old by the time that a message arrives
 	cmd.Flags().StringVar(&id, "id", "", "the message's id, at every actor")
 	cmd.Flags().StringVar(&prefix, "prefix", "", "only to those whose keys begin with this")
 	_ = cmd.MarkFlagRequired("id")

@@ -188,3 +188,43 @@ func TestWatchEndsWhenItsTokenIsNarrowed(t *testing.T) {
 		}
 	})
 }
+
+// unverifying is a host that cannot compare any send with the first of its id.
+type unverifying struct {
+	*fake
+	sameName bool
+}
+
+func (u unverifying) Send(sends []*api.Send, _ time.Time, done func(int, api.Result)) {
+	for i := range sends {
+		err := api.Errorf(api.CodeIDUnverified, "scripted")
+		err.First = &api.FirstAnswer{Position: 1, Reply: []byte(`"a secret"`), SameName: u.sameName}
+		done(i, api.Result{Err: err})
+	}
+}
+
+func TestFirstAnswerIsOnlyForATokenThatCouldHaveSentItsMessage(t *testing.T) {
+	sender := api.Grant{Roles: []api.Role{api.RoleSend}}
+	payer := api.Grant{Roles: sender.Roles, Messages: []string{"payment"}}
+	const single, batch = "POST /v1/actors/shipment/a/payment", "POST /v1/batch"
+	bodies := map[string]string{single: "{}", batch: batchOf(`{"type":"shipment","key":"a","message":"payment","id":"1","body":{}}`)}
+	for _, c := range []struct {
+		grant           api.Grant
+		line            string
+		sameName, shown bool
+	}{
+		{sender, single, false, true},
+		{payer, single, true, true},
+		{payer, single, false, false},
+		{payer, batch, true, true},
+		{payer, batch, false, false},
+		{api.Grant{Roles: []api.Role{api.RoleErase}}, "DELETE /v1/actors/shipment/a", false, false},
+	} {
+		settings := config(t, new(fake))
+		settings.Keys, settings.Actors = &oneGrant{now: c.grant}, unverifying{new(fake), c.sameName}
+		answer := call(gateway.New(settings), c.line, bodies[c.line], "Authorization", "Bearer t", api.HeaderID, "1").Body.String()
+		if strings.Contains(answer, "a secret") != c.shown || !strings.Contains(answer, string(api.CodeIDUnverified)) {
+			t.Errorf("%+v gets %s", c, answer)
+		}
+	}
+}

@@ -43,3 +43,11 @@ func (x *exchange) rejectForbidden(sends []*api.Send, results []api.Result) {
 		}
 	}
 }
+
+// withinGrant takes out of an error a first answer that may be to a message which the token cannot send.
+func (x *exchange) withinGrant(e *api.Error) *api.Error {
+	if e.First == nil || e.First.SameName || x.grant.Has(api.RoleSend) && len(x.grant.Messages) == 0 {
+		return e
+	}
+	return api.Errorf(e.Code, "this id has had its turn, and nothing is applied again; that may have been with a message which token %q cannot send, so its answer is not shown", x.grant.Name)
+}

@@ -74,7 +74,8 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	g.rejectOutlived(x, sends, results)
 	attempt, badAttempt := attemptOf(x)
 	history, badHistory := g.historyOf(x)
-	bad := cmp.Or(badAttempt, badHistory)
+	ifState, badIfState := ifStateOf(x)
+	bad := cmp.Or(badAttempt, badHistory, badIfState)
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
 	if order != nil {
 		f.again = make(chan int, len(sends))
@@ -83,7 +84,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		if s != nil && bad != nil {
 			results[i].Err = bad
 		} else if s != nil {
-			s.Attempt, s.History = attempt, history
+			s.Attempt, s.History, s.IfState = attempt, history, ifState
 			results[i].Err = errTimedOut // until we hear better
 			if s.Rejection != nil {
 				results[i].Err = errNotLookedUp
@@ -112,7 +113,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	var atHosts time.Duration
 	for i, r := range results {
 		if r.Err != nil {
-			results[i].Err = x.inKnownCode(r.Err)
+			results[i].Err = x.inKnownCode(x.withinGrant(r.Err))
 		}
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)
@@ -152,6 +153,14 @@ func attemptOf(x *exchange) (api.Attempt, *api.Error) {
 		return api.Attempt{}, err
 	}
 	return api.ParseAttempt(text)
+}
+
+func ifStateOf(x *exchange) (bool, *api.Error) {
+	text, err := optionalHeader(x.r.Header, api.HeaderIfState)
+	if text != "" && text != "true" {
+		return false, invalid("%s must be true, or be left out", api.HeaderIfState)
+	}
+	return text != "", err
 }
 
 // sendAgain hands on a send that came after a repeat, with the names of what is ahead of that.

@@ -85,7 +85,7 @@ func (r redelivery) compare() (likeness, error) {
 	j, first := r.j, journal.Identity(r.receipt.Identity)
 	if same, err := r.a.journal.Repeats(j.message, j.body, r.receipt); same || err != nil {
 		return sameMessage, err
-	} else if first.OtherName(j.message) {
+	} else if first.OtherName(j.message) || j.message == api.EraseMessage { // which has only one body
 		return otherMessage, nil
 	} else if r.handler == nil {
 		return undecided, nil
@@ -193,7 +193,7 @@ func errUnverified(id string, r *pb.Receipt) error {
 	err := api.Errorf(api.CodeIDUnverified, "id %q has had its turn, with a body that was written differently and can no longer be compared with this one; "+
 		"if this is that event again, take the first answer, and do not send it under a new id", id)
 	err.Position = ident.Position(r.Position)
-	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused}
+	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused, Erased: r.Erased, SameName: len(r.Identity) > 0}
 	if r.Refused {
 		err.First.Reason = string(r.Reply)
 	} else {

@@ -318,3 +318,22 @@ func TestRedeliveryOfASetInAnotherOrderIsNotCalledAnotherMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestUnverifiedRedeliverySaysThatItsReplyIsErased(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.OnQuestion[routedQuote]("quote"))}
+		w.moveTo(w.Nodes[1])
+		w.Must((<-w.beginDue("quote", "old", `{"Via":["HAM"]}`)).err)
+		for _, erased := range []bool{false, true} {
+			a := <-w.beginDue("quote", "old", `{"Via":["panic"]}`)
+			if e, _ := errors.AsType[*api.Error](a.err); e == nil || e.Code != api.CodeIDUnverified || e.First.Erased != erased || !e.First.SameName {
+				t.Errorf("erased: %v, and it gets %#v", erased, e)
+			}
+			w.Must((<-w.beginDue(api.EraseMessage, "gdpr", `{}`)).err)
+		}
+	})
+}
+
+type routedQuote routedDue
+
+func (routedQuote) Answer(*actor.Turn[dues]) (int, error) { return 900, nil }

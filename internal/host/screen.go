@@ -69,7 +69,10 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 		return false, cmp.Or(err, errBarred)
 	}
 	missing, linked, err := a.firstMissing(j)
-	if missing == "" || err != nil {
+	if missing == "" && err == nil && j.send.IfState && a.journal.State().Version == 0 {
+		a.tellFailure(j, errNoState)
+		return false, nil
+	} else if missing == "" || err != nil {
 		return err == nil, err
 	} else if a.turnBack(j, missing) {
 		return false, nil
@@ -80,13 +83,15 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 // errOtherHistory is not final, since it may be this node's table that is behind.
 var errOtherHistory error = api.Errorf(api.CodeUnavailable, "the actor's host is not in the history that %s names, as after a forced recovery; see /v1/cluster", api.HeaderHistory)
 
+var errNoState = api.Errorf(api.CodeNotFound, "the actor has no state, so the message is not applied, as %s asks", api.HeaderIfState)
+
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.
 var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than its sender's last, which failed; retry with the same id")
 
 // tellFailure answers a client whose handler has failed. A failure may come of an old
 // state, or quote an unsaved one, so it takes a majority's word or a commit. The caller must be the worker.
 func (a *activation) tellFailure(j *job, failure *api.Error) {
-	if !j.send.Attempt.Settle || failure.Code != api.CodeHandlerFailed {
+	if !j.send.Attempt.Settle || failure.Code != api.CodeHandlerFailed && failure != errNoState {
 		a.answerWhenConfirmed(j, failure)
 		return
 	} else if a.shard.room() >= ident.RoomSpent { // to settle it takes a row

@@ -12,6 +12,8 @@ export interface FirstAnswer {
   refused?: boolean;
   reason?: string;
   reply?: unknown;
+  /** There was a reply or a reason, which has been erased since. */
+  erased?: boolean;
 }
 
 /** A node's answer. Branch on `code`; `detail` is for people. */

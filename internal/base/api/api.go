@@ -56,6 +56,9 @@ const HeaderHistory = "Keelhaul-History"
 // It then does as [HeaderHistory], but once a forced recovery has given that history up they get [CodeWrongCluster].
 const HeaderSeenHistory = "Keelhaul-Seen-History"
 
+// HeaderIfState, if "true", has a request's sends applied only to actors that have state. Others get [CodeNotFound].
+const HeaderIfState = "Keelhaul-If-State"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {
@@ -123,6 +126,8 @@ type Send struct {
 	OldDoubt time.Duration `json:"-"`
 	// History is too. Unless zero, the send is applied in no other.
 	History ident.History `json:"-"`
+	// IfState is too. See [HeaderIfState].
+	IfState bool `json:"-"`
 	// Attempt is too.
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.

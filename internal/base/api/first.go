@@ -16,6 +16,10 @@ type FirstAnswer struct {
 	Refused bool            `json:"refused,omitempty"`
 	Reason  string          `json:"reason,omitempty"`
 	Reply   json.RawMessage `json:"reply,omitempty"`
+	// Erased says that there was a Reply or a Reason, which has been erased since.
+	Erased bool `json:"erased,omitempty"`
+	// SameName says that the first message is known to have had this one's name. Only nodes see it.
+	SameName bool `json:"-"`
 }
 
 // HeaderCodes lists the codes that a client knows, of those that came after its kind of client did.

@@ -11,7 +11,7 @@ import (
 
 // addSends describes the routes that take an open message.
 func (d *document) addSends(t *app.Type, name string, message, ack *jsonschema.Schema) {
-	h, parameters := t.Handlers[name], []string{"ID", "After", "Attempt", "Doubt", "Cluster", "History", "SeenHistory", "Timeout"}
+	h, parameters := t.Handlers[name], []string{"ID", "After", "Attempt", "Doubt", "Cluster", "History", "SeenHistory", "IfState", "Timeout"}
 	summary := "Apply " + name + " exactly once"
 	if h.IDFrom != "" {
 		parameters, summary = parameters[1:], fmt.Sprintf("%s for the id at %s", summary, h.IDFrom)

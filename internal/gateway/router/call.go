@@ -209,6 +209,7 @@ func speaksOfOneTry(code api.Code) bool {
 func final(err *api.Error) *pb.Answer {
 	a := &pb.Answer{Outcome: pb.Outcome_DONE, Code: string(err.Code), Detail: err.Detail, Position: uint64(err.Position), Settled: err.Settled, ActorOnly: err.ActorOnly}
 	if first := err.First; first != nil {
+		a.Erased, a.FirstSameName = first.Erased, first.SameName
 		if a.Position, a.Token, a.Json = uint64(first.Position), uint64(first.Token), first.Reply; first.Refused {
 			a.FirstRefusal = &first.Reason
 		}

@@ -181,6 +181,7 @@ func errorOf(a *pb.Answer) *api.Error {
 	err := &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled, ActorOnly: a.ActorOnly}
 	if code == api.CodeIDUnverified {
 		err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(a.Token), Refused: a.FirstRefusal != nil, Reason: a.GetFirstRefusal(), Reply: a.Json}
+		err.First.Erased, err.First.SameName = a.Erased, a.FirstSameName
 	}
 	return err
 }

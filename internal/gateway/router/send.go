@@ -81,7 +81,7 @@ func encodeSend(s *api.Send) *pb.Request {
 		Message: s.Message, Id: s.ID, Body: s.Body, Trace: s.Trace, Request: s.Request,
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle, History: uint64(s.History),
-		OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)),
+		OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), IfState: s.IfState,
 	}
 	return &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 }
@@ -93,6 +93,6 @@ func decodeSend(request *pb.Request) *api.Send {
 		Message: s.Message, ID: s.Id, Body: s.Body, Trace: s.Trace, Request: s.Request,
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Attempt:  api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle},
-		OldDoubt: time.Duration(s.OldDoubtSeconds) * time.Second,
+		OldDoubt: time.Duration(s.OldDoubtSeconds) * time.Second, IfState: s.IfState,
 	}
 }

@@ -15,6 +15,7 @@ type Counts struct {
 	Done       int64 `json:"done"`
 	Duplicates int64 `json:"duplicates"` // had been done before
 	Failed     int64 `json:"failed"`
+	Gone       int64 `json:"gone,omitzero"` // were for actors with state, and theirs had lost it
 }
 
 // Meter counts a job's items, names those that fail, and draws a progress bar. It is safe for concurrent use.
@@ -41,6 +42,12 @@ func (m *Meter) Done(n int, duplicates bool) {
 	} else {
 		m.counts.Done += int64(n)
 	}
+}
+
+func (m *Meter) gone() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Gone++
 }
 
 // Fail counts an item, and names it.
@@ -99,7 +106,7 @@ func (m *Meter) draw(spent time.Duration) {
 	done := m.counts.Done + m.counts.Duplicates
 	line := fmt.Sprintf("%s done, %s failed, %s/s", humanize.Comma(done), humanize.Comma(m.counts.Failed), humanize.Comma(int64(float64(done)/spent.Seconds())))
 	if m.share > 0 {
-		counted := done + m.counts.Failed
+		counted := done + m.counts.Failed + m.counts.Gone
 		share := m.share * float64(counted) / float64(max(counted+m.pending, 1))
 		line = fmt.Sprintf("[%-*s] %3d%%  %s", width, strings.Repeat("#", int(share*width)), int(share*100), line)
 	}

@@ -52,6 +52,8 @@ type Sender struct {
 	Meter   *Meter
 	// AnyOrder lets each actor take its messages in any order, and so many at a time.
 	AnyOrder bool
+	// IfState says that the Client has [client.Config.IfState].
+	IfState bool
 	// Patience is how long messages may be waiting without any being answered.
 	Patience time.Duration
 
@@ -104,6 +106,8 @@ func (s *Sender) sendAll(ctx context.Context, items Items, stop func(error)) err
 			switch {
 			case err == nil:
 				s.Meter.Done(1, ack.Duplicate)
+			case api.HasCode(err, api.CodeNotFound) && !errors.Is(err, client.ErrUnknown) && s.IfState:
+				s.Meter.gone()
 			case api.HasCode(err, api.CodeUnauthenticated), api.HasCode(err, api.CodeWrongCluster):
 				stop(err)
 			case !errors.Is(err, client.ErrClosed),

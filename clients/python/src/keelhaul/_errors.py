@@ -10,13 +10,17 @@ class Error(Exception):
 
 @dataclass(frozen=True)
 class FirstAnswer:
-    """What an id was first answered: a `reply`, or if the handler `refused`, a `reason`."""
+    """What an id was first answered: a `reply`, or if the handler `refused`, a `reason`.
+
+    `erased` says that there was one, which has been erased since.
+    """
 
     position: int
     token: int
     refused: bool
     reason: str
     reply: Any
+    erased: bool = False
 
 
 class Problem(Error):
@@ -118,5 +122,6 @@ def problem_of(document: dict[str, Any]) -> Problem:
     problem.settled = document.get("settled") is True
     if isinstance(first := document.get("first"), dict):
         refused, reason = first.get("refused") is True, first.get("reason", "")
-        problem.first = FirstAnswer(first["position"], first["token"], refused, reason, first.get("reply"))
+        erased = first.get("erased") is True
+        problem.first = FirstAnswer(first["position"], first["token"], refused, reason, first.get("reply"), erased)
     return problem

@@ -552,6 +552,7 @@ type Send struct {
 	Settle          bool   `protobuf:"varint,12,opt,name=settle,proto3" json:"settle,omitempty"`
 	OldDoubtSeconds uint32 `protobuf:"varint,13,opt,name=old_doubt_seconds,json=oldDoubtSeconds,proto3" json:"old_doubt_seconds,omitempty"` // api.Send.OldDoubt, which an earlier release passes over
 	History         uint64 `protobuf:"fixed64,275,opt,name=history,proto3" json:"history,omitempty"`                                        // api.Send.History
+	IfState         bool   `protobuf:"varint,276,opt,name=if_state,json=ifState,proto3" json:"if_state,omitempty"`                          // api.Send.IfState, which a release before cluster version 12 passes over
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -682,6 +683,13 @@ func (x *Send) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *Send) GetIfState() bool {
+	if x != nil {
+		return x.IfState
+	}
+	return false
 }
 
 type Delivery struct {
@@ -2151,6 +2159,7 @@ type Answer struct {
 	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Token         uint64                 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	FirstRefusal  *string                `protobuf:"bytes,55,opt,name=first_refusal,json=firstRefusal,proto3,oneof" json:"first_refusal,omitempty"` // with id_unverified, whose position, token and json are the first answer's
+	FirstSameName bool                   `protobuf:"varint,56,opt,name=first_same_name,json=firstSameName,proto3" json:"first_same_name,omitempty"` // api.FirstAnswer.SameName
 	Duplicate     bool                   `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	TakenIn       uint64                 `protobuf:"varint,90,opt,name=taken_in,json=takenIn,proto3" json:"taken_in,omitempty"`
 	Erased        bool                   `protobuf:"varint,175,opt,name=erased,proto3" json:"erased,omitempty"`
@@ -2243,6 +2252,13 @@ func (x *Answer) GetFirstRefusal() string {
 		return *x.FirstRefusal
 	}
 	return ""
+}
+
+func (x *Answer) GetFirstSameName() bool {
+	if x != nil {
+		return x.FirstSameName
+	}
+	return false
 }
 
 func (x *Answer) GetDuplicate() bool {
@@ -2409,7 +2425,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\bR\x05batch\x12\x19\n" +
 	"\avisible\x18\xff\x01 \x03(\tR\avisibleB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\x86\x03\n" +
+	"\x06_slice\"\xa2\x03\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -2426,7 +2442,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
 	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\x12\x19\n" +
-	"\ahistory\x18\x93\x02 \x01(\x06R\ahistory\"\xe0\x01\n" +
+	"\ahistory\x18\x93\x02 \x01(\x06R\ahistory\x12\x1a\n" +
+	"\bif_state\x18\x94\x02 \x01(\bR\aifState\"\xe0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
@@ -2542,14 +2559,15 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xa7\x06\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xcf\x06\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x04R\x05token\x12(\n" +
-	"\rfirst_refusal\x187 \x01(\tH\x00R\ffirstRefusal\x88\x01\x01\x12\x1c\n" +
+	"\rfirst_refusal\x187 \x01(\tH\x00R\ffirstRefusal\x88\x01\x01\x12&\n" +
+	"\x0ffirst_same_name\x188 \x01(\bR\rfirstSameName\x12\x1c\n" +
 	"\tduplicate\x18\x06 \x01(\bR\tduplicate\x12\x19\n" +
 	"\btaken_in\x18Z \x01(\x04R\atakenIn\x12\x17\n" +
 	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12\x12\n" +
