@@ -127,7 +127,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a timer's turn deletes it",
 		file: "internal/journal",
-		find: "name := r.Timer", put: `if BROKEN && r.Timer != "" { return nil }; name := r.Timer`,
+		find: "name := t.timerName()", put: `if BROKEN && r.Timer != "" { return nil }; name := t.timerName()`,
 		pkg: "internal/host", test: "TestTimers", seed: 1,
 	},
 	{
