@@ -33,20 +33,11 @@ func machineMemory() (int64, error) {
 	return int64(total), err
 }
 
-// hugeFrom is the least budget with huge pages. Those are resident whole, even where the collector counts
-// only a part. So only the lower half of the heap has them, which is full long before the limit is near.
-const hugeFrom = 2 << 30
-
-var hugeHeap hugeRegion
-
 // limitMemory has the collector work harder as the process nears its budget, and keeps
 // the process to the processors that the budget is enough for. An operator's own limits stay.
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		if total, _ := machineMemory(); hugeFrom <= budget && budget <= total {
-			hugeHeap = newHugeRegion(heap / 2)
-		}
 		debug.SetMemoryLimit(heap)
 	}
 	given := runtime.GOMAXPROCS(0)
@@ -66,7 +57,7 @@ const maxStack = 128 << 20
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
 // when the heap has doubled, and keeps room for it to double again.
 func returnMemory() {
-	hugeHeap.rest(debug.FreeOSMemory)
+	debug.FreeOSMemory()
 	returnOutsideHeap()
 }
 
