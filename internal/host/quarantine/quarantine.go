@@ -144,6 +144,7 @@ type Quarantine struct {
 	wary     atomic.Bool // suspects.any, so that a node with no suspects takes no lock
 	mu       sync.Mutex
 	suspects *suspects
+	overruns map[callID]int         // the abandoned calls that have not returned
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
 	groups   map[groupID]*sandbox.Pool // for code that has shared a crash which no call explains
@@ -162,7 +163,7 @@ type crash struct {
 func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
-		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, groups: map[groupID]*sandbox.Pool{},
+		env: c.Env, program: c.Program, suspects: newSuspects(), overruns: map[callID]int{}, crashes: map[sandbox.Code]crash{}, groups: map[groupID]*sandbox.Pool{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
 		launch: c.Launch, inquiring: make(chan struct{}, 1), comparing: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
@@ -281,6 +282,9 @@ func (q *Quarantine) Abandon(c *Call, delta int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.noteHang(c.id(), delta)
+	if q.overruns[c.id()] += delta; q.overruns[c.id()] == 0 {
+		delete(q.overruns, c.id())
+	}
 	if q.suspects.abandon(c.id().code, delta); delta > 0 {
 		wake.Up(q.overran)
 	}

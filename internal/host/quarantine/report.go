@@ -27,6 +27,17 @@ func keep(*[2]uint64) {}
 
 var signature = regexp.MustCompile(`\.runSigned\(.*\{0x([0-9a-f]+), 0x([0-9a-f]+)\}\)`)
 
+// signedOn returns the call that a goroutine is making, from its stack as Go prints it.
+func signedOn(stack string) (id callID, ok bool) {
+	found := signature.FindStringSubmatch(stack)
+	if found == nil {
+		return id, false
+	}
+	id.code, _ = strconv.ParseUint(found[1], 16, 64) // a wrong number is that of no running call
+	id.call, _ = strconv.ParseUint(found[2], 16, 64)
+	return id, true
+}
+
 // lastCrash returns Go's report of the last process's end, if there is one, and the stack on which that came.
 func lastCrash(c Config) (report, stack string) {
 	if c.File == "" || c.Env.KeepCrash == nil {
@@ -44,15 +55,13 @@ func lastCrash(c Config) (report, stack string) {
 // blame marks the call on whose stack a process has crashed, by listing it twice before all others.
 // Every release reads that as it would any list, so the history needs no new format.
 func blame(d *pb.Death, report, stack string) {
-	found := signature.FindStringSubmatch(stack)
+	id, signed := signedOn(stack)
 	cause, _, _ := strings.Cut(report, "\ngoroutine ")
-	if found == nil || strings.Contains(cause, "out of memory") || strings.Contains(cause, "PC=") {
+	if !signed || strings.Contains(cause, "out of memory") || strings.Contains(cause, "PC=") {
 		return // memory runs out, and a signal arrives, on whichever stack happens to run
 	}
-	code, _ := strconv.ParseUint(found[1], 16, 64) // a wrong number is that of no running call
-	call, _ := strconv.ParseUint(found[2], 16, 64)
-	if slices.Contains(d.Calls, call) {
-		d.Codes, d.Calls = slices.Insert(d.Codes, 0, code, code), slices.Insert(d.Calls, 0, call, call)
+	if slices.Contains(d.Calls, id.call) {
+		d.Codes, d.Calls = slices.Insert(d.Codes, 0, id.code, id.code), slices.Insert(d.Calls, 0, id.call, id.call)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 var ErrSpinning = errors.New("calls into the application that never returned have taken all of this node's processors, and only a new process is rid of them; " +
 	`start the node again, and it will rehearse that code in a sandbox; its log says "a handler failed" of each`)
 
-// spinLooks in a row, spinInterval apart, must find the same goroutine busy.
+// spinLooks in a row, spinInterval apart, must find the same goroutine busy with the same abandoned call.
 const spinLooks, spinInterval = 3, 2 * time.Second
 
 // AwaitSpinning returns [ErrSpinning] once that many abandoned calls are in endless
@@ -34,7 +34,7 @@ func (q *Quarantine) AwaitSpinning(ctx context.Context, processors int) error {
 		if !wake.After(ctx, spinInterval) {
 			return nil
 		}
-		if processors > 0 && q.abandoned() >= processors && spinning(ctx, processors) {
+		if processors > 0 && q.abandoned() >= processors && q.spinning(ctx, processors) {
 			q.blameAbandoned()
 			return ErrSpinning
 		}
@@ -50,6 +50,12 @@ func (q *Quarantine) abandoned() (total int) {
 	return total
 }
 
+func (q *Quarantine) isAbandoned(id callID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.overruns[id] > 0
+}
+
 // blameAbandoned records a proven death by the code that has abandoned calls.
 func (q *Quarantine) blameAbandoned() {
 	running := q.recorder.running()
@@ -63,12 +69,18 @@ func (q *Quarantine) blameAbandoned() {
 	}
 }
 
-func spinning(ctx context.Context, atLeast int) bool {
-	looks := map[string]int{}
+// A runner is a goroutine that is making a call.
+type runner struct {
+	goroutine string
+	id        callID
+}
+
+func (q *Quarantine) spinning(ctx context.Context, atLeast int) bool {
+	looks := map[runner]int{}
 	for look := 1; ; look++ {
 		always := 0
-		for _, goroutine := range busyInApplication() {
-			if looks[goroutine]++; looks[goroutine] == look {
+		for _, r := range busyInApplication() {
+			if looks[r]++; looks[r] == look && q.isAbandoned(r.id) {
 				always++
 			}
 		}
@@ -81,14 +93,16 @@ func spinning(ctx context.Context, atLeast int) bool {
 var busyHeader = regexp.MustCompile(`^goroutine (\d+) \[(?:running|runnable)`)
 
 // busyInApplication lists the goroutines that are in the application's code, and not blocked.
-func busyInApplication() (ids []string) {
+func busyInApplication() (busy []runner) {
 	dump := make([]byte, min(runtime.NumGoroutine()<<12, 64<<20))
 	for stack := range strings.SplitSeq(string(dump[:runtime.Stack(dump, true)]), "\n\n") {
 		if m := busyHeader.FindStringSubmatch(stack); m != nil && inCall(stack) {
-			ids = append(ids, m[1])
+			if id, ok := signedOn(stack); ok {
+				busy = append(busy, runner{m[1], id})
+			}
 		}
 	}
-	return ids
+	return busy
 }
 
 // inCall reports whether the stack of a goroutine, as Go prints it, is in the application's code.
