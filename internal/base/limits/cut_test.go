@@ -1,6 +1,7 @@
 package limits_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -25,4 +26,15 @@ func FuzzCut(f *testing.F) {
 			t.Fatalf("%q became %q", text, got)
 		}
 	})
+}
+
+func TestCutCopiesNoMoreThanItKeeps(t *testing.T) {
+	text := strings.Repeat("a\xff", 8<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	limits.Cut(text, 100)
+	runtime.ReadMemStats(&after)
+	if copied := after.TotalAlloc - before.TotalAlloc; copied > 1<<20 {
+		t.Errorf("it allocated %d bytes", copied)
+	}
 }
