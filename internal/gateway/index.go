@@ -16,7 +16,11 @@ type Indexes interface {
 	QueryIndex(ctx context.Context, x app.Index, values app.IndexRange, cursor string, limit int) (api.IndexPage, error)
 	CountIndex(ctx context.Context, x app.Index, values app.IndexRange) (api.IndexCount, error)
 	ConfirmNoIndex(ctx context.Context, typ, name string) error
+	IndexFanOut() int
 }
+
+// callCost is the memory of a query's call to one shard: a goroutine at each end, which may both be here.
+const callCost = 2 * requestCost
 
 // foundCost is the memory that a query takes for each actor that it may return: some places that the merge drops, and the one that it keeps.
 const foundCost = 1 << 10
@@ -51,11 +55,18 @@ func (rs *indexRoutes) find(x *exchange) *route {
 	return rs.query
 }
 
+// claimFanOut admits a query as a whole, before it asks any shard.
+func (rs *indexRoutes) claimFanOut(x *exchange) *api.Error {
+	return x.memory.growBulk(rs.Indexes.IndexFanOut() * callCost)
+}
+
 // serveList serves GET /v1/indexes/{type}.
 func (rs *indexRoutes) serveList(x *exchange) error {
 	typ, bad := rs.checkType(x.actor.Type)
 	if bad != nil {
 		return bad
+	} else if err := rs.claimFanOut(x); err != nil {
+		return err
 	}
 	return respondWith(x, func(ctx context.Context) (api.IndexList, error) {
 		list := api.IndexList{Indexes: []api.IndexStatus{}}
@@ -117,6 +128,8 @@ func (rs *indexRoutes) checkIndex(x *exchange) (app.Index, *api.Error) {
 	typ, bad := rs.checkType(x.actor.Type)
 	if bad != nil {
 		return app.Index{}, bad
+	} else if err := rs.claimFanOut(x); err != nil {
+		return app.Index{}, err
 	}
 	_, name, _ := indexPath(x)
 	if index, ok := typ.Index(name); ok {

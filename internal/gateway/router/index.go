@@ -78,6 +78,14 @@ func (r *Router) QueryIndex(ctx context.Context, x app.Index, values app.IndexRa
 	return page, err
 }
 
+// IndexFanOut is how many calls one query has under way.
+func (r *Router) IndexFanOut() int {
+	if r.Ready() != nil {
+		return 0 // it fails before it makes one
+	}
+	return min(len(r.Table().Shards), indexAtOnce)
+}
+
 func (r *Router) shardRanges() (shards []ident.Range, _ error) {
 	if err := r.Ready(); err != nil {
 		return nil, err
