@@ -64,11 +64,7 @@ only once it is whole, and the same command resumes an export that was cut short
 }
 
 func (j *exportJob) toFile(ctx context.Context, name string) error {
-	var cluster api.Cluster
-	if err := j.get(ctx, "/v1/cluster", &cluster); err != nil {
-		return err
-	}
-	j.place.View += "/" + cluster.ID + "/" + cluster.History // a recovery may have lost what is in the file
+	j.place.View += "/" + j.heard.origin() // a recovery may have lost what is in the file
 	out, err := bulk.OpenOutput(name, &j.place)
 	if err != nil {
 		return err
@@ -115,6 +111,9 @@ func (j *exportJob) copy(ctx context.Context) error {
 		})
 	}
 	err := readers.Wait()
+	if err == nil { // states that were read one by one name no history, so a last page vouches for them
+		_, err = j.listPage(ctx, j.place.Type, "", "", 1)
+	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}

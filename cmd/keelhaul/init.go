@@ -113,8 +113,7 @@ func takesWrites(cluster api.Cluster) bool {
 // anyTakesWrites asks each of the nodes in turn.
 func (c *cli) anyTakesWrites(ctx context.Context, urls []string) bool {
 	for _, url := range urls {
-		node := *c
-		node.urls = []string{url}
+		node := &cli{urls: []string{url}, timeout: c.timeout, credentials: c.credentials, http: c.http, proxy: c.proxy, out: c.out, log: c.log}
 		if cluster, err := node.view(ctx); err == nil && takesWrites(cluster) {
 			return true
 		}

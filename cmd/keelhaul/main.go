@@ -43,6 +43,7 @@ type cli struct {
 	credentials       api.Credentials
 	http              *http.Client // with the credentials
 	proxy             func(*http.Request) (*url.URL, error)
+	heard             heard
 
 	in       io.Reader
 	out, log io.Writer

@@ -53,16 +53,16 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 }
 
 // get reads a document that the shards must give, and asks again for up to --timeout while nodes say that they cannot.
-// If none answers at all it fails at once, since the address is most likely wrong.
+// If none has answered this command at all it fails at once, since the address is most likely wrong.
 func (c *cli) get(ctx context.Context, path string, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	var said error
 	for {
 		err := c.read(ctx, path, out, headStart)
-		if _, fromNode := err.(*api.Error); err == nil || !transient(err) || !fromNode && said == nil {
+		if _, fromNode := err.(*api.Error); err == nil || !transient(err) || !fromNode && said == nil && !c.heard.any() {
 			return err
-		} else if fromNode {
+		} else if fromNode || said == nil {
 			said = err
 		}
 		if wake.After(ctx, askAgainAfter); ctx.Err() != nil {
@@ -139,6 +139,8 @@ func (c *cli) callNode(ctx context.Context, method, base, path string, body []by
 	err = readAnswer(base, req, resp, out)
 	if errors.Is(err, errUnreachable) {
 		c.http.CloseIdleConnections() // the true answer may still be on its way
+	} else if err == nil {
+		return c.heard.note(resp.Header, out)
 	}
 	return err
 }

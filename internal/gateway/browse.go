@@ -42,6 +42,7 @@ func (g *Gateway) listActors(x *exchange) error {
 	}
 	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
 		list, err := g.Browser.ListActors(ctx, x.actor.Type, prefix, after, limit)
+		g.nameHistory(x)
 		list.Next, list.Scope = scope.Bind(list.Next), scope
 		return list, err
 	})
@@ -61,6 +62,7 @@ func (g *Gateway) listStates(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	g.nameHistory(x)
 	body := parts{last: []byte(`{"actors":[`)}
 	if actors.Count > 0 {
 		body.addJSON(actors.JSON)
