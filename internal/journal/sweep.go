@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -306,10 +307,23 @@ func (w *sweepWalker) pick(st *sweepStep, it *disk.Iterator) (next []byte, err e
 			visit = &Visit{Actor: actor, job: w.job}
 			st.visits = append(st.visits, visit)
 		}
-		visit.keys, visit.Bytes = append(visit.keys, bytes.Clone(it.Key())), visit.Bytes+len(value)
-		st.picks++
+		bulk, err := w.bulkBytes(it.Key(), row)
+		if err != nil {
+			return nil, err
+		}
+		visit.keys, visit.Bytes = append(visit.keys, bytes.Clone(it.Key())), visit.Bytes+len(value)+bulk
+		st.picks, st.bytes = st.picks+1, st.bytes+bulk
 	}
 	return nil, nil
+}
+
+// bulkBytes is the size of the row that has a call's request and sequel apart, if any. A visit reads that too.
+func (w *sweepWalker) bulkBytes(key []byte, r sweptRow) (int, error) {
+	if r.kind != kindTimer {
+		return 0, nil
+	}
+	bulk, err := copyOf(w.s.DB, slices.Concat([]byte{byte(kindSent)}, key[1:len(key)-len(r.name)], []byte(bulkMark), r.name))
+	return len(bulk), err
 }
 
 // deleteRows is a [SweepJob]'s revise, for rows that no turn reads.
