@@ -14,4 +14,4 @@
 
 **Cost.** The log says less. The sender and the parked message still get the whole text of a panic.
 
-**What is left.** When Go itself ends a node, as for a stack overflow, it prints its own report with arguments to the standard error.
+**What is left.** When Go itself ends a node, as for a stack overflow, it prints its own report with arguments. That has [a fix of its own](bug-crash-logs-the-numbers-of-a-body.md).

@@ -129,7 +129,7 @@ const restartAfter = 700 * time.Millisecond
 func (s *stage) lastWords(last logTail, n *cluster.Node) (culprit string) {
 	text, err := last.read(n)
 	s.try(err)
-	for line := range strings.Lines(text) {
+	for line := range strings.Lines(text + n.Unlogged()) {
 		if name, ok := strings.CutPrefix(line, rogue.LastWords); ok {
 			culprit = strings.TrimSpace(name)
 		} else if culprit != "" && line == overflow+"\n" {

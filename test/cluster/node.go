@@ -6,11 +6,14 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 )
 
 // Node is one node of a cluster, across all its restarts.
@@ -148,10 +151,18 @@ var crashLine = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RA
 // ExpectCrash excuses one such line in the node's log, which a test has caused on purpose.
 func (n *Node) ExpectCrash(line string) { n.expected = append(n.expected, line) }
 
+// Unlogged is the report of a crash that the node's next start will add to its log, if there is one.
+func (n *Node) Unlogged() string {
+	if report, _ := os.ReadFile(filepath.Join(n.Data(), "quarantine-crash")); len(report) > 0 {
+		return sandbox.WithoutArguments(string(report))
+	}
+	return ""
+}
+
 // Crashed reports the first panic in the node's log that was not expected. No fault excuses one.
 func (n *Node) Crashed() error {
 	log, err := os.ReadFile(n.Log)
-	for i, line := range crashLine.FindAll(log, -1) {
+	for i, line := range crashLine.FindAll(append(log, n.Unlogged()...), -1) {
 		if i >= len(n.expected) || string(line) != n.expected[i] {
 			return fmt.Errorf("%s crashed with %q; see %s", n.Name, line, n.Log)
 		}

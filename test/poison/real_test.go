@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -177,5 +178,24 @@ func panicBehindACall(t *testing.T, by string) {
 	})
 	if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
 		t.Fail()
+	}
+}
+
+func TestRealCrashesAreLoggedWithoutValues(t *testing.T) {
+	values := regexp.MustCompile(`[({ ]0x[0-9a-f]+.*|on another goroutine`)
+	for bug, cause := range map[Bug]string{"overflow": "\nfatal error: stack overflow\n", "stray panic": "\npanic: "} {
+		t.Run(string(bug), func(t *testing.T) {
+			s := supervise(t)
+			s.send(200, message("a", "later", fmt.Sprintf(`{"By": "timer", "Bug": %q}`, bug)))
+			s.until(func(n *cluster.Node) error {
+				log := string(must.Get(os.ReadFile(n.Log)))
+				if !strings.Contains(log, cause) || !strings.Contains(log, "poison_test.") {
+					return errors.New("no log says what crashed where")
+				} else if value := values.FindString(log); value != "" {
+					t.Errorf("a log has %q", value)
+				}
+				return nil
+			})
+		})
 	}
 }

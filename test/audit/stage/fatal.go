@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,7 +61,7 @@ func fatalHandlers(s *stage) {
 }
 
 // lessIntendedCrashes takes out of a log the first lines of the crashes that Depot was asked for.
-var lessIntendedCrashes = strings.NewReplacer("\nfatal error: stack overflow", "", "\npanic: on purpose", "")
+var lessIntendedCrashes = regexp.MustCompile(`\nfatal error: stack overflow|\npanic: its value is not logged\n\ngoroutine \d+ \[running\]:\n(created by )?(main|\S+/depot)\.`)
 
 // recordDeath records the end of a process as a death, if a fatal handler has owned up to it.
 func (n *node) recordDeath(pid int) *record.Event {

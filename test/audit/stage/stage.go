@@ -152,7 +152,7 @@ func (s *stage) readLogs() {
 	for _, n := range s.machines {
 		log, _ := os.ReadFile(n.log()) // a spare node has none
 		if s.plan.supervised {
-			log = []byte(lessIntendedCrashes.Replace(string(log)))
+			log = []byte(lessIntendedCrashes.ReplaceAllString(string(log), ""))
 		}
 		for _, word := range append([]string{hush, "diverged", "\npanic:", "\nfatal error:"}, s.secrets...) {
 			_, after, found := strings.Cut(string(log), word)
