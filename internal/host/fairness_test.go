@@ -205,3 +205,25 @@ func TestTurnThatWaitedForItsRunGetsThePresentTime(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstOfAHandlerThatProvesSlowWaitsInTheQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the queue's rate goes by the cores
+	inWorld(t, func(t *testing.T, w *world) {
+		queue := admission.NewQueue(admission.Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Debt: func() int { return 100 }})
+		defer queue.Close()
+		synctest.Wait()
+		w.host.Load().Queue = queue
+		const each = 100 * time.Millisecond
+		began := time.Now()
+		var sent []<-chan answer
+		for i := range 200 {
+			sent = append(sent, w.begin(fmt.Sprint(i), "id", "", takes(each)))
+		}
+		for _, answered := range sent {
+			<-answered
+		}
+		if took := time.Since(began); took < 10*each {
+			t.Errorf("the burst passed a starved queue by, and took %v", took)
+		}
+	})
+}

@@ -37,6 +37,7 @@ type forecast struct {
 	name   string // of the handler
 	bytes  atomic.Int64
 	cost   atomic.Int64 // see [Host.CostOfHandler]
+	latest atomic.Int64 // the whole cost of the latest run
 	places chan struct{}
 	// encoders has as many places again, for the last part of the runs that have none.
 	encoders chan struct{}
@@ -108,6 +109,7 @@ func (f *forecast) begin(timeout time.Duration) run {
 			f.markTried() // as if the first had overrun
 		}
 		now = time.Since(f.born)
+		f.latest.Store(int64(admission.CostOfRun(maxPlaceWait)))
 		f.slowUntil.Store(int64(now + timeout))
 	}
 	return run{f, placed, now}
@@ -122,17 +124,34 @@ func (f *forecast) slow(now time.Duration) bool {
 func (f *forecast) latelySlow() bool { return f.slowUntil.Load() != 0 && f.slow(time.Since(f.born)) }
 
 // costly takes several slow runs in a row, which a shortage of processors seldom causes.
-func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfRun(quickRun) }
+func (f *forecast) costly() bool { return beyondQuick(&f.cost) }
+
+func beyondQuick(cost *atomic.Int64) bool { return int(cost.Load()) > admission.CostOfRun(quickRun) }
+
+// beginRun waits until a run may begin. Either a place or the admission queue bounds the slow runs that are under way.
+// A handler is slow before it is costly, and all who waited for a place would share the processors until each had overrun.
+func (sh *shard) beginRun(forecast *forecast) run {
+	paced := forecast.costly()
+	sh.pace(forecast)
+	r := forecast.begin(sh.TurnTimeout)
+	if !r.placed && !paced {
+		sh.paceBy(forecast, &forecast.latest)
+		r.began = time.Since(forecast.born)
+	}
+	return r
+}
 
 // pace has a costly handler's run wait for a round of its own. Jobs that were admitted one by
 // one gather behind a lock or a read of the disk, and would otherwise all run at once.
-func (sh *shard) pace(f *forecast) {
-	if !f.costly() || !acquire(sh.session.Context(), f.pacing) {
+func (sh *shard) pace(f *forecast) { sh.paceBy(f, &f.cost) }
+
+func (sh *shard) paceBy(f *forecast, cost *atomic.Int64) {
+	if !beyondQuick(cost) || !acquire(sh.session.Context(), f.pacing) {
 		return
 	}
 	defer func() { <-f.pacing }()
-	if f.costly() { // still: thousands must not pay by a forecast that the first of them has put right
-		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: int(f.cost.Load())}) // it ends early only with the session
+	if beyondQuick(cost) { // still: thousands must not pay by a forecast that the first of them has put right
+		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: int(cost.Load())}) // it ends early only with the session
 	}
 }
 
@@ -161,6 +180,9 @@ func (r run) end(bytes int) {
 // double the cost to its limit. So runs that began among quick ones count as one, however many they are.
 func (f *forecast) noteCost(began, ended time.Duration) {
 	old, cost := f.cost.Load(), int64(admission.CostOfRun(ended-began))
+	if f.latest.Load() != cost {
+		f.latest.Store(cost)
+	}
 	quickUntil := time.Duration(f.quickUntil.Load())
 	if cost == 0 && quickUntil < ended+quickRun { // seldom, since all lanes read it
 		f.quickUntil.Store(int64(ended + 2*quickRun))
