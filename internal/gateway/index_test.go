@@ -37,3 +37,5 @@ func TestAQueryClaimsMemoryForItsFanOutFirst(t *testing.T) {
 		expectProblem(t, call(g, query, "").Result(), 404, api.CodeNotFound)
 	}
 }
+
+func (noIndexes) IndexFanOut() int { return 0 }
