@@ -117,8 +117,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	} else if forecast.latelySlow() {
 		a.lane.stepAside()
 	}
-	sh.pace(forecast)
-	j.run = forecast.begin(sh.TurnTimeout)
+	j.run = sh.beginRun(forecast)
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
 	if err := a.reserveForRun(j, given+swelling, expected); err != nil {
 		j.run.cancel()
