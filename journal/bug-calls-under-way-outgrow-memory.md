@@ -1,6 +1,6 @@
 # Calls under way outgrew a node's memory
 
-`calls_under_way_outgrow_memory`. Fixed.
+`calls_under_way_outgrow_memory`. Open.
 
 **Who found it.** An independent tester.
 
@@ -8,8 +8,7 @@
 
 **The cause.** An attempt kept its row and its decoded request, and only the service's slots bounded that.
 
-**The fix.** Each service has a budget, so that a slow one keeps no other waiting. Together they are as large as the workspace. A call that does not fit lets go of its row, waits, and reads it again.
+**A failed attempt.** Each service got an equal part of a budget as large as the workspace. A call that did not fit let go of its row, waited, and read it again.
+That bounded the calls in a test. But by our reckoning it left each of the four services two such calls at a time, and in the tester's case they did not end within its two minutes. So it was taken out again.
 
-**Test.** `TestLargeCallsWaitForMemory`.
-
-**Cost.** Large calls may run fewer at once than `Limits.Concurrency` allows. The budgets come beside the shares of `--memory`, and take up to 3 more parts of its 32.
+**To try next.** Let go of the sequel's body and the stored request during an attempt, and have the services share one budget.

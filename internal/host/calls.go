@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -31,12 +30,10 @@ type service struct {
 	*app.Service // nil if the program lacks it
 	slots        chan struct{}
 	nextParked   chan struct{} // held by the one parked call that may wait for a slot
-	// memory is for the large calls that are under way. Each service has its own, so a slow one keeps no other waiting.
-	memory *admission.Budget
 }
 
-func newService(s *app.Service, memory int64) service {
-	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1), admission.NewBudget(memory)}
+func newService(s *app.Service) service {
+	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1)}
 }
 
 // service finds one by name. The calls of one that the program lacks fail, and so wait
@@ -158,7 +155,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		ended()
 		return
 	}
-	call, end, memory := c.claimWithMemory(f)
+	call, end := c.claimCall(f)
 	if call == nil {
 		<-c.service.slots
 		ended()
@@ -167,7 +164,6 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		defer func() { <-c.service.slots }()
-		defer memory.Release()
 		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
 		if !call.Call.GetDoubtful() {
 			found = c.try(c.service, f.Actor, f.Name, call, false)
@@ -185,24 +181,6 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			ended()
 		})
 	}()
-}
-
-// claimWithMemory is claimCall, with a claim for the call's row and its decoded request. It waits for that with nothing in hand.
-func (c *caller) claimWithMemory(f journal.Firing) (call *pb.Timer, end func(unrecorded bool), memory admission.Claim) {
-	call, end = c.claimCall(f)
-	size := len(call.GetBody()) + 2*len(call.GetRequest())
-	if size <= covered || c.service.Service == nil {
-		return call, end, memory
-	} else if memory = c.service.memory.Claim(new(admission.Holder)); memory.Grow(size) {
-		return call, end, memory
-	}
-	if end(false); !memory.Wait(c.session.Context(), admission.Promised, size) {
-		return nil, nil, memory
-	}
-	if call, end = c.claimCall(f); call == nil {
-		memory.Release()
-	}
-	return call, end, memory
 }
 
 // claimCall returns the call that is due, if an attempt may begin. It is then under way until end is called.

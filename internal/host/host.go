@@ -208,7 +208,7 @@ func New(c Config) *Host {
 		}
 	}
 	for name, s := range c.Services {
-		h.services[name] = newService(s, c.Workspace/int64(len(c.Services)))
+		h.services[name] = newService(s)
 	}
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan task)
