@@ -17,7 +17,7 @@ import (
 // from its log, and the next process prints the report from a file, without those values.
 
 // formerStderr keeps the collector from closing descriptor 2.
-var formerStderr os.File
+var formerStderr = new(os.File)
 
 // MoveStderr gives [os.Stderr] another descriptor for the same place. It changes the
 // file itself, which loggers hold already, and so comes before the node's goroutines.
@@ -27,7 +27,7 @@ var MoveStderr = sync.OnceValue(func() error {
 	}
 	fd, err := unix.FcntlInt(2, unix.F_DUPFD_CLOEXEC, 3)
 	if err == nil {
-		formerStderr, *os.Stderr = *os.Stderr, *os.NewFile(uintptr(fd), os.Stderr.Name())
+		*formerStderr, *os.Stderr = *os.Stderr, *os.NewFile(uintptr(fd), os.Stderr.Name())
 	}
 	return err
 })
