@@ -8,7 +8,7 @@
 
 **The cause.** A webhook's call joined its actor's line only after reading its body and fetching its pointers.
 
-**The fix.** It takes a place in a line for the whole type first, and leaves that once it has joined its actor's. While that line exists, every send of the type passes through it. A client keeps one `Webhook` for each message.
+**The fix.** It takes a place in a line for the whole type first, and leaves that once it has joined its actor's. While that line exists, every send of the type passes through it.
 
 **Test.** Every pair of kinds of send in `clients/typescript/test/calls.test.ts`, and every kind behind a look-up in `clients/python/tests/test_calls.py`.
 

@@ -102,6 +102,20 @@ class CallsTest(unittest.TestCase):
                 first.result()
                 self.assertEqual(self.applied, ["a", "b"])
 
+    def test_a_new_webhook_has_the_pointers_of_the_latest_deploy(self) -> None:
+        client = self.client()
+        for pointer in "/old", "/new":
+            self.document["id_from"] = pointer
+            client.webhook("t", "m").send({"old": "a", "new": "b", "key": "k"})
+        self.assertEqual(self.applied, ["a", "b"])
+
+    def test_new_webhooks_are_looked_up_side_by_side(self) -> None:
+        client, both = self.client(), threading.Barrier(2, timeout=10)
+        self.before = lambda path: path.startswith("/v1/webhooks/") and both.wait()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda id: SENDS["webhook"](client, id, 15), "ab"))
+        self.assertCountEqual(self.applied, "ab")
+
     def test_every_kind_of_repeat_shares_the_doubt(self) -> None:
         for first, repeat in product(SENDS, SENDS):
             with self.subTest(first=first, repeat=repeat):

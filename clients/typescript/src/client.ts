@@ -31,7 +31,6 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #lines: Lines;
   readonly #timeoutMs: number;
-  readonly #webhooks = new Map<string, Webhook>();
 
   constructor({ urls, token, fetch = defaultFetch(), timeoutMs = 30_000, attemptTimeoutMs = 2000 }: ClientOptions) {
     if (urls.length === 0) throw new TypeError("urls is empty; give the address of at least one node");
@@ -59,10 +58,7 @@ export class Client {
 
   /** Addresses a kind of message whose bodies have their own ids, or their actors' keys. */
   webhook(type: string, message: string): Webhook {
-    const name = JSON.stringify([type, message]);
-    const webhook = this.#webhooks.get(name) ?? new Webhook(this.#nodes, this.#lines, this.#timeoutMs, type, message);
-    this.#webhooks.set(name, webhook);
-    return webhook;
+    return new Webhook(this.#nodes, this.#lines, this.#timeoutMs, type, message);
   }
 
   /**

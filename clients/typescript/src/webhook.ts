@@ -19,10 +19,11 @@ interface Pointers {
   key_from: string;
 }
 
-/** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. */
+/** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it. */
 export class Webhook {
   readonly #path: string;
   #pointers?: Pointers;
+  #used = false;
 
   constructor(
     private readonly nodes: Nodes,
@@ -41,11 +42,15 @@ export class Webhook {
   async send(body: unknown, { key, id, ...options }: WebhookOptions = {}): Promise<Ack> {
     const limit = limitOf(options, this.timeoutMs);
     const given = body instanceof Uint8Array || body instanceof ArrayBuffer ? new Blob([new Uint8Array(body)]) : stringify(body);
+    // The first call asks before its turn, or a webhook for each event would take one round trip after another.
+    const early = this.#used ? undefined : this.#lookUp(limit);
+    early?.catch(() => {}); // the call may fail before it needs the answer
+    this.#used = true;
     let addressed = false;
     try {
       return await this.lines.arrive(this.type, limit, async () => {
         const [text, tree] = await read(given);
-        const pointers = (this.#pointers ??= await this.#lookUp(limit));
+        const pointers = (this.#pointers ??= await (early ?? this.#lookUp(limit)));
         addressed = true;
         if (key === undefined && !pointers.key_from) {
           throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);

@@ -73,6 +73,27 @@ test("every kind of send is applied in the order of the calls", async () => {
   }
 });
 
+test("a new webhook has the pointers of the latest deploy", async () => {
+  const cluster = new Cluster();
+  const client = cluster.client();
+  for (const id_from of ["/old", "/new"]) {
+    cluster.document = { id_from, key_from: "/key" };
+    await client.webhook("t", "m").send({ old: "a", new: "b", key: "k" });
+  }
+  assert.deepEqual(cluster.applied, ["a", "b"]);
+});
+
+test("new webhooks are looked up side by side", async () => {
+  const [cluster, leave] = [new Cluster(), new AbortController()];
+  const client = cluster.client();
+  cluster.silent = () => true;
+  const calls = Promise.allSettled([..."ab"].map((id) => sends["webhook"]!(client, id, { signal: leave.signal })));
+  await sleep(50);
+  leave.abort();
+  await calls;
+  assert.ok(cluster.urls.filter(({ pathname }) => pathname.startsWith("/v1/webhooks/")).length >= 2);
+});
+
 test("every kind of repeat shares the doubt", async () => {
   for (const first of Object.values(sends)) {
     for (const [name, repeat] of Object.entries(sends)) {

@@ -51,7 +51,6 @@ class Client:
         self._process = PerProcess(new_nodes)
         self._process.get()  # which checks the addresses
         self._timeout = timeout
-        self._webhooks: dict[tuple[str, str], Webhook] = {}
 
     def actor(self, type: str, key: str) -> Actor:
         """Address an actor. There is no need to create one."""
@@ -59,7 +58,7 @@ class Client:
 
     def webhook(self, type: str, message: str) -> Webhook:
         """Address a kind of message whose bodies have their own ids, or their actors' keys."""
-        return self._webhooks.setdefault((type, message), Webhook(self._process, self._timeout, type, message))
+        return Webhook(self._process, self._timeout, type, message)
 
     def feed(
         self,

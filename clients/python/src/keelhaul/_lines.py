@@ -89,9 +89,16 @@ class Lines:
         self._lines: dict[str, _Line] = {}
         self._starts = _DoubtStarts()
 
-    def arrive(self, type: str, deadline: float, use: Callable[[Joined], Any], request: Request | None = None) -> Any:
-        """Run `use` while a type's later messages wait, until it calls its argument."""
-        return self._in_turn(type, deadline, lambda _, leave: use(leave), request)
+    def arrive(
+        self,
+        type: str,
+        deadline: float,
+        use: Callable[[Joined], Any],
+        request: Request | None = None,
+        meanwhile: Callable[[], Any] | None = None,
+    ) -> Any:
+        """Run `use` while a type's later messages wait, until it calls its argument. `meanwhile` does not wait for earlier ones."""
+        return self._in_turn(type, deadline, lambda _, leave: use(leave), request, meanwhile)
 
     def unsettled(self, actor: str, ids: Collection[str]) -> str | None:
         """Return one of the ids that is in doubt or under way."""

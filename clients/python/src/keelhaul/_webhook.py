@@ -1,6 +1,7 @@
 """Sends bodies that have their own ids and keys."""
 
 import time
+from functools import partial
 from typing import Any
 from urllib.parse import quote
 
@@ -15,7 +16,7 @@ from ._process import PerProcess
 
 
 class Webhook:
-    """A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`."""
+    """A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it."""
 
     def __init__(self, process: PerProcess, timeout: float, type: str, message: str) -> None:
         self.type, self.message = type, message
@@ -42,7 +43,8 @@ class Webhook:
         try:
             if pointers := self._pointers:
                 return send(pointers)
-            ack: Ack = lines.arrive(self.type, deadline, lambda joined: send(self._look_up(deadline), joined))
+            look_up = partial(self._look_up, deadline)
+            ack: Ack = lines.arrive(self.type, deadline, lambda joined: send(look_up(), joined), meanwhile=look_up)
             return ack
         except Exception as error:
             if not addressed:  # so any text of the body may be its key, and any its id
