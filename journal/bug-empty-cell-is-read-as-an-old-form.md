@@ -8,7 +8,7 @@
 
 **The cause.** The import left the member out, as an old client would.
 
-**The fix.** For a message that has earlier forms, a row makes a whole body of the present one: null for an empty cell, and zero for a required field with no column. A field whose zero is not known needs a column.
+**The fix.** For a message that has earlier forms, a row makes a whole body of the present one: null for an empty cell, and zero for a required field with no column. A field whose zero is not known needs a column if nothing else tells the forms apart.
 
 **Test.** `TestImportKnowsAMessagesEarlierForms`.
 

@@ -8,8 +8,8 @@
 
 **The cause.** A second header was known only if it was the same as the first.
 
-**The fix.** A row with two of the header's names is a header, and the table is laid out again. If that fails the import stops. A byte order mark before a quoted name no longer hides one.
+**The fix.** A row with the key's name and one more of the header's is a header, and the table is laid out again. If that fails the import stops. A byte order mark before a quoted name no longer hides one.
 
 **Test.** `TestAFileIsReadAsItWasMeantOrRefused`.
 
-**Cost.** A row of data that has two of the columns' names for values stops the import.
+**Cost.** A row of data that has two such names for values stops the import.

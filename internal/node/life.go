@@ -126,7 +126,7 @@ func begin(cfg Config) (*life, error) {
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
-		Excused:   func(peer ident.Node) bool { return l.witness.Excuses(peer) },
+		Excused:   func(peer ident.Node, silence time.Duration) bool { return l.witness.Excuses(peer, silence) },
 		Listed:    l.listed,
 		Roster:    l.roster,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -47,6 +48,7 @@ type recall struct {
 	recalled *pb.Recalled // saved with the vote, and never changed in place; nil if it never had to
 
 	nonce   uint64                      // of its questions
+	askedAt time.Time                   // when that was drawn
 	openAt  tick                        // when it was opened
 	answers map[uint64]*pb.Recollection // while it is unsure
 
@@ -135,7 +137,7 @@ func (g *group) tickRecall(now tick) {
 	if s.vouched.Load() && !g.mayStand() {
 		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
-	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.recalled.Holder)) {
+	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.recalled.Holder), 0) {
 		g.recalled, g.nonce = nil, 0 // the longest log has gone down since, so it asks the rest again
 	}
 	// A question must carry a number of this boot, which the answer's sync then saves.
@@ -143,7 +145,7 @@ func (g *group) tickRecall(now tick) {
 		return
 	}
 	for g.nonce == 0 {
-		g.nonce = s.Env.Rand.Uint64()
+		g.nonce, g.askedAt = s.Env.Rand.Uint64(), time.Now()
 	}
 	for _, r := range g.newestDescriptor().Replicas {
 		g.peer(r.ID, r.Node)
@@ -232,16 +234,22 @@ func (g *group) newestDescriptor() Descriptor {
 // whose disk is gone, though, for that is what a power cut makes of a node that was just joining.
 func (g *group) silent(d Descriptor) (nodes []ident.Node) {
 	othersSuffice := d.hasQuorum(func(id uint64) bool { return id != g.id })
+	var silence time.Duration
+	if g.nonce != 0 {
+		silence = time.Since(g.askedAt)
+	}
 	for _, r := range d.Replicas {
 		excused := r.Learner && (othersSuffice || g.store.Gone != nil && g.store.Gone(r.Node))
-		if r.ID != g.id && g.answers[r.ID] == nil && !excused && !g.store.excuses(r.Node) {
+		if r.ID != g.id && g.answers[r.ID] == nil && !excused && !g.store.excuses(r.Node, silence) {
 			nodes = append(nodes, r.Node)
 		}
 	}
 	return nodes
 }
 
-func (s *Store) excuses(n ident.Node) bool { return s.Excused != nil && s.Excused(n) }
+func (s *Store) excuses(n ident.Node, silence time.Duration) bool {
+	return s.Excused != nil && s.Excused(n, silence)
+}
 
 // weighAnswers ends the recall if the answers are enough.
 func (g *group) weighAnswers() (ended bool) {

@@ -41,8 +41,8 @@ type Config struct {
 	MayPost func(ident.Node) bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
-	// Excused, unless nil, reports whether a recall may do without a node's replicas. It must not block.
-	Excused func(ident.Node) bool
+	// Excused, unless nil, reports whether a recall may do without a node that has left it unanswered for so long. It must not block.
+	Excused func(ident.Node, time.Duration) bool
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.
 	// By default they are those that it has. It must not block.
 	Listed func() []ident.Shard

@@ -184,16 +184,20 @@ func (w *Witness) trust(proven bool) {
 // gossipDelay is longer than gossip takes to show a peer that runs.
 const gossipDelay = 3 * time.Second
 
+// answerPatience is how long a peer that runs gets to answer. It leaves time for an election within the 15 s of a failover.
+const answerPatience = 6 * time.Second
+
 // Excuses reports whether a replica may vote without having heard from a peer. It may if the operator
-// has stated that disks are never restored, and the peer is down. One that runs may know better, and is asked.
-func (w *Witness) Excuses(id ident.Node) bool {
-	if !neverRestored(w.cfg.Table()) || w.cfg.Alive()[id] != "" {
+// has stated that disks are never restored, and the peer is down or cannot answer. One that runs may know better, and is asked.
+func (w *Witness) Excuses(id ident.Node, silence time.Duration) bool {
+	awaited := silence < answerPatience
+	if !neverRestored(w.cfg.Table()) || awaited && w.cfg.Alive()[id] != "" {
 		return false
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	e := &w.evidence
-	if p := e.peers[id]; p != nil && time.Since(p.heard) < gossipDelay {
+	if p := e.peers[id]; awaited && p != nil && time.Since(p.heard) < gossipDelay {
 		return false
 	}
 	return e.proven() || e.origin.Rebooted && !e.disputed()

@@ -79,17 +79,6 @@ func (c *cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	return append(out, cell...), nil
 }
 
-// appendZero appends the value of a member that has no column.
-func appendZero(out []byte, m *member) ([]byte, error) {
-	zero := map[string]string{"string": `""`, "integer": "0", "number": "0", "boolean": "false"}[kindOf(m.schema)]
-	if m.schema.Format == "date-time" {
-		zero = `"0001-01-01T00:00:00Z"`
-	} else if zero == "" {
-		return nil, fmt.Errorf("the field %q needs a column, or the message could be taken for an earlier form", m.name)
-	}
-	return append(out, zero...), nil
-}
-
 // appendTime takes RFC 3339, and what databases write in its place.
 func appendTime(out []byte, cell string) ([]byte, error) {
 	for _, zone := range []string{"Z07:00", "Z0700", "Z07"} {

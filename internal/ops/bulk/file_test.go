@@ -137,6 +137,7 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: plain + "box,id,euros\nk,8,4\n", want: fee + "\nstop: line 3 is another header"},
 		{text: "box,id,cents\nk,7,5box,cents,id\nk,400,8\n", want: "stop: line 2 is another header"},
 		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {"},
+		{text: "box,id,note\nk,note,id\n", want: `k note {"note":"id"}`},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
 		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
 		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},
@@ -172,5 +173,20 @@ func TestAPipeMustEndItsLastRow(t *testing.T) {
 	}
 	if len(flaws) != 2 || flaws[0] != nil || flaws[1] == nil {
 		t.Errorf("the rows have the flaws %v", flaws)
+	}
+}
+
+func TestAKeyLikeItsOnlyHeadingIsImported(t *testing.T) {
+	const text = "box\nBox\nbox\nk\n"
+	wantLines(t, text, transcript(text, Layout{Key: "box", ID: "load"}, Dialect{}), "Box load\nk load")
+}
+
+func TestNoTextIsMadeUpForAFieldWithoutAColumn(t *testing.T) {
+	l := byID
+	must.Do(t, json.Unmarshal([]byte(`{"type": "object", "additionalProperties": false, "required": ["price", "kind"],
+		"properties": {"price": {"type": "string"}, "kind": {"type": "string"}}}`), &l.Schema))
+	must.Do(t, json.Unmarshal([]byte(`[{"type": "object", "additionalProperties": false, "properties": {"kind": {"type": "string"}}}]`), &l.Earlier))
+	for text, want := range map[string]string{"box,id,price\nk,1,9\n": `k 1 {"price":"9"}`, "box,id,kind\nk,1,a\n": `stop: line 1: the field "price" needs`} {
+		wantLines(t, text, transcript(text, l, Dialect{}), want)
 	}
 }

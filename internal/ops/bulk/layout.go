@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -130,4 +131,12 @@ func kindOf(s *jsonschema.Schema) string {
 		}
 	}
 	return s.Type
+}
+
+// zeroOf is the JSON of a zero value, or "" if a schema does not show it: a string may be the text of any type.
+func zeroOf(s *jsonschema.Schema) string {
+	if slices.Contains(s.Types, "null") {
+		return "null"
+	}
+	return map[string]string{"integer": "0", "number": "0", "boolean": "false"}[s.Type]
 }

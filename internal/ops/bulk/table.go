@@ -66,10 +66,25 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 	if len(l.Earlier) > 0 {
 		t.body.complete()
 	}
-	return t, nil
+	return t, t.checkForm()
 }
 
-// complete adds the required members that no column fills. A body that lacked one might be taken for an earlier form.
+// checkForm fails if a field that complete could not add is all that tells the rows from an earlier form.
+func (t *table) checkForm() error {
+	for _, form := range t.Earlier {
+		added := slices.DeleteFunc(slices.Clone(t.Schema.Required), func(name string) bool { return pathIn(form, name) != nil })
+		if len(added) > 0 && !slices.ContainsFunc(added, t.body.has) {
+			return fmt.Errorf("the field %q needs a column, or the rows could be taken for an earlier form of %s", added[0], t.Message)
+		}
+	}
+	return nil
+}
+
+func (m *member) has(name string) bool {
+	return slices.ContainsFunc(m.members, func(m *member) bool { return m.name == name })
+}
+
+// complete adds the required members that no column fills, if their zero is known. A body that lacked one might be taken for an earlier form.
 func (m *member) complete() {
 	for _, within := range m.members {
 		if within.column < 0 {
@@ -77,10 +92,8 @@ func (m *member) complete() {
 		}
 	}
 	for _, name := range m.schema.Required {
-		if !slices.ContainsFunc(m.members, func(m *member) bool { return m.name == name }) {
-			absent := &member{name: name, schema: m.schema.Properties[name], required: true, column: -1}
-			absent.complete()
-			m.members = append(m.members, absent)
+		if schema := m.schema.Properties[name]; !m.has(name) && zeroOf(schema) != "" {
+			m.members = append(m.members, &member{name: name, schema: schema, required: true, column: -1})
 		}
 	}
 }
@@ -178,16 +191,18 @@ func pathIn(object *jsonschema.Schema, field string) []*member {
 }
 
 // isHeader finds another header, where files have been joined, by two of this one's names. It may have other columns, in any order or case.
+// One name must be the key's, unless the header has run into a last row that had no line break.
 func (t *table) isHeader(row []string) bool {
-	first := ""
+	var found []string
 	for _, cell := range row {
-		if name := strings.ToLower(heading(cell)); t.names[name] {
-			if first = cmp.Or(first, name); name != first || len(t.names) == 1 {
-				return true
-			}
+		if name := strings.ToLower(heading(cell)); t.names[name] && !slices.Contains(found, name) {
+			found = append(found, name)
 		}
 	}
-	return false
+	if len(found) < 2 {
+		return len(found) == 1 && slices.Equal(headings(row), t.header)
+	}
+	return slices.Contains(found, strings.ToLower(t.header[t.sources[0]])) || len(row) != len(t.header)
 }
 
 // rowsWithin is how many rows a program that quotes nothing would have meant, or 1 if the row cannot be such a program's.
@@ -241,10 +256,10 @@ func (t *table) appendObject(out []byte, object *member, row []string) (_ []byte
 			if out, err = t.appendCell(out, m, row[m.column]); err != nil {
 				err = fmt.Errorf("%s: %w", t.header[m.column], err)
 			}
-		case m.members != nil || kindOf(m.schema) == "object":
+		case m.members != nil:
 			out, err = t.appendObject(out, m, row)
 		default:
-			out, err = appendZero(out, m)
+			out = append(out, zeroOf(m.schema)...)
 		}
 		if err != nil {
 			return nil, err
