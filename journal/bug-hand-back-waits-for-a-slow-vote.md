@@ -2,9 +2,9 @@
 
 `hand_back_waits_for_a_slow_vote`.
 
-**Who found it.** A test: the simulator, on seeds 9000176 and 9000379 of 79a1140c.
+**Who found it.** A test: the simulator, on seed 9000176 of 79a1140c.
 
-**How it showed.** In the middle of a repair a shard stood still for 15 s or more, though its host was well.
+**How it showed.** In the middle of a repair a shard stood still for 15 s, though its host was well.
 
 **The cause.** The shard had four voters: two sound ones, the dead one, and its replacement, whose disk lagged. The leader handed over to the preferred replica, having asked only whether that one kept up.
 But the election needed three votes, and [the slow one was long in coming](bug-slow-vote-is-thrown-away.md). The repair's next step would have dropped the dead voter, after which the two were a quorum by themselves.
