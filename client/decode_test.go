@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/test/must"
 )
@@ -37,7 +38,9 @@ func (s *showing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, "/v1/actors/"):
 		fmt.Fprintf(w, `{"position":1,"state":%s}`, shown)
 	default:
-		http.NotFound(w, r)
+		// After an answer that is no node's, the client would close a connection that its next request may have taken.
+		w.WriteHeader(http.StatusNotFound)
+		_, _ = w.Write(must.Get(api.Encode(api.Errorf(api.CodeNotFound, "no such route"))))
 	}
 }
 
