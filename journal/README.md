@@ -309,7 +309,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 ## Bugs
 
 The reviews and attacks come first, and then one entry for each bug that they found: how it showed, its cause, the fix, the test and the cost.
-Only the [known issues](../docs/known-issues.md) say which are open, whatever an entry says.
+Only the [known issues](../README.md#known-issues) say which are open, whatever an entry says.
 
 ### Reviews and attacks
 

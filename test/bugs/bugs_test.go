@@ -76,7 +76,8 @@ func byKind(t *testing.T) (open, limits []bug) {
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	open, _ := byKind(t)
-	wantTold(t, "docs/known-issues.md", read(t, "docs/known-issues.md"), open)
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	wantTold(t, "README.md", section, open)
 }
 
 func TestTheFaultModelHasTheLimits(t *testing.T) {
@@ -90,13 +91,13 @@ func wantTold(t *testing.T, page, text string, bugs []bug) {
 	told := map[string]bool{}
 	for _, link := range issueLink.FindAllStringSubmatch(text, -1) {
 		told[link[1]] = true
-		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == link[1] && "../"+b.file == link[2] }) {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == link[1] && b.file == filepath.Join(filepath.Dir(page), link[2]) }) {
 			t.Errorf("%s has %s, and %s has no such line for that page", page, link[0], listFile)
 		}
 	}
 	for _, b := range bugs {
 		if !told[b.name] {
-			t.Errorf("%s lacks [`%s`](../%s)", page, b.name, b.file)
+			t.Errorf("%s lacks a link from `%s` to %s", page, b.name, b.file)
 		}
 	}
 }
