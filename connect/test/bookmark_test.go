@@ -131,11 +131,17 @@ func TestRefusedRecordThatWasPutBackCountsOnceAfterARestore(t *testing.T) {
 	w.wantState("gate/north", "trucks", 1)
 }
 
-func TestSourceAndSinksGoOnWhereTheLastReleaseStopped(t *testing.T) {
-	w := newWorld(t)
+// lastRelease builds that release's connector.
+func (w *world) lastRelease() string {
 	release := released.All[slices.IndexFunc(released.All, func(r released.Release) bool { return r.Commit == "79a1140c" })]
 	old := w.dir + "/old"
-	complete(exec.Command("go", "build", "-C", release.Source(t)+"/connect", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", old, "./cmd/keelhaul-connect"))
+	complete(exec.Command("go", "build", "-C", release.Source(w)+"/connect", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", old, "./cmd/keelhaul-connect"))
+	return old
+}
+
+func TestSourceAndSinksGoOnWhereTheLastReleaseStopped(t *testing.T) {
+	w := newWorld(t)
+	old := w.lastRelease()
 	want, restore := w.allSinks(), w.backUp()
 	var c *connector
 	for i, program := range []string{old, w.program, old, w.program} {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -78,4 +79,32 @@ func TestStandbyTakesTheTablesOfASilentConnector(t *testing.T) {
 	w.run()
 	w.pay("a", 1)
 	w.wantRows(paid, "[[a 1]]")
+}
+
+func TestLastReleaseDoesNotGoOnPastARefusedRow(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	current, old, c := w.program, w.lastRelease(), w.run()
+	change := func(program string) {
+		c.stop()
+		w.program = program
+		c.start()
+	}
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CONSTRAINT small CHECK ((state->'paid_cents')::int < 10)", "[]")
+	w.pay("gone", 10)
+	w.pay("live", 10)
+	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[2]]")
+	change(old)
+	c.says("refill FILE $NAME-sql")
+
+	// Its refill leaves the refused rows, which are then of another copy.
+	c.stop()
+	w.wantRows("ALTER TABLE keelhaul.shipment DROP CONSTRAINT small", "[]")
+	w.keelhaul("erase", "shipment/gone", "--yes")
+	complete(exec.Command(old, "refill", c.file, w.name+"-sql"))
+	c.start()
+	w.wantRows(paid, "[[live 10]]")
+	change(current)
+	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[0]]")
+	w.wantRows(paid, "[[live 10]]")
 }

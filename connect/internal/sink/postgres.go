@@ -31,7 +31,7 @@ type tables struct {
 	*config.Sink
 	part   string
 	db     *pgx.Conn
-	cursor string // as the database has it
+	cursor string // as the database has it, but for [incomplete]
 	status *job.Status
 
 	anyRefused bool      // the part may have rows in [refusedTable]
@@ -87,7 +87,7 @@ func (t *tables) claim(ctx context.Context) (map[string]string, error) {
 		}
 		return tx.QueryRow(ctx, `SELECT jsonb_object_agg(part, cursor) FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name).Scan(&cursors)
 	})
-	t.cursor = cursors[t.part]
+	t.cursor = strings.TrimPrefix(cursors[t.part], incomplete)
 	return cursors, err
 }
 
@@ -188,10 +188,11 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, put func(conte
 	t.takeSamples(&after)
 	// A copy may have empty pages, so only a turn, or having caught up, shows that it is over.
 	// If the cursor is no longer this writer's, as after a refill with other parts, the NULL fails the page.
-	unchanged := `coalesce((SELECT cursor FROM ` + t.table(cursorsTable) + ` WHERE sink = $1 AND part = $2 FOR UPDATE), '') = $5`
-	after.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN $3 END, $4, now()) ON CONFLICT (sink, part)
+	unchanged := `coalesce((SELECT cursor FROM ` + t.table(cursorsTable) + ` WHERE sink = $1 AND part = $2 FOR UPDATE), '') IN ($5, $6::text || $5::text)`
+	cursor := `CASE WHEN EXISTS (SELECT FROM ` + t.table(refusedTable) + ` WHERE type = ANY ($7) AND part = $2) THEN $6 ELSE '' END || $3::text`
+	after.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN `+cursor+` END, $4, now()) ON CONFLICT (sink, part)
 		DO UPDATE SET cursor = excluded.cursor, copying = saved.copying AND excluded.copying, written = excluded.written`,
-		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor)
+		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor, incomplete, t.Types)
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
 		for _, name := range t.Types {
@@ -253,7 +254,6 @@ func (t *tables) empty(ctx context.Context) error {
 
 // forgetUnlessBegun deletes the samples and the refused rows of a sink that has no cursor, since they are not of its next copy.
 func (t *tables) forgetUnlessBegun(batch *pgx.Batch) {
-	for _, own := range []string{samplesTable, refusedTable} {
-		batch.Queue(`DELETE FROM `+t.table(own)+` WHERE type = ANY ($1) AND NOT EXISTS (SELECT FROM `+t.table(cursorsTable)+` WHERE sink = $2)`, t.Types, t.Name)
-	}
+	batch.Queue(`DELETE FROM `+t.table(samplesTable)+` WHERE type = ANY ($1) AND NOT EXISTS (SELECT FROM `+t.table(cursorsTable)+` WHERE sink = $2)`, t.Types, t.Name)
+	t.forgetOtherCopies(batch)
 }

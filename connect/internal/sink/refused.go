@@ -20,6 +20,16 @@ import (
 // Every retryPause, so many refused rows are tried again.
 const retryPause, retriedRows = 5 * time.Second, 200
 
+// incomplete stands before a part's saved cursor while the part has refused rows. That makes it
+// no cursor to a connector that knows nothing of those, which stops where it would leave them out.
+const incomplete = "refused:"
+
+// forgetOtherCopies deletes the refused rows that no cursor speaks of. They are from before a refill, whoever made that.
+func (t *tables) forgetOtherCopies(batch *pgx.Batch) {
+	batch.Queue(`DELETE FROM `+t.table(refusedTable)+` r WHERE type = ANY ($1) AND NOT EXISTS
+		(SELECT FROM `+t.table(cursorsTable)+` c WHERE sink = $2 AND c.part = r.part AND cursor LIKE $3)`, t.Types, t.Name, incomplete+"%")
+}
+
 // refusal is nil unless an error is about a row's values: a data exception, a broken constraint, or a limit of size.
 func refusal(err error) *pgconn.PgError {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"22", "23", "54"}, fmt.Sprintf("%.2s", e.Code)) {
