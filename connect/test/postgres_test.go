@@ -108,3 +108,24 @@ func TestLastReleaseDoesNotGoOnPastARefusedRow(t *testing.T) {
 	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[0]]")
 	w.wantRows(paid, "[[live 10]]")
 }
+
+func TestRowsThatTheLastReleaseDeletesAreNotLost(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres + "  parts: 2")
+	current, old, c := w.program, w.lastRelease(), w.run()
+	w.pay("gone", 1)
+	w.wantRows(paid, "[[gone 1]]")
+	c.stop()
+	w.program = old
+	c.start()
+	w.keelhaul("erase", "shipment/gone", "--yes")
+	w.wantRows(paid, "[]")
+	c.stop()
+	w.program = current
+	c.start()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+	w.wantRows("SELECT count(*) FROM keelhaul._cursors NATURAL JOIN keelhaul._sampled", "[[2]]")
+	w.wantRows("TRUNCATE keelhaul.shipment", "[]")
+	c.says("has lost rows")
+}

@@ -17,11 +17,12 @@ import (
 )
 
 // The sink's own tables cannot be a type's, whose names begin with a letter.
-const cursorsTable, samplesTable, refusedTable = "_cursors", "_samples", "_refused"
+const cursorsTable, samplesTable, sampledTable, refusedTable = "_cursors", "_samples", "_sampled", "_refused"
 
 var ownTables = map[string]string{
 	cursorsTable: `(sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
 	samplesTable: `(type text, key text, PRIMARY KEY (type, key))`,
+	sampledTable: `(sink text, part text, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
 	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
 }
 
@@ -125,6 +126,7 @@ func (t *tables) prepare(ctx context.Context) (string, error) {
 		}
 		var batch pgx.Batch
 		t.forgetUnlessBegun(&batch)
+		t.adoptSamples(&batch)
 		t.checkSamples(&batch)
 		t.takeSamples(&batch)
 		return tx.SendBatch(ctx, &batch).Close()
@@ -193,6 +195,7 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, put func(conte
 	after.Queue(`INSERT INTO `+t.table(cursorsTable)+` AS saved VALUES ($1, $2, CASE WHEN `+unchanged+` THEN `+cursor+` END, $4, now()) ON CONFLICT (sink, part)
 		DO UPDATE SET cursor = excluded.cursor, copying = saved.copying AND excluded.copying, written = excluded.written`,
 		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor, incomplete, t.Types)
+	t.noteSampled(&after)
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
 		for _, name := range t.Types {
