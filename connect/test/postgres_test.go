@@ -1,9 +1,14 @@
 package test
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/test/must"
 )
@@ -128,4 +133,38 @@ func TestRowsThatTheLastReleaseDeletesAreNotLost(t *testing.T) {
 	w.wantRows("SELECT count(*) FROM keelhaul._cursors NATURAL JOIN keelhaul._sampled", "[[2]]")
 	w.wantRows("TRUNCATE keelhaul.shipment", "[]")
 	c.says("has lost rows")
+}
+
+func TestPageGetsThroughANarrowLink(t *testing.T) {
+	w := newWorld(t)
+	link := must.Get(net.Listen("tcp", newAddress()))
+	defer link.Close()
+	go func() {
+		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
+			go trickle(near, must.Get(net.Dial("tcp", sharedPostgres())))
+		}
+	}()
+	for key := range 30 {
+		w.keelhaul("send", fmt.Sprint("gate/", key), "open", `{"sign": "`+strings.Repeat("x", 120_000)+`"}`)
+	}
+	w.configure(servers + "sinks:\n" + strings.Replace(toPostgres, "$DATABASE", databaseURL(link.Addr().String(), w.name), 1))
+	w.run()
+	w.wantRows("SELECT count(*) FROM keelhaul.gate", "[[30]]")
+}
+
+// trickle joins two connections, and lets at most 256 KB a second through to the far one.
+func trickle(near, far net.Conn) {
+	defer far.Close()
+	go func() {
+		defer near.Close()
+		_, _ = io.Copy(near, far)
+	}()
+	for chunk := make([]byte, 64<<10); ; {
+		n, err := near.Read(chunk)
+		if err != nil {
+			return
+		}
+		_, _ = far.Write(chunk[:n])
+		time.Sleep(time.Duration(n) * time.Second / 256_000)
+	}
 }

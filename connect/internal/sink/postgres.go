@@ -26,6 +26,13 @@ var ownTables = map[string]string{
 	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
 }
 
+const (
+	// The server ends a writer's session, and so frees its part, after this much silence.
+	silence = 5 * time.Second
+	// A statement counts as silence until all of it has arrived. So a page has more time for each byte: a full one, all of [writeTimeout].
+	timePerByte = writeTimeout / (4 << 20)
+)
+
 // tables keeps a row for each actor that has state. A part is claimed by an advisory lock on the
 // connection that also writes, so a connector that has lost the lock cannot write either.
 type tables struct {
@@ -104,7 +111,7 @@ func (t *tables) alone(ctx context.Context, f func(pgx.Tx) error) error {
 
 func (t *tables) prepare(ctx context.Context) (string, error) {
 	// From here on the session is used each second. The kernel of a paused connector would still answer keepalives.
-	if _, err := t.db.Exec(ctx, `SELECT set_config(name, '5000', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'idle_in_transaction_session_timeout')`); err != nil {
+	if _, err := t.db.Exec(ctx, `SELECT set_config(name, $1, false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'idle_in_transaction_session_timeout')`, fmt.Sprint(silence.Milliseconds())); err != nil {
 		return "", err
 	}
 	begun := `EXISTS (SELECT FROM ` + t.table(cursorsTable) + ` WHERE sink = $1)`
@@ -168,6 +175,11 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, put func(conte
 	var before, after pgx.Batch
 	t.checkSamples(&before)
 	actors, live := latest(page), map[string][]*api.FeedActor{}
+	patience := silence
+	for _, a := range actors {
+		patience += time.Duration(len(a.Key)+len(a.State)) * timePerByte
+	}
+	before.Queue(`SELECT set_config('idle_in_transaction_session_timeout', $1, true)`, fmt.Sprint(min(patience, writeTimeout).Milliseconds()))
 	for _, name := range t.Types {
 		var all, ended []string
 		for _, a := range actors {
