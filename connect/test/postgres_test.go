@@ -168,3 +168,13 @@ func trickle(near, far net.Conn) {
 		time.Sleep(time.Duration(n) * time.Second / 256_000)
 	}
 }
+
+func TestSinkReadsCommittedRowsWhateverTheDatabasesDefault(t *testing.T) {
+	w := newWorld(t)
+	w.wantRows("ALTER DATABASE "+w.name+" SET default_transaction_isolation = 'repeatable read'", "[]")
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD level text DEFAULT current_setting('transaction_isolation')", "[]")
+	w.pay("a", 1)
+	w.wantRows("SELECT level FROM keelhaul.shipment", "[[read committed]]")
+}

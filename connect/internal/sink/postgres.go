@@ -70,6 +70,10 @@ func (t *tables) claim(ctx context.Context) (map[string]string, error) {
 	if _, err := t.db.Exec(ctx, `SET tcp_keepalives_idle = 2; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 5000`); err != nil {
 		return nil, err
 	}
+	// Whatever follows a wait for a lock, here and in [tables.takeSamples], must see what the lock's holder has committed.
+	if _, err := t.db.Exec(ctx, `SET default_transaction_isolation = 'read committed'`); err != nil {
+		return nil, err
+	}
 	// A statement that waited for the lock would keep its snapshot, and with that every dead row of the database.
 	for locked := false; !locked; {
 		if err := t.db.QueryRow(ctx, `SELECT pg_try_advisory_lock(hashtextextended($1, 0))`, t.table(string(t.Name))+t.part).Scan(&locked); err != nil {
