@@ -124,9 +124,7 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	} else if !n.isBinary() {
 		e.checkDepth(data, depth)
 	}
-	if !e.whole && n.isIP() && len(*(*net.IP)(p)) == net.IPv4len {
-		data = append(data, shortIP)
-	} else if n.kind == kindWord {
+	if n.kind == kindWord {
 		if again, err := n.marshal(back.UnsafePointer()); err == nil && bytes.Equal(again, data) {
 			flags |= echoes
 		} else if e.whole && flags != wasZero {
@@ -137,6 +135,11 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 		} else if e.repeat != nil {
 			e.repeat.try(n, data, p)
 		}
+	}
+	if short := !e.whole && n.isIP() && len(*(*net.IP)(p)) == net.IPv4len; short && flags&echoes != 0 {
+		data, flags = append(data, shortIP), flags&^echoes // a release that knows no marks would not write this one again
+	} else if short {
+		data = append(data, varyingIP)
 	}
 	e.appendLeaf(data, flags)
 }
@@ -166,10 +169,10 @@ func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer,
 		Misfit{Path: path, Why: "holds a value that its unmarshaler refuses"}.raise()
 	}
 	// A zero is no exception: an unmarshaler may give one for a name that it has lost, and the next name may have moved up to 0.
-	if (flags&echoes != 0 || mark != 0) && !n.writesAgain(data, p) {
+	if (flags&echoes != 0 || mark == shortIP) && !n.writesAgain(data, p) {
 		Misfit{Path: path, Why: "holds a value that its type reads as another, or writes in another way"}.raise()
 	}
-	if mark == shortIP && n.isIP() {
+	if (mark == shortIP || mark == varyingIP) && n.isIP() {
 		*(*net.IP)(p) = (*net.IP)(p).To4()
 	}
 }

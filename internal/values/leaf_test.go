@@ -3,6 +3,7 @@ package values
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 	"net"
 	"reflect"
@@ -77,11 +78,29 @@ func TestOmittedZerosDoNotTakeAMessageOverItsLimit(t *testing.T) {
 	}
 }
 
+// saltedIP has another text each time, as one that is encrypted would.
+type saltedIP struct{ IP net.IP }
+
+var salt int
+
+func (s saltedIP) MarshalText() ([]byte, error) {
+	salt++
+	return fmt.Appendf(nil, "%v/%d", s.IP, salt), nil
+}
+
+func (s *saltedIP) UnmarshalText(text []byte) error {
+	address, _, _ := strings.Cut(string(text), "/")
+	return s.IP.UnmarshalText([]byte(address))
+}
+
 func TestAddressKeepsItsLength(t *testing.T) {
 	type wrapper struct{ net.IP }
 	long := net.ParseIP("192.0.2.1")
 	for _, value := range []any{of[net.IP]{long}, of[net.IP]{long.To4()}, of[wrapper]{wrapper{long.To4()}}, net.IPNet{IP: long.To4(), Mask: net.CIDRMask(24, 32)}} {
 		change{"as it is", value, value, admitted, reads}.check(t)
+	}
+	for _, ip := range []net.IP{long, long.To4()} {
+		change{"with a text that varies", of[saltedIP]{saltedIP{ip}}, of[saltedIP]{saltedIP{ip}}, admitted, reads}.check(t)
 	}
 	change{"as a lenient enum", of[net.IP]{long.To4()}, of[stage]{}, admitted, waits}.check(t)
 }

@@ -11,13 +11,14 @@ import (
 // A word's JSON is compact, so white space after it can say what its text does not. A release that knows
 // no marks passes over it: that reads a short address as a long one, and waits for a plain key, which it would not write again.
 const (
-	shortIP  = ' '  // a net.IP that has 4 bytes, where its unmarshaler gives 16
-	plainKey = '\t' // a map's key that is to be read without its methods
+	shortIP   = ' '  // a net.IP that has 4 bytes, where its unmarshaler gives 16; it stands for the flag echoes too
+	varyingIP = '\n' // such an address, in a text that does not echo
+	plainKey  = '\t' // a map's key that is to be read without its methods
 )
 
 // cutMark returns 0 if there is none.
 func (n *node) cutMark(data []byte) (_ []byte, mark byte) {
-	if last := len(data) - 1; n.kind != kindSealed && last >= 0 && (data[last] == shortIP || data[last] == plainKey) {
+	if last := len(data) - 1; n.kind != kindSealed && last >= 0 && (data[last] == shortIP || data[last] == varyingIP || data[last] == plainKey) {
 		return data[:last], data[last]
 	}
 	return data, 0
