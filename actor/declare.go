@@ -28,6 +28,10 @@ func ByMethods[T any](form string, earlier ...string) {
 	values.ByMethods(reflect.TypeFor[T](), form, earlier...)
 }
 
+// NotStored stands for the tag `store:"-"` on a field of T that is tagged `json:"-"`, where T is a library's struct that you cannot change.
+// The field is zero at each turn. Call it from an init function.
+func NotStored[T any](field string) { values.DeclareNotStored(reflect.TypeFor[T](), field) }
+
 // UnchangedMarshalers declares that the marshalers of T, and the types that they store, have not changed since the oldest value
 // that is left from before cluster version 11 was saved. That is also so of a type that never wrote one. The runtime cannot check it.
 //

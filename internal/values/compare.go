@@ -138,7 +138,7 @@ func nilIsZero(was, is reflect.Value, field int) bool {
 func (c *comparison) compareFields(was, is reflect.Value) *difference {
 	for i := range was.NumField() {
 		f := was.Type().Field(i)
-		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || slices.Contains(locks, f.Type)) {
+		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || isLetGo(was.Type(), f) || slices.Contains(locks, f.Type)) {
 			continue
 		}
 		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil && !nilIsZero(was, is, i) {

@@ -67,6 +67,25 @@ func DeclareReadsOld(t reflect.Type) { readersOfOld.Store(t, true) }
 // ReadsOld reports whether that has been declared.
 func ReadsOld(t reflect.Type) bool { _, ok := readersOfOld.Load(t); return ok }
 
+var notStored sync.Map // by fieldOf
+
+type fieldOf struct {
+	owner reflect.Type
+	name  string
+}
+
+// DeclareNotStored takes the program's word that a struct's field, which is tagged `json:"-"`, need not be stored.
+func DeclareNotStored(t reflect.Type, field string) { notStored.Store(fieldOf{t, field}, true) }
+
+// isLetGo reports whether that has been declared of a field that has no tag store.
+func isLetGo(t reflect.Type, f reflect.StructField) bool {
+	if f.Tag.Get("json") != "-" || f.Tag.Get("store") != "" {
+		return false
+	}
+	_, ok := notStored.Load(fieldOf{t, f.Name})
+	return ok
+}
+
 func declare(t reflect.Type, d declaration) {
 	declared.Lock()
 	defer declared.Unlock()

@@ -176,6 +176,31 @@ func TestWhatCannotBeSeenThroughDoesNotStart(t *testing.T) {
 	}
 }
 
+func TestHiddenFieldOfALibrarysStructCanBeLetGo(t *testing.T) {
+	type (
+		Resource struct {
+			Response string `json:"-"`
+		}
+		balance struct {
+			Resource
+			V int
+		}
+		login struct {
+			Cache, Hash string `json:"-"`
+		}
+	)
+	DeclareNotStored(reflect.TypeFor[Resource](), "Response")
+	DeclareNotStored(reflect.TypeFor[login](), "Cache")
+	fetched := balance{Resource{"200 OK"}, 7}
+	change{"by its fields", fetched, balance{V: 7}, admitted, reads}.check(t)
+	change{"as if it had no such field", fetched, of[int]{7}, admitted, reads}.check(t)
+	change{"beneath marshalers", shown[balance]{fetched}, shown[balance]{balance{V: 7}}, admitted, reads}.check(t)
+	change{"by methods", wrapped[balance]{fetched}, wrapped[balance]{balance{V: 7}}, admitted, reads}.check(t)
+	if _, err := ForState(reflect.TypeFor[login]()); !strings.Contains(fmt.Sprint(err), `actor.NotStored[values.login]("Hash")`) {
+		t.Errorf("for a field that was not named, got %v", err)
+	}
+}
+
 func TestByFieldsIsJudgedAsAPlainStruct(t *testing.T) {
 	type (
 		hidden struct {

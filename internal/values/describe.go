@@ -197,6 +197,9 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 		options := strings.Split(f.Tag.Get("json"), ",")
 		shown, hidden := validName.FindString(options[0]), f.Tag.Get("json") == "-"
 		stored, option, _ := strings.Cut(f.Tag.Get("store"), ",")
+		if isLetGo(t.Type, f) {
+			stored = "-"
+		}
 		at, path, inner := route{at.hops, at.offset + f.Offset}, path+"."+f.Name, t.of(f.Type)
 		inner.plain = inner.plain || option == "json"
 		embeds := f.Anonymous && stored == "" && shown == "" && !hidden
@@ -214,8 +217,12 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 				n.hollow = append(n.hollow, hollow{at.through(f.Type.Elem()), from, len(n.fields)})
 			}
 		case stored == "" && (hidden || !f.IsExported() && !(f.Anonymous && shown != "" && f.Type.Kind() == reflect.Struct)): // JSON shows such a struct
+			otherwise := "declare it actor.ByMethods"
+			if hidden {
+				otherwise = fmt.Sprintf("and can do without the field, call actor.NotStored[%v](%q) in an init function", t.Type, f.Name)
+			}
 			d.refuse("%s is hidden from JSON: tag it `store:\"name\"` to store it, or `store:\"-\"` to have it zero at each turn; "+
-				"or if you cannot change the type, declare it actor.ByMethods", path)
+				"or if you cannot change the type, %s", path, otherwise)
 		default:
 			// JSON never takes a struct or an array for empty.
 			empty := slices.Contains(options[1:], "omitempty") && f.Type.Kind() != reflect.Struct && f.Type.Kind() != reflect.Array
