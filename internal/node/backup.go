@@ -54,7 +54,7 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 		b.cuts.Want(holder, h.Epoch)
 	}
 	return api.Held{
-		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage())},
+		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates()},
 		Cuts:   b.cuts.Hold(h.Epoch),
 	}, nil
 }

@@ -148,6 +148,26 @@ func TestDeadlineThatPassedBeforeTheHoldStaysPassed(t *testing.T) {
 	})
 }
 
+func TestDeadlineStillAllowsForAHoldFromBeforeTheLoss(t *testing.T) {
+	for name, released := range map[string]bool{"still held": false, "released": true} {
+		t.Run(name, func(t *testing.T) {
+			afterEachLoss(t, func(s *shop, mark loss) {
+				s.be(unreachable)
+				s.order("1", order{Cents: 1, Deadline: new(5 * time.Minute)})
+				mark(s)()
+				if time.Sleep(6 * time.Minute); released {
+					s.release()
+				}
+				mark(s)()
+				s.be(sound)
+				s.release()
+				time.Sleep(2 * time.Minute)
+				s.wantTaken(1)
+			})
+		})
+	}
+}
+
 func TestDeadlinePausesUnderEachOfTwoHolds(t *testing.T) {
 	const made, deadline = 1000, 1100
 	call := &pb.Timer{Call: &pb.Call{CountedMs: made, DeadlineMs: deadline}}

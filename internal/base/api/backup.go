@@ -41,6 +41,8 @@ type Origin struct {
 	Schemas string `json:"schemas,omitempty"`
 	// Lineage is the first of the clusters that this one was restored from, or itself. Older backups lack it.
 	Lineage uint64 `json:"lineage,string,omitempty"`
+	// HoldDatesMs has the dates at which holds of calls began and ended, in turn. Backups from before cluster version 12 lack it.
+	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -73,6 +75,8 @@ type Restore struct {
 	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 	// Lineage is that of the [Origin]. With it, a call that is made again has its old key.
 	Lineage uint64 `json:"lineage,string,omitempty"`
+	// HoldDatesMs is that of the [Origin]. With it, deadlines still allow for those holds.
+	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.

@@ -76,7 +76,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter.Schemas = d.Schemas
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
-		charter.Schemas = r.Schemas
+		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
 		if err := d.canRestore(r); err != nil {
 			return err
 		}
@@ -179,7 +179,7 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 		return nil, api.Errorf(api.CodeConflict, "%v", err)
 	}
 	if t.CallsHeld() {
-		t.CallHoldsMs = placement.Settings{ClusterVersion: version}.WithHoldFrom(d.Env.Now())
+		t.CallHoldsMs = t.WithHoldAfter(charter.HoldDates, d.Env.Now())
 	}
 	if err := checkMemory(t, mostReplicas); err != nil {
 		return nil, err

@@ -58,6 +58,7 @@ type Charter struct {
 	Epoch      uint32
 	TokenFloor ident.Token
 	Ancestor   ident.Cluster
+	HoldDates  []int64 // as of the backup
 
 	History            ident.History
 	DisksNeverRestored bool

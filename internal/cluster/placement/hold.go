@@ -34,15 +34,29 @@ const (
 	keptHolds = 16
 )
 
-// WithHoldFrom is CallHoldsMs for a history that is founded now, and follows these settings.
-func (s Settings) WithHoldFrom(now time.Time) []int64 {
+// HoldDates has the dates at which holds began and ended, in turn. Their count is odd while calls are held.
+func (s Settings) HoldDates() []int64 {
 	dates := slices.Clone(s.CallHoldsMs)
-	if s.CallsHeld() || s.ClusterVersion < holdDatesVersion {
-		return dates
-	} else if len(dates) > 0 {
-		dates = append(dates, s.CallsReleasedMs)
-	} else if s.CallsReleasedMs != 0 { // an earlier version did not note when that hold began
-		dates = []int64{0, s.CallsReleasedMs}
+	if s.ClusterVersion < holdDatesVersion || !s.CallsHeld() && s.CallsReleasedMs == 0 {
+		return nil
+	} else if len(dates) == 0 { // an earlier version did not note when that hold began
+		dates = []int64{0}
 	}
-	return append(dates[max(len(dates)-2*(keptHolds-1), 0):], now.UnixMilli())
+	if !s.CallsHeld() {
+		dates = append(dates, s.CallsReleasedMs)
+	}
+	return dates
+}
+
+// WithHoldFrom is CallHoldsMs for a history that is founded now, and follows these settings.
+func (s Settings) WithHoldFrom(now time.Time) []int64 { return s.WithHoldAfter(s.HoldDates(), now) }
+
+// WithHoldAfter is CallHoldsMs for a history that is founded now, and follows one with those [Settings.HoldDates].
+func (s Settings) WithHoldAfter(dates []int64, now time.Time) []int64 {
+	if s.ClusterVersion < holdDatesVersion {
+		return nil
+	} else if len(dates)%2 == 0 {
+		dates = append(slices.Clip(dates), now.UnixMilli())
+	}
+	return dates[max(len(dates)-(2*keptHolds-1), 0):]
 }
