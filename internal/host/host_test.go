@@ -219,14 +219,19 @@ func (w *world) read(key string) (state api.State, err error) {
 	return state, err
 }
 
-func (w *world) wantLines(key string, lines ...string) {
+func (w *world) lines(key string) []string {
 	w.t.Helper()
 	state, err := w.read(key)
 	w.Must(err)
 	var d diary
 	w.Must(json.Unmarshal(state.State, &d))
-	if !slices.Equal(d.Lines, lines) {
-		w.t.Errorf("%s has %q, want %q", key, d.Lines, lines)
+	return d.Lines
+}
+
+func (w *world) wantLines(key string, lines ...string) {
+	w.t.Helper()
+	if got := w.lines(key); !slices.Equal(got, lines) {
+		w.t.Errorf("%s has %q, want %q", key, got, lines)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -15,19 +16,28 @@ import (
 
 // timerLine is a timer's job, and those that it has let go first. It belongs to their actor's worker.
 type timerLine struct {
-	stalled bool // one of them must wait, and so must all behind it
+	owner   *job
+	setBy   ident.Position // its actor's, when the owner first came to its turn
+	last    journal.Firing // of those that it has let go first, a few at a time
+	stalled bool           // one of them must wait, and so must all behind it
 }
 
 var errBehind = errors.New("an earlier timer has yet to fire")
 
 // keepOrder reports whether a due timer is its actor's next. If not, and there is no error, its job is back in the mailbox.
 func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
-	if j.line != nil && j.line.stalled {
+	line := j.line
+	switch {
+	case line == nil:
+		line = &timerLine{owner: j, setBy: a.journal.Position(), last: journal.Firing{DueMs: -1}}
+	case line.stalled:
 		return false, errBehind
-	} else if j.line != nil {
+	case line.owner != j:
 		return true, nil
 	}
-	earlier, all, err := a.journal.TimersBefore(dueMs, a.shard.parking.hasFailed)
+	earlier, err := a.journal.TimersBefore(dueMs, line.setBy, func(f journal.Firing) bool {
+		return !f.After(line.last) || a.shard.parking.hasFailed(f) // one that went first and is still set has failed, counted or not
+	})
 	if len(earlier) == 0 || err != nil {
 		return err == nil, err
 	}
@@ -38,19 +48,14 @@ func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
 		return false, ErrNotHost
 	}
 	var jobs jobList
-	line := new(timerLine)
 	for _, e := range earlier { // If one fails, the scan comes to it by itself.
 		jobs.push(&job{kind: timerJob, timer: e.Name, setAt: e.SetAt, line: line, done: func(api.Ack, error) {}})
 		a.takeOn(jobs.last, nil)
 	}
-	if all {
-		j.line = line
-		jobs.push(j)
-	} else {
-		err = errBehind
-	}
+	j.line, line.last = line, earlier[len(earlier)-1]
+	jobs.push(j)
 	a.mailbox.cutIn(jobs)
-	return false, err
+	return false, nil
 }
 
 // turnedAway takes why one of the line's jobs has got no turn. The line may be nil.

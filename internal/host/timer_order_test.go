@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,36 @@ func TestTimerWaitsForAnEarlierOneThatHasNoRoom(t *testing.T) {
 		w.room.Store(int32(ident.RoomAmple))
 		time.Sleep(3 * time.Second)
 		w.wantFired("large", "small", "last")
+	})
+}
+
+func (w *world) wantLineWithin(d time.Duration, line string) {
+	w.t.Helper()
+	for end := time.Now().Add(d); !slices.Contains(w.lines("a"), line); time.Sleep(time.Second / 2) {
+		if time.Now().After(end) {
+			w.t.Fatalf("no timer wrote %q within %v", line, d)
+		}
+	}
+}
+
+func TestChainsOfTimersInThePastHoldUpNoLaterOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must((<-w.setTimer("sound", 2*time.Second, note{Line: "sound"})).err)
+		for i := range 40 {
+			name := fmt.Sprint(i)
+			w.setTimer(name, time.Second, note{Errand: &errand{Timer: name, ChainUntil: time.Now().Add(time.Minute)}})
+		}
+		w.wantLineWithin(40*time.Second, "sound")
+	})
+}
+
+func TestMoreFailingTimersThanAreCountedHoldUpNoLaterOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must((<-w.setTimer("sound", 2*time.Second, note{Line: "sound"})).err)
+		for i := range 9 {
+			w.run("a", fmt.Sprint(i), errand{Timers: 500, Request: fmt.Sprint(i, "-"), Query: note{Panic: true}})
+		}
+		w.wantLineWithin(4*time.Second, "sound")
 	})
 }
 

@@ -23,11 +23,13 @@ type errand struct {
 	Call    actor.Service[string, string] // calls it with Request
 	Request string
 	Every   time.Duration // repeats Query
-	Timers  int           // sets so many for Query, all due now
+	Timers  int           // sets so many for Query, all due now, whose names begin with Request
 	Sequel  sequel
 
 	Timer    string `json:",omitzero"` // sets it for Query, after Within
 	Attempts int    `json:",omitzero"` // of the call, whose deadline is Within
+
+	ChainUntil time.Time `json:",omitzero"` // until then, Timer sets itself again for an hour ago
 }
 
 func (e errand) run(t *actor.Turn[diary]) {
@@ -38,11 +40,13 @@ func (e errand) run(t *actor.Turn[diary]) {
 		actor.Call(t, e.Call, e.Request, e.Sequel, actor.Deadline(e.Within))
 	case e.Call != "":
 		actor.Call(t, e.Call, e.Request, e.Sequel, actor.Retry{Attempts: e.Attempts})
+	case t.Now().Before(e.ChainUntil):
+		t.SetTimer(e.Timer, -time.Hour, note{Hang: 10 * time.Millisecond, Errand: &e})
 	case e.Timer != "":
 		t.SetTimer(e.Timer, e.Within, e.Query)
 	case e.Timers > 0:
 		for i := range e.Timers {
-			t.SetTimer(fmt.Sprint(i), 0, e.Query)
+			t.SetTimer(fmt.Sprint(e.Request, i), 0, e.Query)
 		}
 	default:
 		t.RepeatTimer("later", t.Now().Add(e.Every), e.Every, e.Query)
