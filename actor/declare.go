@@ -32,6 +32,10 @@ func ByMethods[T any](form string, earlier ...string) {
 // The field is zero at each turn. Call it from an init function.
 func NotStored[T any](field string) { values.DeclareNotStored(reflect.TypeFor[T](), field) }
 
+// UnsetName declares that a name of the enum T, such as "unspecified", means that it is not set. A zero that was saved while 0 had no name
+// is then read as 0, as long as 0 has this one. Otherwise it waits, since 0 may have become a real value. Call it from an init function.
+func UnsetName[T any](name string) { values.DeclareUnsetName(reflect.TypeFor[T](), name) }
+
 // UnchangedMarshalers declares that the marshalers of T, and the types that they store, have not changed since the oldest value
 // that is left from before cluster version 11 was saved. That is also so of a type that never wrote one. The runtime cannot check it.
 //

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -84,6 +85,20 @@ func isLetGo(t reflect.Type, f reflect.StructField) bool {
 	}
 	_, ok := notStored.Load(fieldOf{t, f.Name})
 	return ok
+}
+
+var unsetNames sync.Map // by reflect.Type
+
+// DeclareUnsetName takes the program's word that one of an enum's names means that it is not set.
+func DeclareUnsetName(t reflect.Type, name string) {
+	text, _ := json.Marshal(name)
+	unsetNames.Store(t, text)
+}
+
+// zeroMeansUnset reports whether an enum's 0 has the name that was so declared.
+func (n *node) zeroMeansUnset() bool {
+	text, ok := unsetNames.Load(n.typ)
+	return ok && n.isZeroText(text.([]byte))
 }
 
 func declare(t reflect.Type, d declaration) {

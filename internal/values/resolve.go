@@ -177,8 +177,9 @@ func (n *node) readSame(path string) op {
 	return func(d *decoder, p unsafe.Pointer) {
 		if data, flags := d.leaf(); data != nil {
 			d.readLeaf(n, data, flags, p, path)
-		} else if !d.inert && n.isEnum() && n.namesZero() {
-			Misfit{Path: path, Why: "was saved as a zero that had no name, and its enum now has one for 0: leave 0 without a name, or convert"}.raise()
+		} else if !d.inert && n.isEnum() && !n.zeroMeansUnset() && n.namesZero() {
+			Misfit{Path: path, Why: "was saved as a zero that had no name, and its enum now has one for 0: leave 0 without a name, or convert; " +
+				"or if that name means unset, call actor.UnsetName[" + shortName(n.typ) + "] with it in an init function"}.raise()
 		}
 	}
 }

@@ -350,6 +350,19 @@ func TestZeroThatHadNoTextIsNotGivenAName(t *testing.T) {
 	}
 }
 
+func TestZeroThatHadNoTextTakesOnlyTheNameThatMeansUnset(t *testing.T) {
+	type priority struct{ tier }
+	DeclareUnsetName(reflect.TypeFor[priority](), "unspecified")
+	tiers = []string{"-", "gold"}
+	data := save(t, of[priority]{})
+	for zero, want := range map[string]bool{"unspecified": reads, "gold": waits} {
+		tiers = []string{zero, "iron"}
+		if _, err := load(t, data, of[priority]{}); want == reads && err != nil || want == waits && !errors.As(err, new(Misfit)) {
+			t.Errorf("where 0 is now %q: got the error %v", zero, err)
+		}
+	}
+}
+
 func TestConvertedValueWaitsForAReleaseFromBeforeItsConversion(t *testing.T) {
 	type twin of[int]
 	for _, c := range []struct {
