@@ -164,3 +164,52 @@ func TestMailThatComesAgainUnderAnotherRootIsParkedUntilARelease(t *testing.T) {
 		})
 	}
 }
+
+// The second recovery loses nothing, so the shop still has the piece that is parked.
+func TestReleaseAppliesMailThatWasParkedBeforeASecondRecovery(t *testing.T) {
+	for name, c := range map[string]struct {
+		again, want string
+		release     pb.ScanQuestion_For
+	}{
+		"like a listed piece": {"b c", "x x z", pb.ScanQuestion_RELEASE},
+		"with a listed root":  {"a c", "x y z", pb.ScanQuestion_FORGET},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x; b: x; c: z")
+				survivor := s.copyOf(shop)
+				s.play("a")
+				s.recover(survivor)
+				s.set("a: y")
+				s.play(c.again)
+				s.recover(s.copyOf(shop))
+				time.Sleep(time.Minute)
+				s.want("before the release", "x")
+				s.wantParked(1)
+				s.wantForgotten("before the release", 1, 0, 0)
+				s.forgotten(c.release)
+				time.Sleep(time.Minute)
+				s.want("after it", c.want)
+				s.wantParked(0)
+			})
+		})
+	}
+}
+
+// Its number has gone to other mail, so the parked copy is the only one.
+func TestParkedMailThatItsSenderHasLostOutlastsASecondRecovery(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x; b: x; c: z")
+		survivor := s.copyOf(shop)
+		s.play("a")
+		s.recover(survivor)
+		time.Sleep(time.Minute)
+		survivor = s.cutOff(shop, func() { s.begin("c") })
+		s.play("b")
+		s.recover(survivor)
+		s.judge(func(string) bool { return false })
+		s.want("after the retry", "x x z")
+		s.play("b")
+		s.want("after the repeat", "x x z")
+	})
+}

@@ -29,7 +29,7 @@ func newScan(sh *shard) *scan {
 
 // run lets the shard's mail leave as soon as it may, and returns when the session ends.
 func (s *scan) run() {
-	scanner := journal.Scanner{Session: s.session, Peers: s.peers(), Waits: s.noteWait}
+	scanner := journal.Scanner{Session: s.session, Peers: s.peers(), Waits: s.noteWait, Withdraw: s.withdraw}
 	forgotten, err := scanner.List()
 	if err != nil {
 		return
@@ -53,6 +53,21 @@ func (s *scan) peers() journal.Peers {
 		return s.Answer
 	}
 	return s.Peers
+}
+
+// withdraw sends the inquiry that ends a doubt, in the series of the piece that is parked.
+func (s *scan) withdraw(r journal.Route, series, number uint64) bool {
+	answered := make(chan Receipt, 1)
+	s.Deliver([]*Delivery{{
+		Route: r, Inquiry: &Inquiry{Oldest: number, Cleared: true}, Series: series,
+		BackupEpoch: s.session.BackupEpoch(), Epoch: s.session.Epoch(), Done: func(r Receipt) { answered <- r },
+	}})
+	select {
+	case receipt := <-answered:
+		return receipt.Heard && !receipt.Held
+	case <-s.session.Context().Done():
+		return false
+	}
 }
 
 func (s *scan) noteWait(at ident.Slice, err error) {

@@ -26,6 +26,8 @@ type Scanner struct {
 	Peers   Peers
 	// Waits is told which slice is being asked, and why that has failed, if it has.
 	Waits func(ident.Slice, error)
+	// Withdraw asks a route's receiver to [Readmit] a piece, and reports whether that has left nothing parked.
+	Withdraw func(r Route, series, number uint64) bool
 }
 
 // scanRetry is the pause after a shard has not answered.
@@ -95,7 +97,9 @@ func (sc Scanner) stage(stage pb.Scan_Stage, question pb.ScanQuestion_For, page 
 		answer, err := sc.ask(&pb.ScanQuestion{For: question, Cursor: step.Scan.Cursor})
 		if err != nil {
 			return err
-		} else if err := page(answer, step); err != nil {
+		} else if err := page(answer, step); err == errPageChanged {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if step.Scan.Cursor = answer.Next; Cursor(answer.Next).Slice() >= ident.Slices {
@@ -143,6 +147,9 @@ func (sc Scanner) ask(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
 
 // pieces lists what a page's receivers have had beyond what their senders know to be delivered.
 func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[ident.Slice]uint64) error {
+	if err := sc.withdrawKept(page, series); err != nil {
+		return err
+	}
 	s, scan := sc.Session, step.Scan
 	var (
 		found []*pb.Forgotten

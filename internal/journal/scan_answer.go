@@ -114,6 +114,9 @@ func (s *Session) traceParked(pair *pb.Pair) error {
 	}
 	if pair.Last, pair.Parked = max(pair.Last, number), nil; p.Record.GetResult() == nil {
 		pair.Parked = traced(pair, number, p.Record, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause))
+		if p.Doubt != pb.Doubt_NO_DOUBT && p.Doubt != pb.Doubt_BEHIND_GAP && s.notesNumbers() {
+			pair.Parked.Judged = 1
+		}
 	}
 	return nil
 }
