@@ -24,17 +24,17 @@ func (n *Node) Reboot() error { return env.DefaultRunDir.Remove(n.Data()) }
 
 // EmptyDisk leaves the node an empty data folder.
 func (n *Node) EmptyDisk() error {
-	return errors.Join(os.RemoveAll(n.Data()), os.Mkdir(n.Data(), 0o755))
+	return errors.Join(n.logCrash(), os.RemoveAll(n.Data()), os.Mkdir(n.Data(), 0o755))
 }
 
 // CopyDisk takes a copy of the data folder for RestoreDisk.
 func (n *Node) CopyDisk() error {
-	return errors.Join(os.RemoveAll(n.backup()), os.CopyFS(n.backup(), os.DirFS(n.Data())))
+	return errors.Join(n.logCrash(), os.RemoveAll(n.backup()), os.CopyFS(n.backup(), os.DirFS(n.Data())))
 }
 
 // RestoreDisk puts the copy in place of the data folder.
 func (n *Node) RestoreDisk() error {
-	return errors.Join(os.RemoveAll(n.Data()), os.CopyFS(n.Data(), os.DirFS(n.backup())))
+	return errors.Join(n.logCrash(), os.RemoveAll(n.Data()), os.CopyFS(n.Data(), os.DirFS(n.backup())))
 }
 
 // CorruptFile inverts a few bytes of the data folder and says where. Every byte

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -47,7 +48,7 @@ func (n *Node) Start() error {
 	if n.Running() {
 		return nil
 	}
-	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	log, err := n.openLog()
 	if err != nil {
 		return err
 	}
@@ -94,6 +95,10 @@ func (n *Node) Start() error {
 	}
 	n.process = p
 	return nil
+}
+
+func (n *Node) openLog() (*os.File, error) {
+	return os.OpenFile(n.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 }
 
 // Running reports whether the node has a process, paused or not.
@@ -153,10 +158,26 @@ func (n *Node) ExpectCrash(line string) { n.expected = append(n.expected, line) 
 
 // Unlogged is the report of a crash that the node's next start will add to its log, if there is one.
 func (n *Node) Unlogged() string {
-	if report, _ := os.ReadFile(filepath.Join(n.Data(), "quarantine-crash")); len(report) > 0 {
+	if report, _ := os.ReadFile(n.report()); len(report) > 0 {
 		return sandbox.WithoutArguments(string(report))
 	}
 	return ""
+}
+
+func (n *Node) report() string { return filepath.Join(n.Data(), "quarantine-crash") }
+
+// logCrash moves that report to the log, so that a change of disks neither loses it nor brings it back.
+func (n *Node) logCrash() error {
+	report := n.Unlogged()
+	if report == "" {
+		return nil
+	}
+	log, err := n.openLog()
+	if err != nil {
+		return err
+	}
+	_, err = log.WriteString(report)
+	return errors.Join(err, log.Close(), os.Remove(n.report()))
 }
 
 // Crashed reports the first panic in the node's log that was not expected. No fault excuses one.

@@ -19,5 +19,7 @@ func KeepCrash(path string) (last string, err error) {
 	}
 	defer f.Close() // the runtime keeps a descriptor of its own
 	report, err := io.ReadAll(io.LimitReader(f, maxCrash))
-	return string(report), errors.Join(err, f.Truncate(0), debug.SetCrashOutput(f, debug.CrashOptions{}))
+	err = errors.Join(err, f.Truncate(0))
+	setAside(f, maxCrash) // the disk may be full by the time of a crash
+	return string(report), errors.Join(err, debug.SetCrashOutput(f, debug.CrashOptions{}))
 }
