@@ -100,7 +100,7 @@ type Node struct {
 	// for code that is suspected of having crashed it. In that process Run serves the node's
 	// calls and then exits. So whatever the program does before Run must be harmless to do
 	// twice, or be left out if [Sandboxed]. [Main] and [App] set it. The node also
-	// takes over [runtime/debug.SetCrashOutput] and descriptor 2, since Go's report of a crash has
+	// takes over [runtime/debug.SetCrashOutput] and, until Run returns, descriptor 2, since Go's report of a crash has
 	// messages' fields. The next start prints it without them. [os.Stderr] works as before.
 	//
 	// Without it, a message that was running at three deaths is held back, for longer after each.
@@ -163,7 +163,7 @@ func (n Node) Run(ctx context.Context) error {
 	var executable uint64
 	if n.Isolate {
 		launch, executable, e.KeepCrash = sandbox.Self, sandbox.SelfDigest(), sandbox.KeepCrash
-		_ = sandbox.MoveStderr() // KeepCrash reports a failure
+		defer sandbox.BorrowStderr()()
 	}
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {

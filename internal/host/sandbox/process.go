@@ -111,7 +111,7 @@ func relay(from io.Reader, to io.Writer) (lastWords string) {
 	for lines, crashed := bufio.NewReader(from), false; ; {
 		line, err := lines.ReadSlice('\n')
 		if !crashed && len(line) > 0 {
-			lastWords, crashed = "", hasPrefix(string(line), "fatal error: ", "panic: ", "runtime: ")
+			lastWords, crashed = "", beginsReport(line)
 		}
 		if !crashed {
 			_, _ = to.Write(line)

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"regexp"
@@ -19,22 +20,45 @@ import (
 // formerStderr keeps the collector from closing descriptor 2.
 var formerStderr = new(os.File)
 
-// MoveStderr gives [os.Stderr] another descriptor for the same place. It changes the
-// file itself, which loggers hold already, and so comes before the node's goroutines.
-var MoveStderr = sync.OnceValue(func() error {
-	if os.Stderr.Fd() != 2 {
-		return nil
-	}
+// moveStderr returns another descriptor for the same place as 2, and gives it to [os.Stderr].
+var moveStderr = sync.OnceValues(func() (*os.File, error) {
 	fd, err := unix.FcntlInt(2, unix.F_DUPFD_CLOEXEC, 3)
-	if err == nil {
-		*formerStderr, *os.Stderr = *os.Stderr, *os.NewFile(uintptr(fd), os.Stderr.Name())
+	if err != nil {
+		return nil, err
 	}
-	return err
+	place := os.NewFile(uintptr(fd), "/dev/stderr")
+	if os.Stderr.Fd() == 2 {
+		*formerStderr, *os.Stderr = *os.Stderr, *place
+	}
+	return place, nil
 })
 
+// borrowers counts this process's nodes that may have taken descriptor 2.
+var borrowers struct {
+	sync.Mutex
+	count int
+}
+
+// BorrowStderr lets [KeepCrash] take descriptor 2 until giveBack, after which a crash is the program's own.
+// It changes [os.Stderr] itself, which loggers hold already, and so comes before the node's goroutines.
+func BorrowStderr() (giveBack func()) {
+	place, err := moveStderr() // KeepCrash reports a failure
+	borrowers.Lock()
+	defer borrowers.Unlock()
+	borrowers.count++
+	return func() {
+		borrowers.Lock()
+		defer borrowers.Unlock()
+		if borrowers.count--; borrowers.count == 0 && err == nil {
+			_ = unix.Dup2(int(place.Fd()), 2) // fails only if the program has closed its standard error
+		}
+	}
+}
+
 // withholdReports passes on whatever else is written to descriptor 2, as by a library in C.
-var withholdReports = sync.OnceValue(func() error {
-	if err := MoveStderr(); err != nil {
+func withholdReports() error {
+	place, err := moveStderr()
+	if err != nil {
 		return err
 	}
 	r, w, err := os.Pipe()
@@ -42,13 +66,32 @@ var withholdReports = sync.OnceValue(func() error {
 		return err
 	}
 	defer w.Close()
-	go relay(r, os.Stderr)
+	go passOn(r, place)
 	fd := int(w.Fd())
 	if err := unix.SetNonblock(fd, true); err != nil { // nobody reads during a crash, and the process must end
 		return err
 	}
 	return unix.Dup2(fd, 2)
-})
+}
+
+// passOn copies all lines but those with which a report begins. Go stops every goroutine, and so
+// this one, before it prints the rest. Hence what follows such a line here is no part of a report.
+func passOn(from, to *os.File) {
+	defer from.Close()
+	for lines := bufio.NewReader(from); ; {
+		line, err := lines.ReadSlice('\n')
+		if !beginsReport(line) {
+			_, _ = to.Write(line)
+		}
+		if err != nil && err != bufio.ErrBufferFull {
+			return
+		}
+	}
+}
+
+func beginsReport(line []byte) bool {
+	return hasPrefix(string(line), "fatal error: ", "panic: ", "runtime: ")
+}
 
 // KeepCrash is [env.KeepCrash], with the file in place of the standard error. It prints the last report there, without its values.
 func KeepCrash(path string) (last string, err error) {
