@@ -51,6 +51,7 @@ func (i *identity) name(r *http.Request) {
 		r.Header.Set(api.HeaderHistory, i.history)
 	} else if seen := i.see(""); seen != "" && i.history == "" {
 		r.Header.Set(api.HeaderSeenHistory, seen)
+		r.Header.Set(api.HeaderHistory, seen) // nodes of earlier releases heed only this
 	}
 }
 

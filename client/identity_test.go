@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,5 +102,31 @@ func TestAnswerOfAProxyLeavesDoubt(t *testing.T) {
 				w.Errorf("after %v the send ended with %v", proxy, err)
 			}
 		})
+	}
+}
+
+func TestSendsNameTheirHistoryAsEarlierReleasesReadIt(t *testing.T) {
+	var named atomic.Value
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			http.NotFound(w, r)
+			return
+		}
+		named.Store(r.Header.Get(api.HeaderHistory))
+		w.Header().Set(api.HeaderSeenHistory, "1")
+		fmt.Fprint(w, `{"results": [{"status": 200, "position": 1, "token": 1, "duplicate": false}]}`)
+	}))
+	defer node.Close()
+	c, err := client.New(client.Config{URLs: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for _, want := range []string{"", "1"} {
+		if _, err := c.Send(ctx, payment("box", "p"+want, client.InOrder)); err != nil || named.Load() != want {
+			t.Fatalf("a send named the history %q, want %q, and ended with %v", named.Load(), want, err)
+		}
 	}
 }

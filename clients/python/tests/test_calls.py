@@ -52,7 +52,7 @@ class CallsTest(unittest.TestCase):
         self.before: Callable[[str], object] = lambda path: None
         self.results: list[dict[str, Any]] = []  # of the next sends
         self.document: dict[str, Any] = dict(status=200, id_from="/id", key_from="/key", count=0, turns=[], cursor="c")
-        self.history = "1"
+        self.history, self.heeded = "1", HISTORY
         test = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -63,7 +63,7 @@ class CallsTest(unittest.TestCase):
                 result = test.document
                 if id := self.headers["Idempotency-Key"]:
                     result = test.results.pop(0) if test.results else ACK
-                    if self.headers.get(HISTORY, test.history) != test.history:
+                    if self.headers.get(test.heeded, test.history) != test.history:
                         result = problem(421, "wrong_cluster")
                     test.applied += [id] if result is ACK else []
                 with suppress(OSError):
@@ -147,6 +147,14 @@ class CallsTest(unittest.TestCase):
         self.history = "2"
         for send in SENDS.values():
             self.assertRaisesRegex(keelhaul.Problem, "wrong_cluster", send, client, "b", 5)
+        self.assertEqual(self.applied, ["a"])
+
+    def test_no_send_passes_lost_ones_on_a_node_of_an_earlier_release(self) -> None:
+        client = self.client()
+        SENDS["send"](client, "a", 30)
+        self.history, self.heeded = "2", "Keelhaul-History"
+        for send in SENDS.values():
+            self.assertRaises(keelhaul.Error, send, client, "b", 5)
         self.assertEqual(self.applied, ["a"])
 
     def test_every_call_ends_at_its_time_out(self) -> None:

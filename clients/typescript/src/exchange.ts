@@ -167,7 +167,8 @@ export class Node {
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
-    if (this.identity.history) headers[historyHeader] = this.identity.history;
+    // Nodes of earlier releases heed only the second.
+    if (this.identity.history) headers[historyHeader] = headers["Keelhaul-History"] = this.identity.history;
 
     // The time that it takes to reach a far node is not silence.
     const began = performance.now();

@@ -16,6 +16,7 @@ class Cluster {
   readonly applied: string[] = [];
   readonly urls: URL[] = [];
   history = "1";
+  heeded = historyHeader;
   silent = (_: URL) => false;
   judge = (_id: string): { status: number } => ack;
   document: object = { id_from: "/id", key_from: "/key", actors: [], items: [], turns: [], cursor: "", count: 0 };
@@ -27,7 +28,7 @@ class Cluster {
     this.urls.push(url);
     await sleep(this.silent(url) ? 600_000 : 1, null, { signal });
     const take = (id: string) => {
-      const recovered = (headers[historyHeader] ?? this.history) !== this.history;
+      const recovered = (headers[this.heeded] ?? this.history) !== this.history;
       const result = recovered ? problem(421, "wrong_cluster") : this.judge(id);
       if (result === ack && !this.applied.includes(id)) this.applied.push(id);
       return result;
@@ -125,6 +126,15 @@ test("no send passes those that a forced recovery may have lost", async () => {
   await sends["send"]!(client, "a");
   cluster.history = "2";
   for (const send of Object.values(sends)) await assert.rejects(send(client, "b", { timeoutMs: 5000 }), { code: "wrong_cluster" });
+  assert.deepEqual(cluster.applied, ["a"]);
+});
+
+test("no send passes lost ones on a node of an earlier release", async () => {
+  const cluster = new Cluster();
+  const client = cluster.client();
+  await sends["send"]!(client, "a");
+  [cluster.history, cluster.heeded] = ["2", "Keelhaul-History"];
+  for (const send of Object.values(sends)) await assert.rejects(send(client, "b", { timeoutMs: 5000 }));
   assert.deepEqual(cluster.applied, ["a"]);
 });
 

@@ -228,7 +228,7 @@ class Node:
         if cluster := self.identity.cluster:
             headers[HEADER] = cluster.encode()
         if history := self.identity.history():
-            headers[HISTORY] = history.encode()
+            headers[HISTORY] = headers["Keelhaul-History"] = history.encode()  # nodes of earlier releases heed only the second
         connection = self._connect(patience)
         try:
             was_uncertain, request.uncertain = request.uncertain, True
