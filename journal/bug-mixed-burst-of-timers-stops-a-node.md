@@ -1,0 +1,15 @@
+# A burst of quick and slow timers ends a node
+
+`mixed_burst_of_timers_stops_a_node`. Open.
+
+**Who found it.** An independent tester.
+
+**How it showed.** 1,600 timers came due at once on two cores. One in four computed for 0.1 s, and the rest did nothing. The node took them for endless loops, and exited.
+
+**The cause.** A handler that has been slow needs no place to run, and the admission queue paces it by its latest run. One quick run sets that cost to nothing. All who wait then have neither bound, share the processors, and overrun together.
+
+**A failed attempt.** `beginRun` went round until a run had either a place or its turn in the queue, and a handler whose latest run was quick needed a place again. The script held, in one run. But `TestThousandsOfSlowActorsHoldUpNoLaterBatch` failed, with a turn a quarter of a second late: after a quick run, runs that only sleep take the places, and others wait behind them. No actor may wait for a slow one, so the change was dropped.
+
+**Not tried.** To call nothing spinning while abandoned calls return: endless loops make sound calls overrun and return too, so they could hide for good. To pace by a decaying mean: that is one more guess.
+
+**Test.** Only the script shows it.
