@@ -213,3 +213,42 @@ func TestParkedMailThatItsSenderHasLostOutlastsASecondRecovery(t *testing.T) {
 		s.want("after the repeat", "x x z")
 	})
 }
+
+// The mail of b is news, which an operator takes for the repeat of a's. One listed piece must not answer for both.
+func TestSkipOfMailOfAnotherRootLosesNoTrueRepeat(t *testing.T) {
+	for _, steps := range []string{"skip repeat", "skip wait repeat", "skip release repeat", "repeat skip", "retry repeat"} {
+		t.Run(steps, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x; b: x")
+				survivor := s.copyOf(shop)
+				s.play("a")
+				s.recover(survivor)
+				s.play("b")
+				parked, skipped := s.list(journal.ParkedList)[0], 0
+				for step := range strings.FieldsSeq(steps) {
+					switch step {
+					case "skip":
+						if err := s.unpark(parked, true).err; err == nil {
+							skipped++
+						} else if strings.HasPrefix(steps, step) {
+							s.Must(err)
+						}
+					case "retry":
+						s.Must(s.unpark(parked, false).err)
+					case "wait":
+						time.Sleep(time.Minute)
+					case "release":
+						s.forgotten(pb.ScanQuestion_RELEASE)
+					case "repeat":
+						s.Must(<-s.begin("a")[0])
+					}
+				}
+				time.Sleep(time.Minute)
+				if asked := s.judge(func(string) bool { return false }); len(asked) != skipped {
+					s.t.Errorf("after %d skips, the operator was asked about %q", skipped, asked)
+				}
+				s.want("in the end", "x x")
+			})
+		})
+	}
+}

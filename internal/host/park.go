@@ -173,8 +173,8 @@ type order struct {
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
 
-	// The skip of a sum needs its sender's leave: see sums.go.
-	sum     *pb.Pair
+	// The skip of a sum, or of mail that is like listed mail, needs its sender's leave: see sums.go.
+	piece   *pb.Pair
 	allowed bool
 }
 
@@ -189,8 +189,8 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	}
 	r := p.Record
-	if j.order.skip && p.Doubt == pb.Doubt_LISTED_SUM && !j.order.allowed {
-		j.order.sum = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
+	if j.order.skip && (p.Doubt == pb.Doubt_LISTED_SUM || p.Doubt == pb.Doubt_LISTED_ALIKE) && !j.order.allowed {
+		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return false, nil
 	}

@@ -10,19 +10,19 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// unpark carries out an operator's order. The skip of a sum of beats comes back undone,
+// unpark carries out an operator's order. The skip of a sum of beats, or of mail that is like listed mail, comes back undone,
 // and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
 func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 	sh.accept(a, admission.Promised, &job{kind: orderJob, order: o, done: func(ack api.Ack, err error) {
-		if err != nil || o.sum == nil {
+		if err != nil || o.piece == nil {
 			done(ack, err)
 			return
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(sh.session.Context(), api.DefaultTimeout)
 			defer cancel()
-			from, _ := ident.ParseActor(o.sum.From)
-			if _, err := sh.scan.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{o.sum}}); err != nil {
+			from, _ := ident.ParseActor(o.piece.From)
+			if _, err := sh.scan.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{o.piece}}); err != nil {
 				done(api.Ack{}, err)
 			} else {
 				sh.unpark(a, &order{id: o.id, skip: true, allowed: true}, done)

@@ -38,8 +38,8 @@ const (
 	// In the sender's slice.
 	tagSeries  = 's' // → Count, whose Last is added to the numbers of the slice's mail
 	tagPiece   = 'p' // root, likeness, number → Forgotten
-	tagDecided = 'd' // root: an operator has judged a piece with that root, which may stand for any on the list
-	tagAlike   = 'a' // a digest of route and name, one of the body, number: a traced piece, until a release
+	tagDecided = 'd' // root: an operator has judged a piece with that root, or skipped one like its, which may stand for any on the list
+	tagAlike   = 'a' // a digest of route and name, one of the body, number → the root of a traced piece, until a release
 	tagNumbers = 'n' // a digest of the route, and a note: see losses.go
 	// In the receiver's.
 	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
@@ -153,12 +153,17 @@ func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 	return err
 }
 
-func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
+// alikeRows has the listed pieces, of any root, that one is like.
+func alikeRows(r Route, m *pb.Mail) replication.Span {
 	alike := alikeKey(ownerOf(r.From), r.To.String(), m.Message)
 	if !m.Timed {
 		alike = append(alike, contentOf(m.Body)...)
 	}
-	key, err := f.s.firstKey(prefixed(alike))
+	return prefixed(alike)
+}
+
+func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
+	key, err := f.s.firstKey(alikeRows(r, m))
 	if key != nil {
 		m.Doubt = pb.Doubt_LISTED_ALIKE
 	}

@@ -203,7 +203,7 @@ func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Ro
 		from, _ := ident.ParseActor(f.From)
 		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
 		if row.Kind == pb.Forgotten_TRACED && s.notesNumbers() {
-			rows = append(rows, &pb.Row{Key: slices.Concat(alikeKey(ownerOf(from), f.To, f.Message), f.Content, be64(f.Number)), Value: []byte{}})
+			rows = append(rows, &pb.Row{Key: slices.Concat(alikeKey(ownerOf(from), f.To, f.Message), f.Content, be64(f.Number)), Value: root[:rootLen]})
 		}
 	}
 	return rows

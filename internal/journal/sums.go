@@ -14,7 +14,8 @@ var errSumNeeded = api.Errorf(api.CodeConflict, "that message comes of several b
 
 func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), listedRoot(m))[0] }
 
-// AllowSkip returns nil once no later beat can be dropped in place of those that a parked sum stands for.
+// AllowSkip is for a parked sum, or a piece that is like one of another root. It returns nil
+// once no later mail can be dropped in place of the listed pieces that it stands for.
 func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	f.striking.Lock()
 	defer f.striking.Unlock()
@@ -27,6 +28,9 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	if err != nil || len(run) == 0 || run[0].Number != number {
 		return err // a further recovery has forgotten it, so it is on the list itself
 	}
+	if !run[0].Summed {
+		return f.reserveAlike(r, run[0])
+	}
 	sum := run[0]
 	for len(run) > 0 { // what is dropped waits behind it, emptied
 		for _, m := range run {
@@ -37,6 +41,9 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 		if run, _, err = f.s.Outbox(r, run[len(run)-1].Number+1, MaxMails, runBytes); err != nil {
 			return err
 		}
+	}
+	if err := f.reserveAlike(r, sum); err != nil {
+		return err
 	}
 	sum.Doubt = pb.Doubt_LISTED_SUM
 	return f.NoteDecided(r, []*pb.Mail{sum})

@@ -245,7 +245,7 @@ func TestMailOfAKeptTurnArrivesAfterALateRecovery(t *testing.T) {
 
 var forgetfulShipments = actor.Define("shipment", actor.OnQuestion[freight.CustomsFee]("customs_fee", actor.ForgetID))
 
-// Only the fee that was lost waits for an operator, and the new ones on either side of it are charged.
+// After the release, the fee that was lost still waits for an operator, and the new ones on either side of it are charged.
 func TestMailOfALostIDThatExpiresIsParked(t *testing.T) {
 	withFeeLossOf(t, forgetfulShipments, "shipment", func(f *feeLoss) {
 		f.fee("lost")
