@@ -305,6 +305,9 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [293](293-the-faster-engine-measured.md) The faster engine, measured.
 - [294](294-what-held-up-the-backlog.md) What held up the backlog.
 - [295](295-an-eviction-for-nobody.md) An eviction for nobody.
+- [303](303-stored-values-attacked.md) Stored values and the upgrade, attacked.
+- [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
+- [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
 
 ## Bugs
 
@@ -352,13 +355,17 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
+- [`added_partition_is_not_read`](bug-added-partition-is-not-read.md) A new partition went unread for five minutes.
 - [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stops its actor.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
+- [`after_loss_misses_an_earlier_recovery`](bug-after-loss-misses-an-earlier-recovery.md) `AfterLoss` missed a recovery under an earlier release.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
 - [`all_founders_restart_during_init`](bug-all-founders-restart-during-init.md) A new cluster never serves if all founders restart during `init`.
 - [`answer_behind_a_parked_one_times_out`](bug-answer-behind-a-parked-one-times-out.md) An answer behind parked mail lost to its time-out.
+- [`answer_behind_failing_mail_times_out`](bug-answer-behind-failing-mail-times-out.md) An answer lost to its time-out although it was ahead of it in the mailbox.
 - [`answer_behind_many_parked_times_out`](bug-answer-behind-many-parked-times-out.md) An answer behind parked mail timed out, if thousands of routes had failed.
+- [`answered_call_ends_unanswered`](bug-answered-call-ends-unanswered.md) A full mailbox threw away a service's answer.
 - [`any_200_passes_for_stored`](bug-any-200-passes-for-stored.md) A backup took any 200 to mean that a part was stored.
 - [`appended_tokens_are_ignored`](bug-appended-tokens-are-ignored.md) What followed the list in tokens.json was ignored.
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
@@ -366,6 +373,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`backlog_delays_mail_of_other_kinds`](bug-backlog-delays-mail-of-other-kinds.md) A burst from very many senders delays mail of other kinds.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
+- [`backup_fails_without_the_right_to_list`](bug-backup-fails-without-the-right-to-list.md) Backup fails without the right to list.
 - [`backup_stays_on_one_bad_link`](bug-backup-stays-on-one-bad-link.md) A backup stayed with the one node whose link was bad.
 - [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
 - [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
@@ -388,15 +396,27 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`box_leaves_with_a_fee_unpaid`](bug-box-leaves-with-a-fee-unpaid.md) In the example, a box left with a fee unpaid.
 - [`breaker_stays_open_for_good`](bug-breaker-stays-open-for-good.md) A shard that had recovered got no message.
 - [`bulk_delete_overruns`](bug-bulk-delete-overruns.md) A turn that deleted many large items overran.
+- [`burst_of_large_turns_fills_the_disks`](bug-burst-of-large-turns-fills-the-disks.md) Burst of large turns fills the disks.
+- [`burst_of_sound_timers_stops_a_node`](bug-burst-of-sound-timers-stops-a-node.md) A burst of sound timers ended a node.
+- [`busy_actors_erasure_never_ends`](bug-busy-actors-erasure-never-ends.md) An actor that was erased again and again was never purged.
 - [`busy_actors_hold_parked_crash_retries`](bug-busy-actors-hold-parked-crash-retries.md) Busy actors held up the retries of parked crashes.
+- [`busy_actors_timers_fire_out_of_order`](bug-busy-actors-timers-fire-out-of-order.md) Beside busy clients, an actor's timers fired out of order.
+- [`busy_node_is_taken_for_spinning`](bug-busy-node-is-taken-for-spinning.md) A busy node took two blocked calls for endless loops.
 - [`busy_pair_keeps_its_topic`](bug-busy-pair-keeps-its-topic.md) A pair that never pauses keeps the topic of its first mail.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
+- [`cached_webhook_refuses_a_sound_event`](bug-cached-webhook-refuses-a-sound-event.md) After a deploy, a new webhook called a sound event invalid.
 - [`callers_behind_a_stuck_message_fill_a_go_client`](bug-callers-behind-a-stuck-message-fill-a-go-client.md) Callers behind a stuck message fill a Go client.
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
+- [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
+- [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
+- [`changed_rule_hides_a_restore`](bug-changed-rule-hides-a-restore.md) A changed rule hid a restore, and the source's advice lost records.
+- [`check_passes_for_a_node_that_just_died`](bug-check-passes-for-a-node-that-just-died.md) `status --check` passed for a node that had just died.
+- [`clean_stop_then_new_id_counts_twice`](bug-clean-stop-then-new-id-counts-twice.md) The documented change of a source's ids counted fees twice.
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
 - [`client_is_slow_to_find_a_node_again`](bug-client-is-slow-to-find-a-node-again.md) A Python or TypeScript client was slow to find a node again.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clients_keep_to_the_first_address_of_a_name`](bug-clients-keep-to-the-first-address-of-a-name.md) Clients keep to the first address of a name.
+- [`clients_starve_an_actors_mail`](bug-clients-starve-an-actors-mail.md) Mail waited for as long as clients kept its receiver's mailbox full.
 - [`clients_stay_on_a_removed_node_behind_balancer`](bug-clients-stay-on-a-removed-node-behind-balancer.md) Clients stayed on a removed node behind a balancer.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
 - [`clock_step_silences_beat`](bug-clock-step-silences-beat.md) Three seconds of wrong clock silenced a repeating timer for a day.
@@ -406,55 +426,100 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
 - [`compaction_fills_a_disk`](bug-compaction-fills-a-disk.md) A compaction under a backup's snapshot filled the disk.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
+- [`connector_errors_show_passwords`](bug-connector-errors-show-passwords.md) The connector's errors showed passwords.
+- [`convert_back_never_runs`](bug-convert-back-never-runs.md) A conversion back to the first type never ran.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
 - [`copy_at_the_same_address`](bug-copy-at-the-same-address.md) A copy that had run elsewhere made two sound nodes set their disks aside.
-- [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md) A copy from when the cluster was one node kept its own history after the others were back.
+- [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_never_catches_up`](bug-copy-never-catches-up.md) A large, busy shard was copied again and again.
+- [`copy_never_ends_on_a_quiet_cluster`](bug-copy-never-ends-on-a-quiet-cluster.md) A copy never ended on a quiet cluster.
+- [`crash_logs_the_numbers_of_a_body`](bug-crash-logs-the-numbers-of-a-body.md) A stack overflow logged the numbers of a message.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
+- [`crash_on_a_full_disk_leaves_no_report`](bug-crash-on-a-full-disk-leaves-no-report.md) A crash on a full disk left no report.
 - [`crashes_keep_sound_handlers_in_the_sandbox`](bug-crashes-keep-sound-handlers-in-the-sandbox.md) Crashes kept sound handlers in the sandbox for days.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`crowd_keeps_a_watch_on_a_full_node`](bug-crowd-keeps-a-watch-on-a-full-node.md) A crowd keeps a watch on a full node.
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
+- [`csv_header_with_line_break_is_refused`](bug-csv-header-with-line-break-is-refused.md) A heading of two lines was refused.
+- [`csv_import_rewrites_text`](bug-csv-import-rewrites-text.md) Csv import rewrites text.
+- [`csv_missing_column_is_no_longer_zero`](bug-csv-missing-column-is-no-longer-zero.md) A fix of the import made up texts.
+- [`csv_row_is_taken_for_a_header`](bug-csv-row-is-taken-for-a-header.md) A fix of the import took rows for headers.
+- [`ctrl_c_imports_half_a_number`](bug-ctrl-c-imports-half-a-number.md) An interrupted pipe had half a number imported.
 - [`cursor_outlives_its_key_prefixes`](bug-cursor-outlives-its-key-prefixes.md) A cursor outlives its key prefixes.
 - [`cut_link_starves_a_replica`](bug-cut-link-starves-a-replica.md) A replica behind a cut link got no entries.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
 - [`cut_of_gossip_alone_passes_the_check`](bug-cut-of-gossip-alone-passes-the-check.md) A link that dropped only gossip passed the check.
+- [`cut_off_broker_rewinds_a_topic_sink`](bug-cut-off-broker-rewinds-a-topic-sink.md) A cut-off broker gave a sink an old cursor.
+- [`cut_off_connector_reorders_a_compacted_topic`](bug-cut-off-connector-reorders-a-compacted-topic.md) A cut-off connector applied a compacted topic's old records after the newest.
+- [`damaged_file_keeps_revoked_tokens`](bug-damaged-file-keeps-revoked-tokens.md) A mistake in a file of keys held back a revocation.
 - [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md) A recovery drops turns that only a damaged disk's log has.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
+- [`dead_letter_loses_its_headers`](bug-dead-letter-loses-its-headers.md) A dead letter lost its producer's headers.
+- [`dead_log_reader_kills_nodes`](bug-dead-log-reader-kills-nodes.md) Nodes died when their log's reader had gone.
+- [`dead_machine_keeps_its_tables`](bug-dead-machine-keeps-its-tables.md) A dead or paused connector kept its tables.
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
+- [`decimal_comma_column_loses_its_thousands`](bug-decimal-comma-column-loses-its-thousands.md) One column was read with both decimal marks.
 - [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
+- [`digest_spells_out_a_vast_decimal`](bug-digest-spells-out-a-vast-decimal.md) A body of a few bytes made its node write out a vast decimal.
 - [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
+- [`disk_without_a_size_is_never_merged`](bug-disk-without-a-size-is-never-merged.md) A file system that reports no size was never merged.
 - [`doctor_hides_a_second_plan`](bug-doctor-hides-a-second-plan.md) `doctor` did not say that a shard waited for a second plan.
+- [`doctor_is_silent_on_two_zones`](bug-doctor-is-silent-on-two-zones.md) Doctor is silent on two zones.
+- [`doctor_misses_a_hot_actor`](bug-doctor-misses-a-hot-actor.md) Doctor misses a hot actor.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
+- [`done_order_exits_as_refused`](bug-done-order-exits-as-refused.md) An order that had been carried out was reported as refused.
 - [`doubt_outlives_forgetid_waiver`](bug-doubt-outlives-forgetid-waiver.md) A repeat was applied again once a deploy had taken `ForgetID` off.
+- [`down_shard_stops_a_quiet_types_feed`](bug-down-shard-stops-a-quiet-types-feed.md) A shard that was down stopped a quiet type's feed on the others.
 - [`drain_and_removal_leave_two_copies`](bug-drain-and-removal-leave-two-copies.md) A drain and a removal left two copies, and none counted as missing.
 - [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
+- [`drain_ends_while_replicas_arrive`](bug-drain-ends-while-replicas-arrive.md) A drain ended while replicas were arriving on its node.
 - [`drain_never_ends_beside_a_dead_node`](bug-drain-never-ends-beside-a-dead-node.md) A drain never ended beside a dead node.
+- [`drain_waits_for_ever_after_a_resume`](bug-drain-waits-for-ever-after-a-resume.md) Drain waits for ever after a resume.
 - [`drained_node_never_says_one_replica`](bug-drained-node-never-says-one-replica.md) The steps for an upgrade with one replica had a wait that never ended.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
+- [`embedded_pointer_sets_an_omitted_zero`](bug-embedded-pointer-sets-an-omitted-zero.md) An omitted zero behind an embedded pointer became a given one.
+- [`embedded_type_is_never_loaded`](bug-embedded-type-is-never-loaded.md) An embedded type's Loaded was not called.
+- [`emptied_types_grant_every_type`](bug-emptied-types-grant-every-type.md) A token whose last type was taken away reached every type.
+- [`empty_cell_is_read_as_an_old_form`](bug-empty-cell-is-read-as-an-old-form.md) An empty cell made a row pass for an earlier form.
 - [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
 - [`empty_disk_ousts_a_running_node_when_its_name_follows`](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md) An empty disk ousted a running node when its name followed.
 - [`empty_folder_is_admitted_into_a_deadlock`](bug-empty-folder-is-admitted-into-a-deadlock.md) An empty folder was admitted into a deadlock.
+- [`empty_hold_releases_any_hold`](bug-empty-hold-releases-any-hold.md) An empty `--hold` released any hold.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
 - [`empty_node_sticks_to_the_old_cluster`](bug-empty-node-sticks-to-the-old-cluster.md) After a restore, a new node waits for the old cluster.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
+- [`encrypted_ip_is_never_read_again`](bug-encrypted-ip-is-never-read-again.md) An encrypted address of four bytes was saved and could not be read.
 - [`end_deletes_unjudged_items`](bug-end-deletes-unjudged-items.md) `End` deleted items that it had not judged.
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
+- [`ended_states_give_room_back_late`](bug-ended-states-give-room-back-late.md) Ended actors gave their room back only after minutes or hours.
+- [`ending_actors_fills_every_disk`](bug-ending-actors-fills-every-disk.md) Turns that ended actors filled every disk.
+- [`erase_token_reads_old_replies`](bug-erase-token-reads-old-replies.md) A token that may only erase could read old replies.
+- [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
+- [`erasure_keeps_a_parked_answer`](bug-erasure-keeps-a-parked-answer.md) An erasure left a service's answer in a parked sequel.
+- [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
+- [`expired_call_leaves_after_a_release`](bug-expired-call-leaves-after-a-release.md) A recovery revived a call whose deadline had passed.
 - [`expired_history_gives_no_room_back`](bug-expired-history-gives-no-room-back.md) History expired, and its room did not come back.
 - [`expired_id_is_never_free`](bug-expired-id-is-never-free.md) An id that was left in doubt could never be used again.
+- [`expired_offsets_hide_dropped_records`](bug-expired-offsets-hide-dropped-records.md) A source without an offset passed over dropped records in silence.
 - [`expired_watch_gives_bad_advice`](bug-expired-watch-gives-bad-advice.md) After a restore, an expired watch advised another that expired too.
+- [`expiry_of_bodies_fills_every_disk`](bug-expiry-of-bodies-fills-every-disk.md) The expiry of bodies filled every disk, with no client.
+- [`export_gives_up_at_a_restart`](bug-export-gives-up-at-a-restart.md) An export gave up when its node restarted.
+- [`export_jams_its_own_link`](bug-export-jams-its-own-link.md) Export jams its own link.
+- [`export_mixes_two_histories`](bug-export-mixes-two-histories.md) An export mixed two histories.
+- [`export_of_large_state_outgrows_memory`](bug-export-of-large-state-outgrows-memory.md) Export of large state outgrows memory.
+- [`export_resumes_on_a_given_up_nodes_word`](bug-export-resumes-on-a-given-up-nodes-word.md) An export resumed on the word of a node that was given up.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
@@ -464,23 +529,36 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`failing_calls_rewrite_their_requests`](bug-failing-calls-rewrite-their-requests.md) Each failed attempt at a call wrote its request again.
 - [`failing_code_kills_for_ever`](bug-failing-code-kills-for-ever.md) Code that failed, and crashed a moment later, killed nodes for ever.
 - [`failing_timers_delay_all_other_timers`](bug-failing-timers-delay-all-other-timers.md) Very many failing timers delay all others.
+- [`failing_timers_hold_up_a_sound_one`](bug-failing-timers-hold-up-a-sound-one.md) Thousands of failing timers held up a sound one.
 - [`failovers_postpone_a_call`](bug-failovers-postpone-a-call.md) Failovers postponed a call for ever.
 - [`far_client_never_connects`](bug-far-client-never-connects.md) A Go client that is further away than its `AttemptTimeout` never gets through.
 - [`far_mail_waits_for_a_whole_local_backlog`](bug-far-mail-waits-for-a-whole-local-backlog.md) Mail from another node waited for a whole local backlog.
 - [`far_nodes_never_go_round`](bug-far-nodes-never-go-round.md) Far nodes never went round a link that dropped large packets.
 - [`far_pair_is_slow_to_replace_its_go_between`](bug-far-pair-is-slow-to-replace-its-go-between.md) Far nodes are slow to replace a go-between.
+- [`far_shards_never_get_into_the_feed`](bug-far-shards-never-get-into-the-feed.md) A distant node's turns never came in the feed.
 - [`far_typescript_client_never_connects`](bug-far-typescript-client-never-connects.md) A far TypeScript client never connected.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
+- [`feed_from_now_skips_turns`](bug-feed-from-now-skips-turns.md) A feed from now began late, and skipped turns.
+- [`feed_page_outgrows_its_limit`](bug-feed-page-outgrows-its-limit.md) A page of the feed had 31 MiB, where 4 are promised.
+- [`feed_readers_outgrow_memory`](bug-feed-readers-outgrow-memory.md) A crowd of new readers outgrew a node's memory, and none was served.
+- [`feed_refuses_a_byte_order_mark`](bug-feed-refuses-a-byte-order-mark.md) The feed and operators' routes refused a byte-order mark.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
+- [`field_hidden_from_json_is_lost`](bug-field-hidden-from-json-is-lost.md) A field that was hidden from JSON was not stored.
+- [`first_python_clients_get_unknown_codes`](bug-first-python-clients-get-unknown-codes.md) The first Python clients get codes that they do not know.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`fix_on_a_dead_node_keeps_its_hold`](bug-fix-on-a-dead-node-keeps-its-hold.md) A fix that was started on a dead node kept the hold of the bad release.
+- [`flags_in_map_order_strand_their_actor`](bug-flags-in-map-order-strand-their-actor.md) A set that was written in a map's order could not be read again.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`flush_syncs_the_log_for_each_table`](bug-flush-syncs-the-log-for-each-table.md) A flush on a slow disk took two syncs of the log for each of its tables.
+- [`foreign_store_tag_loses_a_field`](bug-foreign-store-tag-loses-a-field.md) Another library's tag made the upgrade drop a field.
+- [`forged_feed_cursor_names_other_keys`](bug-forged-feed-cursor-names-other-keys.md) A forged cursor of the feed named keys beyond its token's prefix.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
+- [`forgotten_ids_give_no_room_back`](bug-forgotten-ids-give-no-room-back.md) Ids that had been forgotten gave no room back.
 - [`forked_log_is_acknowledged`](bug-forked-log-is-acknowledged.md) A leader counted the acknowledgements of a log that had forked from its own.
 - [`four_kills_bar_a_message`](bug-four-kills-bar-a-message.md) With no sandbox, four kills bar a sound message for over a minute.
+- [`full_disk_costs_the_feeds_file_a_turn`](bug-full-disk-costs-the-feeds-file-a-turn.md) A full disk cost the feed's file a turn.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
 - [`full_disks_hold_turns_that_delete`](bug-full-disks-hold-turns-that-delete.md) Nearly full disks held back turns that delete.
@@ -496,16 +574,22 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`go_resend_lets_later_message_overtake`](bug-go-resend-lets-later-message-overtake.md) A message that was sent again let a later one overtake.
 - [`go_single_send_is_resent_unseen`](bug-go-single-send-is-resent-unseen.md) A Go client said "not applied" of a single send that `net/http` had repeated.
+- [`grown_topic_keeps_erased_actors`](bug-grown-topic-keeps-erased-actors.md) A sink's topic that got more partitions kept erased actors.
+- [`half_a_copy_keeps_its_node_down`](bug-half-a-copy-keeps-its-node-down.md) A node could not start for a full disk, half of which was litter.
 - [`half_a_shard_is_out_of_reach`](bug-half-a-shard-is-out-of-reach.md) Half of a shard stayed out of reach after a forced recovery of the directory.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
 - [`half_open_link_stops_a_repair`](bug-half-open-link-stops-a-repair.md) A link that passed heartbeats, but no snapshot, stopped a repair.
+- [`halved_page_never_reaches_a_webhook`](bug-halved-page-never-reaches-a-webhook.md) A page that had to be halved never got through to a slow webhook.
+- [`hand_back_waits_for_a_slow_vote`](bug-hand-back-waits-for-a-slow-vote.md) A sound leader gave its shard up for an election that needed a slow disk.
 - [`hand_over_times_out_before_heir_asks`](bug-hand-over-times-out-before-heir-asks.md) A hand-over timed out while its heir was syncing, again and again.
 - [`hand_over_to_unelectable_replica_for_ever`](bug-hand-over-to-unelectable-replica-for-ever.md) A shard was handed for ever to a replica that could not be elected.
 - [`handler_hangs_in_every_sandbox`](bug-handler-hangs-in-every-sandbox.md) A handler that hangs in every sandbox cannot be told sound or deadly.
+- [`handlers_erasure_erases_twice`](bug-handlers-erasure-erases-twice.md) The repeat of a handler's erasure erased later turns.
 - [`hanging_unmarshaler_ends_a_node`](bug-hanging-unmarshaler-ends-a-node.md) An unmarshaler that hangs can still end a node.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
+- [`held_call_uses_up_its_attempts`](bug-held-call-uses-up-its-attempts.md) Three kills gave up a sound call.
 - [`held_callers_slow_a_go_clients_others`](bug-held-callers-slow-a-go-clients-others.md) Callers that `Go` holds slow a Go client's others.
 - [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
 - [`history_ends_well_on_lost_turns`](bug-history-ends-well-on-lost-turns.md) A history can end without an error on turns that were lost.
@@ -514,29 +598,45 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`history_skips_expired_pages_in_silence`](bug-history-skips-expired-pages-in-silence.md) A history jumped over turns that expired between two pages.
 - [`host_behind_narrow_links_keeps_its_shard`](bug-host-behind-narrow-links-keeps-its-shard.md) A host behind narrow links kept its shard while a large write crawled.
 - [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
+- [`huge_pages_outgrow_memory`](bug-huge-pages-outgrow-memory.md) Huge pages took a node past its memory.
 - [`hung_actors_stop_a_clients_others`](bug-hung-actors-stop-a-clients-others.md) Messages to actors that hung held up a client's others.
 - [`hung_bars_sound_messages`](bug-hung-bars-sound-messages.md) Four hangs barred all messages of their kind until a restart.
 - [`hung_message_blocks_its_sender`](bug-hung-message-blocks-its-sender.md) A message whose handler hung blocked its client's sends to that actor.
 - [`hung_reads_keep_the_shards`](bug-hung-reads-keep-the-shards.md) A node whose reads hung kept its shards.
 - [`hung_requests_stop_a_provider_for_good`](bug-hung-requests-stop-a-provider-for-good.md) Requests that hung in an outage stopped a provider for good.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
+- [`id_from_needs_a_field`](bug-id-from-needs-a-field.md) IDFrom needed a field after all, and the import hid the id.
 - [`idle_connections_lead_to_a_hung_node`](bug-idle-connections-lead-to-a-hung-node.md) Clients tried each idle connection to a hung node.
 - [`idle_strangers_keep_a_node_out`](bug-idle-strangers-keep-a-node-out.md) Idle strangers kept a restarted node out.
+- [`ids_of_4401034_outlive_an_end`](bug-ids-of-4401034-outlive-an-end.md) Ids from cluster version 2 outlived KeepIDsAfterEnd.
+- [`ignored_field_gets_an_event_refused`](bug-ignored-field-gets-an-event-refused.md) Ignored field gets an event refused.
+- [`image_has_no_time_zones`](bug-image-has-no-time-zones.md) Image has no time zones.
+- [`import_drops_all_beside_a_nested_key`](bug-import-drops-all-beside-a-nested-key.md) The import dropped whatever lay beside a nested key.
+- [`import_refuses_a_recursive_message`](bug-import-refuses-a-recursive-message.md) Import refuses a recursive message.
+- [`import_strips_a_renamed_field`](bug-import-strips-a-renamed-field.md) The import took a renamed field for one that the message lacks.
+- [`index_has_value_of_unstored_state`](bug-index-has-value-of-unstored-state.md) An index had a value that the stored state did not give.
+- [`index_queries_outgrow_memory`](bug-index-queries-outgrow-memory.md) Queries of an index outgrew a node's memory.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
 - [`interrupted_python_send_hangs`](bug-interrupted-python-send-hangs.md) An interrupted Python send made later ones hang.
 - [`interrupted_python_send_passes_for_not_applied`](bug-interrupted-python-send-passes-for-not-applied.md) An interrupted Python send passed for not applied.
 - [`interrupted_python_send_wakes_no_successor`](bug-interrupted-python-send-wakes-no-successor.md) An interrupted Python send woke no successor.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
 - [`interruptions_slow_a_python_client`](bug-interruptions-slow-a-python-client.md) Interruptions slow a Python client.
+- [`ip_comes_back_in_sixteen_bytes`](bug-ip-comes-back-in-sixteen-bytes.md) An address of four bytes came back in sixteen.
+- [`join_costs_a_slow_node_its_lease`](bug-join-costs-a-slow-node-its-lease.md) Join costs a slow node its lease.
+- [`joined_csv_swaps_columns`](bug-joined-csv-swaps-columns.md) Joined CSV files had their columns swapped.
+- [`kept_turns_call_is_not_marked`](bug-kept-turns-call-is-not-marked.md) A kept turn's call was not marked as possibly having another key.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.
 - [`keys_new_needs_its_own_output`](bug-keys-new-needs-its-own-output.md) `keys new` failed if the settings named the files that it was to make.
 - [`kill_after_move_ends_shard`](bug-kill-after-move-ends-shard.md) A power cut just after a move left a shard without a leader for good.
+- [`kill_after_old_folders_condemns_the_keeper`](bug-kill-after-old-folders-condemns-the-keeper.md) A kill just after `recover --old-folders` condemned the keeper.
 - [`kill_after_the_fix_holds_mended_code`](bug-kill-after-the-fix-holds-mended-code.md) A kill brought back the hold on code that had been mended.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
 - [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
 - [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, failed a sound call.
+- [`lagging_disk_in_every_quorum`](bug-lagging-disk-in-every-quorum.md) Actors wait over 15 s when one node is lost and every quorum needs a lagging disk.
 - [`large_answer_never_crosses_a_slow_link`](bug-large-answer-never-crosses-a-slow-link.md) A large answer never crossed a slow link.
 - [`large_mail_is_resent_for_ever_on_a_narrow_link`](bug-large-mail-is-resent-for-ever-on-a-narrow-link.md) Large mail was sent again for ever on a narrow link.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
@@ -553,14 +653,18 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
+- [`late_failure_quotes_an_erased_state`](bug-late-failure-quotes-an-erased-state.md) A kept panic showed an erased state.
 - [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
 - [`later_read_vouches_for_a_lost_position`](bug-later-read-vouches-for-a-lost-position.md) A later read vouches for a position that a recovery has lost.
+- [`later_sends_pass_lost_ones`](bug-later-sends-pass-lost-ones.md) After a forced recovery, later sends passed the lost ones.
 - [`leader_elected_twice_in_one_term`](bug-leader-elected-twice-in-one-term.md) One node was elected twice in one term, and two logs forked.
 - [`leader_that_cannot_apply_keeps_its_shard`](bug-leader-that-cannot-apply-keeps-its-shard.md) A leader that could not apply its log kept its shard.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
+- [`library_struct_stops_the_upgrade`](bug-library-struct-stops-the-upgrade.md) A library's struct with a hidden field could not be stored in any way.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
+- [`limping_nodes_trade_a_shard`](bug-limping-nodes-trade-a-shard.md) Two nodes with slow links passed a shard back and forth.
 - [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
@@ -576,13 +680,21 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`long_integer_ends_python_watches`](bug-long-integer-ends-python-watches.md) A long integer ended Python's watches.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
 - [`long_result_passes`](bug-long-result-passes.md) `actortest` let a service's reply of over 1 MiB pass.
+- [`long_test_fills_the_table_of_pointers`](bug-long-test-fills-the-table-of-pointers.md) A long test could crash the seeded runtime.
+- [`long_text_is_never_found`](bug-long-text-is-never-found.md) A query for a long text was retried until its time-out.
+- [`long_text_is_repaired_before_it_is_cut`](bug-long-text-is-repaired-before-it-is-cut.md) A long text was repaired whole before it was cut.
+- [`long_value_under_an_index_stops_a_sink`](bug-long-value-under-an-index-stops-a-sink.md) One row that an index refused stopped every other.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
+- [`losses_released_before_the_upgrade_return`](bug-losses-released-before-the-upgrade-return.md) Losses released before the upgrade return.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
 - [`lost_tunnel_hides_a_reversal`](bug-lost-tunnel-hides-a-reversal.md) The search after a lost tunnel overlooked a link that had just been mended one way.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
+- [`mail_counts_no_parked_on_a_silent_shard`](bug-mail-counts-no-parked-on-a-silent-shard.md) `keelhaul mail` counted nothing as parked on a silent shard.
+- [`mail_list_omits_losses_while_it_scans`](bug-mail-list-omits-losses-while-it-scans.md) `keelhaul mail` left out losses while the scan went on.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
+- [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
@@ -593,42 +705,71 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`missing_half_counts_as_whole`](bug-missing-half-counts-as-whole.md) A voter with no replica counted as whole.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`misspelt_message_blocks_its_actor`](bug-misspelt-message-blocks-its-actor.md) A misspelt message blocked its actor.
+- [`misspelt_rename_imports_zeros`](bug-misspelt-rename-imports-zeros.md) A misspelt --rename imported zeros.
 - [`mistyped_subcommand_exits_0`](bug-mistyped-subcommand-exits-0.md) A mistyped subcommand exited with 0.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
+- [`mixed_burst_of_timers_stops_a_node`](bug-mixed-burst-of-timers-stops-a-node.md) A burst of quick and slow timers ends a node.
 - [`most_clocks_ahead_fire_early`](bug-most-clocks-ahead-fire-early.md) Timers fire early when most clocks are ahead.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
+- [`moved_offset_loses_records_at_restore`](bug-moved-offset-loses-records-at-restore.md) An offset that Kafka's tools had set kept a source from going back to a backup.
+- [`moved_timer_mails_twice_after_recovery`](bug-moved-timer-mails-twice-after-recovery.md) A timer that had been moved sent its mail twice after a recovery.
+- [`named_zero_stops_actors_at_the_upgrade`](bug-named-zero-stops-actors-at-the-upgrade.md) An enum whose 0 had been named "unspecified" stopped actors at the upgrade.
 - [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
 - [`narrow_fetch_stops_other_shards`](bug-narrow-fetch-stops-other-shards.md) A large entry on a narrow link stopped other shards.
 - [`narrow_link_fills_the_sound_disks`](bug-narrow-link-fills-the-sound-disks.md) One node's narrow link filled a sound node's disk.
+- [`narrow_link_stops_a_postgres_sink`](bug-narrow-link-stops-a-postgres-sink.md) A sink never wrote a page that took over 5 s to reach PostgreSQL.
 - [`narrow_links_hand_a_large_write_round_for_ever`](bug-narrow-links-hand-a-large-write-round-for-ever.md) Where all links were narrow, a large write moved its shard round for ever.
+- [`needed_copy_is_throttled`](bug-needed-copy-is-throttled.md) Needed copy is throttled.
+- [`never_restored_is_confirmed_too_soon`](bug-never-restored-is-confirmed-too-soon.md) `disks-never-restored` was confirmed before running nodes had saved it.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
+- [`new_message_name_loses_records_at_restore`](bug-new-message-name-loses-records-at-restore.md) A new kind of record kept a source from going back to a backup.
+- [`new_pod_is_ready_without_replicas`](bug-new-pod-is-ready-without-replicas.md) A new node passed as caught up before it had been given any replica.
+- [`node_command_gives_up_in_a_failover`](bug-node-command-gives-up-in-a-failover.md) Node command gives up in a failover.
 - [`node_that_cannot_call_out_forwards_nothing`](bug-node-that-cannot-call-out-forwards-nothing.md) A node that could not call out forwarded nothing.
 - [`node_that_cannot_call_out_keeps_its_mail`](bug-node-that-cannot-call-out-keeps-its-mail.md) A node that could not call out kept its shards, and their mail.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
+- [`not_yet_blocks_the_next_message`](bug-not-yet-blocks-the-next-message.md) An early message in doubt blocked the one that it waited for.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
+- [`old_clients_watch_ends_at_the_upgrade`](bug-old-clients-watch-ends-at-the-upgrade.md) An old client's watch ended at the upgrade.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
 - [`old_command_hides_a_warning`](bug-old-command-hides-a-warning.md) An earlier release's `recover` left out two of the plan's warnings.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
+- [`old_commands_backup_drops_the_schemas`](bug-old-commands-backup-drops-the-schemas.md) Old commands backup drops the schemas.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
+- [`old_copy_outvotes_running_peer`](bug-old-copy-outvotes-running-peer.md) With `disks-never-restored`, an old copy outvoted a running peer that knew better.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
 - [`old_folder_of_a_founder_empties_its_shards`](bug-old-folder-of-a-founder-empties-its-shards.md) A founder's old folder made the cluster empty its shards.
 - [`old_host_ends_actor_with_newer_items`](bug-old-host-ends-actor-with-newer-items.md) An old host ended an actor whose items it could not read.
+- [`old_host_erases_an_empty_list`](bug-old-host-erases-an-empty-list.md) An old host erased an empty list.
+- [`old_host_erases_an_enums_first_name`](bug-old-host-erases-an-enums-first-name.md) Viewers became admins when an enum was sorted.
 - [`old_host_gives_question_an_empty_answer`](bug-old-host-gives-question-an-empty-answer.md) An old host gave a question an empty answer.
+- [`old_host_misreads_a_converted_value`](bug-old-host-misreads-a-converted-value.md) An old host read a value from after its conversion.
 - [`old_host_pads_a_list_beside_a_cache`](bug-old-host-pads-a-list-beside-a-cache.md) An old host pads a list beside a cache.
+- [`old_host_repeats_an_erased_reply`](bug-old-host-repeats-an-erased-reply.md) A replaced host gave a repeat a reply that had been erased.
+- [`old_host_uses_up_a_calls_attempts`](bug-old-host-uses-up-a-calls-attempts.md) In a deploy, old hosts gave up calls that they had never made.
+- [`old_keeper_lets_sends_pass_lost_ones`](bug-old-keeper-lets-sends-pass-lost-ones.md) After a forced recovery, a node of the last release let sends pass lost ones.
+- [`old_node_denies_a_new_feed`](bug-old-node-denies-a-new-feed.md) In a deploy, an old node denied the feed that the new ones had begun.
+- [`old_node_lists_beyond_the_prefix`](bug-old-node-lists-beyond-the-prefix.md) On an older node, a listing by prefix gave every actor.
 - [`old_node_overwrites_newer_item`](bug-old-node-overwrites-newer-item.md) An old host overwrote an item that it could not read.
+- [`old_outline_zeroes_a_moved_field`](bug-old-outline-zeroes-a-moved-field.md) A client that outlived two deploys read 0 for a moved field.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
+- [`old_roster_lets_a_minority_commit`](bug-old-roster-lets-a-minority-commit.md) Two nodes of five committed, long after a cut.
+- [`old_standby_makes_a_sink_demand_a_refill`](bug-old-standby-makes-a-sink-demand-a-refill.md) A rolling upgrade of connectors stopped a sound sink.
 - [`old_value_is_misread`](bug-old-value-is-misread.md) An old value is misread after its type has changed.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
 - [`omitted_enum_is_misread`](bug-omitted-enum-is-misread.md) An omitted enum is misread.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
+- [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
+- [`one_brokers_power_cut_repeats_turns`](bug-one-brokers-power-cut-repeats-turns.md) One broker's power cut had a sink write turns twice.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
 - [`one_far_replica_outlasts_a_failover`](bug-one-far-replica-outlasts-a-failover.md) One far replica can make a failover outlast 15 s.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_kill_saves_a_turn_without_the_nodes_data`](bug-one-kill-saves-a-turn-without-the-nodes-data.md) After one kill, a sandbox accepted what every node refuses.
+- [`one_line_mutes_descriptor_two`](bug-one-line-mutes-descriptor-two.md) One line muted descriptor 2 for good.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
 - [`one_rejection_slows_a_burst`](bug-one-rejection-slows-a-burst.md) One rejection slowed a burst.
@@ -642,23 +783,32 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
+- [`own_retry_is_called_a_duplicate`](bug-own-retry-is-called-a-duplicate.md) A Go call's own retry was called a duplicate.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
 - [`page_on_another_port_operates_the_cluster`](bug-page-on-another-port-operates-the-cluster.md) A page on another port could operate a node without keys.
+- [`panic_after_run_prints_nothing`](bug-panic-after-run-prints-nothing.md) A program's panic after its node's end printed nothing.
 - [`panic_logs_the_numbers_of_a_body`](bug-panic-logs-the-numbers-of-a-body.md) A panic logged the numbers of a message.
 - [`parked_answer_loses_to_timeout`](bug-parked-answer-loses-to-timeout.md) An answer that came in time lost to its time-out.
 - [`parked_crash_explains_away_a_late_panic`](bug-parked-crash-explains-away-a-late-panic.md) A parked crash was taken for the cause of another handler's late panic.
 - [`parked_crashes_delay_sound_messages`](bug-parked-crashes-delay-sound-messages.md) Retries of parked crashes delay sound messages.
+- [`parked_mail_is_listed_as_lost`](bug-parked-mail-is-listed-as-lost.md) Parked mail was listed as lost.
 - [`parked_mail_is_resent_for_ever`](bug-parked-mail-is-resent-for-ever.md) Mail behind a parked message crossed the network again and again.
 - [`parked_reads_are_unbounded`](bug-parked-reads-are-unbounded.md) Retries read parked messages outside the limit on reads.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
 - [`parked_time_out_beats_its_answer`](bug-parked-time-out-beats-its-answer.md) In actortest a parked time-out took the place of its answer.
+- [`parked_timers_come_back_in_any_order`](bug-parked-timers-come-back-in-any-order.md) After a fix was deployed, parked timers fired in any order.
+- [`parked_timers_fill_every_disk`](bug-parked-timers-fill-every-disk.md) Parking filled every disk.
 - [`parts_start_apart`](bug-parts-start-apart.md) On a busy machine the parts of a benchmark started apart.
+- [`pause_counts_towards_retention`](bug-pause-counts-towards-retention.md) A pause counted as time served, and history expired early.
+- [`pause_fails_a_sound_handler`](bug-pause-fails-a-sound-handler.md) A pause made a handler of 10 ms overrun.
+- [`pause_lets_a_held_repair_fill_disks`](bug-pause-lets-a-held-repair-fill-disks.md) A pause let a repair that was waiting for room fill the disks.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`plan_counts_on_unread_damage`](bug-plan-counts-on-unread-damage.md) A recovery counted on a survivor whose damage nothing had read.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
 - [`plan_hides_an_unreadable_disk`](bug-plan-hides-an-unreadable-disk.md) A recovery's plan went without a disk that could not be read, and did not say so.
 - [`plan_hides_replicas_behind_a_cut_log`](bug-plan-hides-replicas-behind-a-cut-log.md) A plan did not warn of replicas that lay beyond the damage in a log.
+- [`port_closes_before_the_balancer_knows`](bug-port-closes-before-the-balancer-knows.md) Port closes before the balancer knows.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
 - [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
@@ -674,6 +824,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`python_sends_on_a_closed_connection`](bug-python-sends-on-a-closed-connection.md) Python sent on connections that had been closed.
 - [`python_threads_overtake`](bug-python-threads-overtake.md) Python threads overtook each other on the way to one actor.
 - [`queued_watch_ignores_its_signal`](bug-queued-watch-ignores-its-signal.md) A TypeScript watch in a crowd was slow to end at its signal.
+- [`quiet_types_feed_gets_503_for_good`](bug-quiet-types-feed-gets-503-for-good.md) A quiet type's reader got 503 for good from a sound cluster.
 - [`quiet_watch_ends_after_a_restore`](bug-quiet-watch-ends-after-a-restore.md) A quiet actor's watch ended in a cluster that had once been restored.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`quoted_null_is_applied_as_zero`](bug-quoted-null-is-applied-as-zero.md) "null" in a field with the option string was applied as zero.
@@ -692,22 +843,30 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
+- [`recovery_brings_back_a_kept_erasures_data`](bug-recovery-brings-back-a-kept-erasures-data.md) Recovery brings back a kept erasures data.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
 - [`recovery_during_a_restore`](bug-recovery-during-a-restore.md) A restore said "Restored" although a recovery had dropped its rows.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_ignores_a_namesakes_disk`](bug-recovery-ignores-a-namesakes-disk.md) A recovery passed over the best disk in silence, if two nodes had one name.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
+- [`recovery_keeps_a_half_loaded_shard`](bug-recovery-keeps-a-half-loaded-shard.md) A recovery kept a half-loaded shard.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
 - [`recovery_prefers_a_copy`](bug-recovery-prefers-a-copy.md) A forced recovery still prefers a copy that is not known for one.
 - [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
+- [`refused_batches_are_not_counted`](bug-refused-batches-are-not-counted.md) Refused batches are not counted.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
+- [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
 - [`refused_watches_stop_a_clients_sends`](bug-refused-watches-stop-a-clients-sends.md) Refused watches stopped a client's sends.
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
+- [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
+- [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
+- [`remade_table_gets_no_copy`](bug-remade-table-gets-no-copy.md) A table that was dropped and made again got no copy.
+- [`remade_topic_gets_no_copy`](bug-remade-topic-gets-no-copy.md) A topic that was made again under an idle sink got no copy.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
 - [`removal_of_the_only_go_between_stops_all`](bug-removal-of-the-only-go-between-stops-all.md) The only go-between could be removed.
 - [`removal_trusts_a_stale_table`](bug-removal-trusts-a-stale-table.md) A removal went by a table that had missed a move.
@@ -715,7 +874,11 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
 - [`removed_node_counts_as_a_go_between`](bug-removed-node-counts-as-a-go-between.md) A removed node passed for a go-between.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
+- [`repair_fills_a_zones_other_disk`](bug-repair-fills-a-zones-other-disk.md) One node's death filled the other disk of its zone.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
+- [`repeatable_read_stops_a_postgres_sink`](bug-repeatable-read-stops-a-postgres-sink.md) Under repeatable read, a sink of several parts stopped and asked for a refill.
+- [`repeated_bad_record_stops_a_source`](bug-repeated-bad-record-stops-a-source.md) One bad event that came twice stopped a source for good.
+- [`repeated_webhook_says_not_applied`](bug-repeated-webhook-says-not-applied.md) A repeated webhook said "not applied" of an applied message.
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
 - [`replaced_machine_ousts_its_successor`](bug-replaced-machine-ousts-its-successor.md) A machine that had been replaced took the seat back when its successor restarted.
 - [`replaced_machine_outwaits_its_successor`](bug-replaced-machine-outwaits-its-successor.md) A machine that was replaced takes the seat if its successor stays away.
@@ -731,56 +894,79 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
 - [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.
 - [`restore_again_waits_for_its_first_url`](bug-restore-again-waits-for-its-first-url.md) An interrupted restore could not go on while its first node was dead.
+- [`restore_counts_held_time_against_deadlines`](bug-restore-counts-held-time-against-deadlines.md) A restore counted an earlier hold against deadlines.
+- [`restore_lists_released_mail_as_lost`](bug-restore-lists-released-mail-as-lost.md) A restore listed released losses again.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
 - [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
+- [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
 - [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md) The rows of retired disks are outside every budget.
+- [`retried_refusal_counts_twice_after_restore`](bug-retried-refusal-counts-twice-after-restore.md) A refused record that had been put back counted twice after a restore.
 - [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
 - [`returned_node_replays_large_states`](bug-returned-node-replays-large-states.md) A shard waited while a returned node replayed turns on large states.
 - [`returned_shard_leaves_again`](bug-returned-shard-leaves-again.md) A shard that was given back left again 3 s later.
 - [`returned_shard_stays`](bug-returned-shard-stays.md) A shard that was given back stayed on a node that had become much busier.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
+- [`returning_removed_node_is_misdiagnosed`](bug-returning-removed-node-is-misdiagnosed.md) Returning removed node is misdiagnosed.
+- [`retyped_decimal_says_id_reused`](bug-retyped-decimal-says-id-reused.md) A redelivery got id_reused after a decimal was retyped.
+- [`retyped_word_passes_every_check`](bug-retyped-word-passes-every-check.md) A retyped word passed every check.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md) A reverted machine voted beside a peer that had heard from it since.
+- [`revoke_leaves_a_second_entry`](bug-revoke-leaves-a-second-entry.md) A revoked token went on working if the file had it twice.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
+- [`rolling_id_change_buries_sound_records`](bug-rolling-id-change-buries-sound-records.md) A deploy that moved a message's id made dead letters of sound records.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
 - [`running_copy_outruns_its_original`](bug-running-copy-outruns-its-original.md) A copy that had outrun its original went on among the originals.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
+- [`sabotage_survives_by_chance`](bug-sabotage-survives-by-chance.md) A broken safeguard could survive its test by chance, and fail CI.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
+- [`salvage_revives_states_without_ids`](bug-salvage-revives-states-without-ids.md) A salvage revived states without their ids.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
 - [`sandbox_refusal_is_final`](bug-sandbox-refusal-is-final.md) A refusal in a sandbox was saved as the message's turn.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
 - [`scan_pays_between_many_items`](bug-scan-pays-between-many-items.md) A scan paid for deleted items between many that stayed.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
+- [`schema_check_skips_sealed_values`](bug-schema-check-skips-sealed-values.md) The check of a rollback called safe what it had not read.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_bad_link_is_never_counted`](bug-second-bad-link-is-never-counted.md) A second link that dropped large packets was found late, or never.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_plan_tells_of_a_split`](bug-second-plan-tells-of-a-split.md) A second plan said that a shard loses all since a split, where it lost nothing.
+- [`second_recovery_hides_lost_mail`](bug-second-recovery-hides-lost-mail.md) A sender's recovery hid its receiver's later losses.
+- [`second_vouch_is_convicted`](bug-second-vouch-is-convicted.md) A returning node convicts disks that were vouched for a second time.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
+- [`send_all_revives_erased_actors`](bug-send-all-revives-erased-actors.md) send-all gave erased and ended actors a state again.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
+- [`send_overtakes_an_earlier_webhook`](bug-send-overtakes-an-earlier-webhook.md) A send overtook an earlier webhook's message.
 - [`send_passes_its_proxy_by`](bug-send-passes-its-proxy-by.md) `keelhaul send` and `get` passed the proxy by.
 - [`send_waits_for_input_after_a_signal`](bug-send-waits-for-input-after-a-signal.md) Send went on waiting for its input after a signal.
 - [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
 - [`settle_trusts_a_bare_success`](bug-settle-trusts-a-bare-success.md) `settle` trusts a bare success.
+- [`settled_copy_is_applied_after_ids_expire`](bug-settled-copy-is-applied-after-ids-expire.md) A copy that had been settled was applied when its actor's ids expired.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
 - [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.
+- [`short_retention_keeps_a_sequels_body`](bug-short-retention-keeps-a-sequels-body.md) A large sequel's body stayed in the files beyond its type's retention.
+- [`short_retention_keeps_reasons`](bug-short-retention-keeps-reasons.md) A refusal's reason outlived its type's retention.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
 - [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md) A proxy that closes in silence delays a far Go client's sends.
 - [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
+- [`simulator_takes_an_old_roster_for_whole`](bug-simulator-takes-an-old-roster-for-whole.md) The simulator blamed a node for giving up a disk that it had emptied itself.
+- [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
+- [`skip_drops_the_later_beats`](bug-skip-drops-the-later-beats.md) To skip one parked beat dropped all that had come due since.
+- [`skip_of_alike_mail_drops_the_true_repeat`](bug-skip-of-alike-mail-drops-the-true-repeat.md) A skip of new mail that was like listed mail let the true repeat be dropped too.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
 - [`slow_actor_holds_others_parked_timers`](bug-slow-actor-holds-others-parked-timers.md) A slow actor kept other actors' messages parked.
 - [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hid a clock that was ahead, and timers fired early.
@@ -788,6 +974,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`slow_backup_overwrites_a_newer_one`](bug-slow-backup-overwrites-a-newer-one.md) A slow backup replaced a newer one in the same place.
 - [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
 - [`slow_catch_up_outlasts_a_failover`](bug-slow-catch-up-outlasts-a-failover.md) A node that fails while a very slow one catches up stops shards for over 15 s.
+- [`slow_commit_swaps_two_timers`](bug-slow-commit-swaps-two-timers.md) A timer passed an earlier one whose turn was not yet committed.
 - [`slow_commits_outlast_a_go_clients_attempts`](bug-slow-commits-outlast-a-go-clients-attempts.md) Slow commits outlast a Go client's attempts.
 - [`slow_deaths_warn_nobody`](bug-slow-deaths-warn-nobody.md) A message that killed slowly took node after node.
 - [`slow_disk_gets_its_snapshot_again`](bug-slow-disk-gets-its-snapshot-again.md) A very slow disk got its snapshot again and again.
@@ -807,30 +994,38 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`slow_start_lets_a_handler_kill_for_ever`](bug-slow-start-lets-a-handler-kill-for-ever.md) In a program that was slow to start, a handler killed nodes for ever.
 - [`slow_uplink_sends_for_ever`](bug-slow-uplink-sends-for-ever.md) On a narrow link, every attempt was cut off before its end.
 - [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
+- [`slow_vote_is_thrown_away`](bug-slow-vote-is-thrown-away.md) Elections threw away the one vote that they needed, again and again.
 - [`small_body_with_vast_exponent_stops_nodes`](bug-small-body-with-vast-exponent-stops-nodes.md) A body of 24 bytes took a node past its memory.
 - [`small_clients_never_get_past_a_backlog`](bug-small-clients-never-get-past-a-backlog.md) The Python and TypeScript clients never got past an actor's backlog.
+- [`small_disk_never_merges_again`](bug-small-disk-never-merges-again.md) A disk that was small for its memory never merged again.
 - [`small_tables_are_synced_in_turn`](bug-small-tables-are-synced-in-turn.md) A slow disk stopped all its replicas for half a minute after each snapshot.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
+- [`source_stays_with_a_cut_off_broker`](bug-source-stays-with-a-cut-off-broker.md) A source went on fetching from a leader that had been replaced.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
 - [`split_after_a_vouch_forks`](bug-split-after-a-vouch-forks.md) A shard that split after a vouch forked on the node that returned.
 - [`split_changes_host_four_times`](bug-split-changes-host-four-times.md) A stranded shard changed its host four times.
 - [`split_strands_actors`](bug-split-strands-actors.md) A split strands the actors whose replicas are on the smaller side.
 - [`spoiled_sector_takes_acknowledged_turn`](bug-spoiled-sector-takes-acknowledged-turn.md) A power cut in one write spoiled the acknowledged write before it.
+- [`sql_null_hides_a_sealed_types_fields`](bug-sql-null-hides-a-sealed-types-fields.md) A sql.Null hid a new field of a sealed type.
 - [`stale_half_keeps_its_other_half_down`](bug-stale-half-keeps-its-other-half-down.md) A replica that missed a split kept the other half down.
 - [`stale_split_recurses`](bug-stale-split-recurses.md) After a split, routing recursed until the stack overflowed.
 - [`stale_survivor_blocks_recovery`](bug-stale-survivor-blocks-recovery.md) An old copy that stayed on as a witness blocked a forced recovery.
 - [`stalled_disk_hangs_the_whole_process`](bug-stalled-disk-hangs-the-whole-process.md) A frozen file system stopped a node's whole process.
 - [`stalled_host_keeps_its_shards`](bug-stalled-host-keeps-its-shards.md) A host whose disk had stalled kept its shards for a minute.
+- [`stalled_peer_stops_a_rebooted_node`](bug-stalled-peer-stops-a-rebooted-node.md) A fix made a rebooted node wait for a stalled peer.
 - [`stalled_store_hangs_the_command`](bug-stalled-store-hangs-the-command.md) A store that stalled held the command for ever.
 - [`stalled_watcher_keeps_its_seat`](bug-stalled-watcher-keeps-its-seat.md) A watcher that read nothing kept its seat for 35 s.
+- [`stand_in_costs_a_request_its_connection`](bug-stand-in-costs-a-request-its-connection.md) A test of typed reads failed about one time in twenty.
+- [`standby_connector_stops_vacuum`](bug-standby-connector-stops-vacuum.md) A connector that stood by kept the whole database from being vacuumed.
 - [`starved_node_blames_its_disk`](bug-starved-node-blames-its-disk.md) A starved node takes its disk for stalled.
 - [`status_is_healthy_while_every_send_is_refused`](bug-status-is-healthy-while-every-send-is-refused.md) The status was healthy while every send was refused.
 - [`status_overcounts_unavailable`](bug-status-overcounts-unavailable.md) With many shards, the status counted too many as unavailable.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
+- [`strangers_cut_off_a_webhook`](bug-strangers-cut-off-a-webhook.md) Strangers cut off a webhook whose token was the URL's password.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
 - [`stray_crash_starts_a_sandbox_for_each`](bug-stray-crash-starts-a-sandbox-for-each.md) A crash that no call repeated started a sandbox for each handler.
 - [`stricter_unmarshaler_calls_an_id_reused`](bug-stricter-unmarshaler-calls-an-id-reused.md) A stricter release called a redelivery's id reused.
@@ -842,6 +1037,8 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`superseded_disk_keeps_a_rebuild_out`](bug-superseded-disk-keeps-a-rebuild-out.md) A superseded disk kept a later rebuild out.
 - [`survey_counts_unsynced_entries`](bug-survey-counts-unsynced-entries.md) A survivor offered a forced recovery entries that it had not synced.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
+- [`sweep_fills_the_disk_for_good`](bug-sweep-fills-the-disk-for-good.md) The sweep of an upgrade left a cluster that refused sends for good.
+- [`sweep_of_pending_calls_outgrows_memory`](bug-sweep-of-pending-calls-outgrows-memory.md) The sweep of pending calls outgrew a node's memory.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
 - [`timers_wait_behind_one_actors_backlog`](bug-timers-wait-behind-one-actors-backlog.md) Timers waited behind one actor's backlog.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
@@ -849,11 +1046,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`topic_change_puts_off_a_time_out`](bug-topic-change-puts-off-a-time-out.md) A change of topic put a time-out off by an hour.
 - [`topic_changes_keep_mail_late`](bug-topic-changes-keep-mail-late.md) After an outage, a busy pair's mail stayed late.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
+- [`traced_mail_is_dropped_after_its_loss`](bug-traced-mail-is-dropped-after-its-loss.md) Traced mail was dropped after its receiver had lost it, and not listed.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
+- [`tsv_quotes_swallow_rows`](bug-tsv-quotes-swallow-rows.md) Quotes in a file that quotes nothing swallowed rows.
 - [`tunnel_drops_large_packets`](bug-tunnel-drops-large-packets.md) A tunnel crossed the very link that dropped large packets.
 - [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
+- [`turn_gets_a_stale_now`](bug-turn-gets-a-stale-now.md) In a burst, a turn's time was 11 s old.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`two_hung_handlers_stall_sound_bodies`](bug-two-hung-handlers-stall-sound-bodies.md) After two handlers had hung, sound bodies waited for the sandbox again and again.
@@ -865,8 +1065,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`two_nodes_that_cannot_call_out_stop_shards`](bug-two-nodes-that-cannot-call-out-stop-shards.md) Two nodes that cannot call out stop the shards that they share.
 - [`two_reads_are_blamed_for_a_crash`](bug-two-reads-are-blamed-for-a-crash.md) Two reads of one actor were blamed for another's crash.
 - [`two_recoveries_at_once`](bug-two-recoveries-at-once.md) Two recoveries at once restarted the directory on two nodes.
+- [`two_rotations_pass_one_check`](bug-two-rotations-pass-one-check.md) Two rotations pass one check.
 - [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
+- [`typed_feed_zeroes_a_renamed_field`](bug-typed-feed-zeroes-a-renamed-field.md) A typed feed gave zeros for a renamed field.
+- [`typed_read_zeroes_a_hidden_field`](bug-typed-read-zeroes-a-hidden-field.md) A Go client read 0 for a field that JSON passes over.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
+- [`typed_send_drops_a_hidden_field`](bug-typed-send-drops-a-hidden-field.md) A Go client sent 0 for a field that JSON passes over.
 - [`typescript_burst_jams_a_narrow_uplink`](bug-typescript-burst-jams-a-narrow-uplink.md) A burst from the TypeScript client jams a narrow uplink.
 - [`typescript_client_crashes_its_process`](bug-typescript-client-crashes-its-process.md) The TypeScript client ended its process.
 - [`typescript_crowd_starts_late`](bug-typescript-crowd-starts-late.md) A TypeScript client's crowd of watches started late.
@@ -875,21 +1079,34 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`typescript_large_number_is_refused_for_any`](bug-typescript-large-number-is-refused-for-any.md) An `any` refused TypeScript's large numbers.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
 - [`typescript_null_id_drops_messages`](bug-typescript-null-id-drops-messages.md) TypeScript gave every message with a null id the id "null".
+- [`typescript_null_skips_items`](bug-typescript-null-skips-items.md) TypeScript took null for the text "null".
 - [`typescript_redirect_says_not_applied`](bug-typescript-redirect-says-not-applied.md) TypeScript followed a redirect, and said "not applied".
 - [`typescript_rounds_integers`](bug-typescript-rounds-integers.md) TypeScript rounded integers above 2^53.
 - [`typescript_stays_on_cut_off_node_behind_balancer`](bug-typescript-stays-on-cut-off-node-behind-balancer.md) The TypeScript client stayed on a cut-off node behind a balancer.
 - [`typescript_takes_any_200_for_a_read`](bug-typescript-takes-any-200-for-a-read.md) TypeScript and Python took a proxy's page for a read.
+- [`typescript_webhook_outlasts_its_signal`](bug-typescript-webhook-outlasts-its-signal.md) A TypeScript webhook's call outlasted its signal and its time-out.
+- [`unanswered_reset_stops_a_webhook_sink`](bug-unanswered-reset-stops-a-webhook-sink.md) An unanswered reset stopped a webhook's sink for good.
 - [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
+- [`unknown_message_is_dropped_and_overtaken`](bug-unknown-message-is-dropped-and-overtaken.md) The Go client said "unknown", dropped the message, and let the next one pass.
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
+- [`unmarshaler_zeroes_a_renamed_field`](bug-unmarshaler-zeroes-a-renamed-field.md) A client read 0 for a renamed field of a type with an unmarshaler.
+- [`unnoticed_broker_crash_spoils_a_topic`](bug-unnoticed-broker-crash-spoils-a-topic.md) A broker's crash that the connector missed lost a page's turns, or doubled them.
 - [`unreachable_newcomers_stop_the_cluster`](bug-unreachable-newcomers-stop-the-cluster.md) New nodes with a wrong address took seats until the cluster had no majority.
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
+- [`unset_decimal_stops_being_zero`](bug-unset-decimal-stops-being-zero.md) A decimal that nobody set stopped being unset.
+- [`unset_enum_is_saved_and_never_shown`](bug-unset-enum-is-saved-and-never-shown.md) A state was saved that no reader could be given.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
+- [`unverified_repeat_hides_its_erasure`](bug-unverified-repeat-hides-its-erasure.md) An erased reply passed for null in id_unverified.
+- [`upgrade_applies_parked_mail_twice`](bug-upgrade-applies-parked-mail-twice.md) The upgrade applied parked mail twice.
+- [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
+- [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`voters_copy_asks_for_no_room`](bug-voters-copy-asks-for-no-room.md) A voter whose copy did not fit never got the room of a disk that was set aside.
 - [`vouch_after_reboot_is_convicted`](bug-vouch-after-reboot-is-convicted.md) A node that returned convicted the disks that had been vouched for.
+- [`vouch_covers_a_node_that_was_not_listed`](bug-vouch-covers-a-node-that-was-not-listed.md) `vouch --all` covered a node that it had not listed.
 - [`vouch_excuses_later_copies`](bug-vouch-excuses-later-copies.md) A vouch switched the stamps off for as long as the process ran.
 - [`vouch_on_a_running_node_disowns_its_syncs`](bug-vouch-on-a-running-node-disowns-its-syncs.md) After a needless vouch, a sound disk disowned its own syncs.
 - [`vouched_disk_is_convicted`](bug-vouched-disk-is-convicted.md) A disk that was vouched for was convicted by its only peer.
@@ -907,7 +1124,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`watch_takes_a_count_that_is_too_high`](bug-watch-takes-a-count-that-is-too-high.md) A watch went on from a count of recoveries that its shard had not reached.
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
+- [`webhook_copy_begins_again_without_reset`](bug-webhook-copy-begins-again-without-reset.md) A webhook's copy began again without a reset.
+- [`whole_number_with_point_counts_twice`](bug-whole-number-with-point-counts-twice.md) An id that was saved again as 7.0 counted twice.
+- [`widened_float_says_id_reused`](bug-widened-float-says-id-reused.md) A redelivery got id_reused after a float was widened.
+- [`withdrawn_never_restored_loses_turns`](bug-withdrawn-never-restored-loses-turns.md) `disks-never-restored` was confirmed as withdrawn while a member still went by it.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
+- [`woken_host_sends_cancelled_calls`](bug-woken-host-sends-cancelled-calls.md) A host that woke from a pause made calls that had been cancelled.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
 - [`wrong_vouch_spreads_a_table`](bug-wrong-vouch-spreads-a-table.md) A wrong vouch spread the wrong table.
