@@ -4,9 +4,11 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/rig"
@@ -146,9 +148,24 @@ func TestShardIsNotHandedBackToALeaderThatLimped(t *testing.T) {
 	}
 }
 
+// knowsOneHeir is gossip that finds only one other node willing to lead.
+type knowsOneHeir struct {
+	replication.Advisor
+	heir *atomic.Uint64
+}
+
+func (k knowsOneHeir) Willing(n ident.Node) bool { return uint64(n) == k.heir.Load() }
+
+// The first slow node can hand over only to the second, so that every run comes to the second's choice.
 func limpInTwos(t *testing.T, draws int) {
-	inWorld(t, rig.Config{Nodes: 5, Replicas: 5}, func(t *testing.T, w *world) {
+	var heir atomic.Uint64
+	var firstNode sync.Once
+	config := rig.Config{Nodes: 5, Replicas: 5, Tune: func(c *replication.Config) {
+		firstNode.Do(func() { c.Advisor = knowsOneHeir{c.Advisor, &heir} })
+	}}
+	inWorld(t, config, func(t *testing.T, w *world) {
 		slow, rest := w.Nodes[:2], w.Nodes[2:]
+		heir.Store(uint64(slow[1].ID))
 		lead := w.Prefer(slow[0], rig.Shard)
 		defer w.keepProposing()()
 		time.Sleep(2 * time.Second)
@@ -156,13 +173,13 @@ func limpInTwos(t *testing.T, draws int) {
 			slow[0].Env.Rand.Uint64()
 			slow[1].Env.Rand.Uint64()
 		}
-		far := memnet.Conditions{Delay: 900 * time.Millisecond} // near enough to win an election
+		term := statusOf(slow[0], rig.Shard).Term
+		far := memnet.Conditions{Delay: 450 * time.Millisecond} // near enough to win an election
 		w.Net.Degrade(ips(rest...), ips(slow...), far)
 		w.Await("the leader to step aside", lead.Over)
-		term := statusOf(slow[0], rig.Shard).Term
 		began := time.Now()
 		leader, _ := w.Leader(rig.Shard, rest...)
-		if elections := statusOf(leader, rig.Shard).Term - term; elections > 2 {
+		if elections := statusOf(leader, rig.Shard).Term - term; elections != 2 {
 			t.Errorf("the shard left the two after %v, and %d elections", time.Since(began), elections)
 		}
 	})
