@@ -717,6 +717,7 @@ func TestWorkFromBeforeTheUpgradeIsTracedFromThereOn(t *testing.T) {
 				} else {
 					s.play("a")
 					s.wantParked(1)
+					s.wantForgotten("after the repeat", 0, 1, 0) // as untraced, and not just for being like the listed mail
 				}
 				s.want("after the repeat", "x")
 			})
