@@ -19,7 +19,7 @@ var _ = guard([]safeguard{
 		name: "gate: of two releases at once, the second is judged against the first",
 		file: "internal/cluster/directory",
 		find: "!bytes.Equal(is[:], swap.GetWas())", put: "!BROKEN && !bytes.Equal(is[:], swap.GetWas())",
-		pkg: "test/memcluster", test: "TestConflictingReleasesAtOnceDoNotBothPass",
+		test:   "TestSecondSwapOfTheSameRecordIsRefused",
 		unseen: oneRelease,
 	},
 	{
