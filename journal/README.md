@@ -352,6 +352,7 @@ Only the [known issues](../README.md#known-issues) say which are open, whatever 
 Those whose mechanism has been replaced [follow these](#superseded-stamps-and-probes).
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
+- [`actortest_admits_a_changed_request`](bug-actortest-admits-a-changed-request.md) `actortest` admitted a release that a cluster refuses.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
@@ -371,6 +372,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
 - [`asides_in_no_account`](bug-asides-in-no-account.md) Asides put a shard behind, and no caller answered for it.
 - [`backlog_delays_mail_of_other_kinds`](bug-backlog-delays-mail-of-other-kinds.md) A burst from very many senders delays mail of other kinds.
+- [`backlog_of_erasures_outgrows_memory`](bug-backlog-of-erasures-outgrows-memory.md) Backlog of erasures outgrows memory.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
 - [`backup_fails_without_the_right_to_list`](bug-backup-fails-without-the-right-to-list.md) Backup fails without the right to list.
@@ -505,6 +507,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`ending_actors_fills_every_disk`](bug-ending-actors-fills-every-disk.md) Turns that ended actors filled every disk.
 - [`erase_token_reads_old_replies`](bug-erase-token-reads-old-replies.md) A token that may only erase could read old replies.
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
+- [`erasing_many_timers_outgrows_memory`](bug-erasing-many-timers-outgrows-memory.md) Erasing many timers outgrows memory.
 - [`erasure_keeps_a_parked_answer`](bug-erasure-keeps-a-parked-answer.md) An erasure left a service's answer in a parked sequel.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
