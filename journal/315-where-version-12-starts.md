@@ -29,7 +29,15 @@ The same testers judged the changes to existing tests in their parts. All were a
 
 ## Costs
 
-Each bug's entry has its own. The connector's are measured, in [its page](../docs/connect.md). These may show in the rate, and have not been measured one by one:
+`make bench` on 32 cores, in three alternating runs. These are medians and ranges, and no answer was wrong.
+
+| | 79a1140c | e3627522 |
+| --- | --- | --- |
+| Saturated, thousands a second | 210 (196-214) | 193 (187-207) |
+| CPU for an event, µs | 92 (90-97) | 104 (102-104) |
+| p99 at 20,000 a second, ms | 8.4 (8.4-16) | 9.5 (8.6-9.7) |
+
+Each bug's entry has its own cost. The connector's are measured, in [its page](../docs/connect.md). These may show in the rate, and have not been measured one by one:
 
 - A round trip to a follower for each attempt of a call, and for each repeat that has a reply.
 - A timer's turn reads its slice's agenda, and an indexed type decodes its state once more.
