@@ -410,6 +410,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`callers_behind_a_stuck_message_fill_a_go_client`](bug-callers-behind-a-stuck-message-fill-a-go-client.md) Callers behind a stuck message fill a Go client.
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
 - [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
+- [`cancelled_write_spoils_a_clean_stop`](bug-cancelled-write-spoils-a-clean-stop.md) A cancelled write made a source's stop unclean.
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
 - [`changed_rule_hides_a_restore`](bug-changed-rule-hides-a-restore.md) A changed rule hid a restore, and the source's advice lost records.
 - [`check_passes_for_a_node_that_just_died`](bug-check-passes-for-a-node-that-just-died.md) `status --check` passed for a node that had just died.
@@ -944,6 +945,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`second_bad_link_is_never_counted`](bug-second-bad-link-is-never-counted.md) A second link that dropped large packets was found late, or never.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_plan_tells_of_a_split`](bug-second-plan-tells-of-a-split.md) A second plan said that a shard loses all since a split, where it lost nothing.
+- [`second_recovery_forgets_a_skip`](bug-second-recovery-forgets-a-skip.md) Second recovery forgets a skip.
 - [`second_recovery_hides_lost_mail`](bug-second-recovery-hides-lost-mail.md) A sender's recovery hid its receiver's later losses.
 - [`second_vouch_is_convicted`](bug-second-vouch-is-convicted.md) A returning node convicts disks that were vouched for a second time.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.

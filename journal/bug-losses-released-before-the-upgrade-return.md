@@ -4,7 +4,7 @@
 
 **Who found it.** An independent tester, whose report follows.
 
-No regression: it is what is left of `restore_lists_released_mail_as_lost`, which 79a1140c has. The journal gives it as a cost; docs/known-issues.md does not have it.
+No regression: it is what is left of `restore_lists_released_mail_as_lost`, which 79a1140c has. The journal gives it as a cost; the known issues does not have it.
 
 Harm: wrong answer. `keelhaul mail` lists as lost what the operator has made up for, so one who follows the page charges twice.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -71,10 +72,13 @@ func (e *ends) readLedger(ctx context.Context) (map[int32]entry, error) {
 func (e *ends) writeLedger(ctx context.Context, kafka *kgo.Client, entries map[int32]entry) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
+	// A cancelled record fails all that are buffered behind it, such as that of a clean stop. So only time ends one.
+	lasting, expire := context.WithCancel(context.WithoutCancel(ctx))
+	time.AfterFunc(2*patience, expire)
 	answers := make(chan error, len(entries))
 	for number, entry := range entries {
 		value, _ := json.Marshal(entry)
-		kafka.Produce(ctx, &kgo.Record{Topic: e.ledger(), Key: fmt.Appendf(nil, "%s/%d", e.Topic, number), Value: value}, func(_ *kgo.Record, err error) { answers <- err })
+		kafka.Produce(lasting, &kgo.Record{Topic: e.ledger(), Key: fmt.Appendf(nil, "%s/%d", e.Topic, number), Value: value}, func(_ *kgo.Record, err error) { answers <- err })
 	}
 	for range entries {
 		var err error
