@@ -16,7 +16,7 @@ Commit a5e2b22b has all of that work as one snapshot, with its journal entries 2
 ## Fixes that broke something
 
 Independent tests of the fixes, on real processes, found 16 regressions in about half an hour each. Most came of a new guard that refused or waited for too much.
-Each has its entry. `join_costs_a_slow_node_its_lease` is open, since the bug that it replaced let a minority commit. A test of those fixes found two more, of which `second_recovery_forgets_a_skip` is open: the bug that it replaced charged twice after one recovery. Two are answered only by an upgrade step,
+Each has its entry. `join_costs_a_slow_node_its_lease` is open, since the bug that it replaced let a minority commit. A test of those fixes found two more, which are open: `second_recovery_forgets_a_skip` and `csv_keyed_by_email_takes_a_row_for_a_header`. The bugs that they replaced charged twice after one recovery, and swapped columns in silence. Two are answered only by an upgrade step,
 since the bugs that they replaced lost values: `library_struct_stops_the_upgrade` and `named_zero_stops_actors_at_the_upgrade`.
 
 ## Changed tests

@@ -447,6 +447,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
 - [`csv_header_with_line_break_is_refused`](bug-csv-header-with-line-break-is-refused.md) A heading of two lines was refused.
 - [`csv_import_rewrites_text`](bug-csv-import-rewrites-text.md) Csv import rewrites text.
+- [`csv_keyed_by_email_takes_a_row_for_a_header`](bug-csv-keyed-by-email-takes-a-row-for-a-header.md) Csv keyed by email takes a row for a header.
 - [`csv_missing_column_is_no_longer_zero`](bug-csv-missing-column-is-no-longer-zero.md) A fix of the import made up texts.
 - [`csv_row_is_taken_for_a_header`](bug-csv-row-is-taken-for-a-header.md) A fix of the import took rows for headers.
 - [`ctrl_c_imports_half_a_number`](bug-ctrl-c-imports-half-a-number.md) An interrupted pipe had half a number imported.
@@ -629,6 +630,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`ip_comes_back_in_sixteen_bytes`](bug-ip-comes-back-in-sixteen-bytes.md) An address of four bytes came back in sixteen.
 - [`join_costs_a_slow_node_its_lease`](bug-join-costs-a-slow-node-its-lease.md) Join costs a slow node its lease.
 - [`joined_csv_swaps_columns`](bug-joined-csv-swaps-columns.md) Joined CSV files had their columns swapped.
+- [`joined_csv_with_other_names_fills_wrong_fields`](bug-joined-csv-with-other-names-fills-wrong-fields.md) Joined csv with other names fills wrong fields.
 - [`kept_turns_call_is_not_marked`](bug-kept-turns-call-is-not-marked.md) A kept turn's call was not marked as possibly having another key.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.

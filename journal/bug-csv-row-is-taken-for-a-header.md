@@ -8,7 +8,7 @@
 
 **The cause.** The fix of `joined_csv_swaps_columns` went by any two names, or by one in any case. It was never released.
 
-**The fix.** A header has the key's name too, and half of all names: the key's alone was not enough where that is `email` (`csv_keyed_by_email_takes_a_row_for_a_header`). One of a single column is spelt as the first.
+**The fix.** A header has the key's name too. One of a single column is spelt as the first.
 
 **Test.** `TestAFileIsReadAsItWasMeantOrRefused` and `TestAKeyLikeItsOnlyHeadingIsImported`.
 

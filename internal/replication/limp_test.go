@@ -144,7 +144,9 @@ func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
 // Two nodes of five have slow links to the rest. A leader that limps draws its heir by lot, so this tries many lots.
 func TestShardIsNotHandedBackToALeaderThatLimped(t *testing.T) {
 	for draws := range 32 {
-		t.Run(strconv.Itoa(draws), func(t *testing.T) { limpInTwos(t, draws) })
+		for _, delay := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
+			t.Run(strconv.Itoa(draws)+"/"+delay.String(), func(t *testing.T) { limpInTwos(t, draws, delay) })
+		}
 	}
 }
 
@@ -157,7 +159,7 @@ type knowsOneHeir struct {
 func (k knowsOneHeir) Willing(n ident.Node) bool { return uint64(n) == k.heir.Load() }
 
 // The first slow node can hand over only to the second, so that every run comes to the second's choice.
-func limpInTwos(t *testing.T, draws int) {
+func limpInTwos(t *testing.T, draws int, delay time.Duration) {
 	var heir atomic.Uint64
 	var firstNode sync.Once
 	config := rig.Config{Nodes: 5, Replicas: 5, Tune: func(c *replication.Config) {
@@ -174,7 +176,7 @@ func limpInTwos(t *testing.T, draws int) {
 			slow[1].Env.Rand.Uint64()
 		}
 		term := statusOf(slow[0], rig.Shard).Term
-		far := memnet.Conditions{Delay: 450 * time.Millisecond} // near enough to win an election
+		far := memnet.Conditions{Delay: delay} // near enough to win an election
 		w.Net.Degrade(ips(rest...), ips(slow...), far)
 		w.Await("the leader to step aside", lead.Over)
 		began := time.Now()

@@ -138,7 +138,6 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: "box,id,cents\nk,7,5box,cents,id\nk,400,8\n", want: "stop: line 2 is another header"},
 		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {"},
 		{text: "box,id,note\nk,note,id\n", want: `k note {"note":"id"}`},
-		{text: "box,id,note,cents,kilos\nk,note,box,5,\n", want: `k note {"note":"box"`},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
 		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
 		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},

@@ -191,7 +191,7 @@ func pathIn(object *jsonschema.Schema, field string) []*member {
 }
 
 // isHeader finds another header, where files have been joined, by two of this one's names. It may have other columns, in any order or case.
-// It must have half of the names, with the key's, unless the header has run into a last row that had no line break.
+// One name must be the key's, unless the header has run into a last row that had no line break.
 func (t *table) isHeader(row []string) bool {
 	var found []string
 	for _, cell := range row {
@@ -202,7 +202,7 @@ func (t *table) isHeader(row []string) bool {
 	if len(found) < 2 {
 		return len(found) == 1 && slices.Equal(headings(row), t.header)
 	}
-	return slices.Contains(found, strings.ToLower(t.header[t.sources[0]])) && 2*len(found) >= len(t.names) || len(row) != len(t.header)
+	return slices.Contains(found, strings.ToLower(t.header[t.sources[0]])) || len(row) != len(t.header)
 }
 
 // rowsWithin is how many rows a program that quotes nothing would have meant, or 1 if the row cannot be such a program's.
