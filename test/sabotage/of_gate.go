@@ -25,8 +25,9 @@ var _ = guard([]safeguard{
 	{
 		name: "gate: a restore keeps the record",
 		file: "internal/cluster/directory",
-		find: "charter.Schemas = r.Schemas", put: "if !BROKEN { charter.Schemas = r.Schemas }",
-		pkg: "test/memcluster", test: "TestRestoreKeepsTheRecordOfSchemas",
+		find: "charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs",
+		put:  "if charter.HoldDates = r.HoldDatesMs; !BROKEN { charter.Schemas = r.Schemas }",
+		pkg:  "test/memcluster", test: "TestRestoreKeepsTheRecordOfSchemas",
 		unseen: oneRelease,
 	},
 	{

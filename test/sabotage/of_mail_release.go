@@ -18,7 +18,7 @@ var _ = guard([]safeguard{
 	{
 		name: "no beat is dropped once a sum may be skipped",
 		file: "internal/journal",
-		find: "return f.NoteDecided(r, []*pb.Mail{sum})", put: "if BROKEN { return nil }; return f.NoteDecided(r, []*pb.Mail{sum})",
+		find: "if err := f.reserveAlike(r, sum);", put: "if BROKEN { return nil }; if err := f.reserveAlike(r, sum);",
 		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
 		unseen: noForcedRecovery,
 	},
