@@ -565,6 +565,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`four_kills_bar_a_message`](bug-four-kills-bar-a-message.md) With no sandbox, four kills bar a sound message for over a minute.
 - [`full_disk_costs_the_feeds_file_a_turn`](bug-full-disk-costs-the-feeds-file-a-turn.md) A full disk cost the feed's file a turn.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
+- [`full_disk_keeps_dead_items_and_timers`](bug-full-disk-keeps-dead-items-and-timers.md) A full disk does not always free dead items and timers.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
 - [`full_disks_hold_turns_that_delete`](bug-full-disks-hold-turns-that-delete.md) Nearly full disks held back turns that delete.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.

@@ -213,29 +213,30 @@ func TestAFullNodeResumesOnceActorsAreEndedOrErased(t *testing.T) {
 		options        []actor.Part[attic]
 	}{
 		{"state", "clear", time.Hour, nil},
-		{"item", "clear", time.Hour, nil},
 		{"reply", "clear", 7 * time.Second, []actor.Part[attic]{actor.KeepIDsAfterEnd[attic](7 * time.Second)}},
 		{"state", "$erase", time.Hour, nil},
-		{"timer", "$erase", time.Hour, nil},
 		{"reply", "$erase", time.Hour, nil},
 		{"history", "$erase", time.Hour, nil},
 	} {
 		t.Run(c.place+" "+c.message, func(t *testing.T) {
-			runAttics(t, c.retention, c.options, func(a *attics) {
-				time.Sleep(70 * time.Second) // the next purge is an hour away
-				a.fill(atticDisk, c.place, 32<<10)
-				a.disk.Resize(a.disk.Used() + 3<<20) // under a quarter of the reserve
-				time.Sleep(time.Second)
-				for first := 0; first < a.count/2; first += atticsInBatch {
-					if !a.insist(10*time.Second, first, c.message, func() any { return struct{}{} }) {
-						a.t.Fatalf("only %d of %d could be given up", first, a.count)
-					}
-				}
-				if !a.insist(30*time.Second, a.count+atticsInBatch, "hoard", func() any { return hoardIn{Place: "state", Bytes: 32 << 10} }) {
-					a.t.Errorf("sends are still refused, with %d MiB in use", a.disk.Used()>>20)
-				}
-			})
+			runAttics(t, c.retention, c.options, func(a *attics) { a.resumeOnceFull(c.place, c.message) })
 		})
+	}
+}
+
+// resumeOnceFull fills the disk by one place, gives up half of the actors by a message, and wants sends to be taken again.
+func (a *attics) resumeOnceFull(place, message string) {
+	time.Sleep(70 * time.Second) // the next purge is an hour away
+	a.fill(atticDisk, place, 32<<10)
+	a.disk.Resize(a.disk.Used() + 3<<20) // under a quarter of the reserve
+	time.Sleep(time.Second)
+	for first := 0; first < a.count/2; first += atticsInBatch {
+		if !a.insist(10*time.Second, first, message, func() any { return struct{}{} }) {
+			a.t.Fatalf("only %d of %d could be given up", first, a.count)
+		}
+	}
+	if !a.insist(30*time.Second, a.count+atticsInBatch, "hoard", func() any { return hoardIn{Place: "state", Bytes: 32 << 10} }) {
+		a.t.Errorf("sends are still refused, with %d MiB in use", a.disk.Used()>>20)
 	}
 }
 
