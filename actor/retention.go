@@ -9,7 +9,7 @@ import (
 //
 //	var Customers = actor.Define("customer", actor.ShortenRetention[Customer](24*time.Hour), ...)
 //
-// They go a seventh of the cluster's retention at a time, so by default up to a day late. The turns then look
+// They go a seventh of the cluster's retention at a time, so by default up to 30 hours late. The turns then look
 // as after [Turn.Erase], in the feed too. The state stays, and so do ids with their replies.
 // No type can keep its history for longer than the cluster does.
 func ShortenRetention[S any](d time.Duration) Part[S] {
