@@ -73,3 +73,10 @@ func (s *Store) Reopen(shard ident.Shard) error {
 		return s.open(shard)
 	})
 }
+
+// LimitCopies throttles the store as a busy one is.
+func (s *Store) LimitCopies(bytesPerSecond float64) {
+	s.throttle.mu.Lock()
+	defer s.throttle.mu.Unlock()
+	s.throttle.rate = bytesPerSecond
+}

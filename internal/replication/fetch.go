@@ -46,6 +46,7 @@ func (g *group) window() int {
 type fetcher struct {
 	offer      *pb.Message        // the latest word of withheld entries, until it is taken up
 	fetched    entryID            // where the last piece ended, and its leader's term
+	leaderAt   uint64             // its leader's commit, as far as fetched entries have made up for its growth
 	backlog    uint64             // how far its applier may trail while it is needed
 	endFetch   context.CancelFunc // set while the goroutine runs
 	progressed chan struct{}      // a write is synced or applied, or an offer has come
@@ -132,9 +133,6 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	// take appends a piece, and reports whether that has brought the log on.
 	take := func() (advanced bool) {
 		if w := s.call(ctx, leader, &ask); w != nil {
-			if g.atLeisure.Load() {
-				s.throttle.charge(w.SizeVT())
-			}
 			locked(func() { advanced = g.takePiece(leader, w) })
 		}
 		return advanced
@@ -169,12 +167,25 @@ func (g *group) takePiece(leader ident.Node, w *pb.Message) bool {
 	if len(w.Entries) == 0 {
 		return false
 	}
+	g.chargeGain(w)
 	last := w.Entries[len(w.Entries)-1]
 	if term, _ := g.entries.Term(last.Index); term != last.Term {
 		return false
 	}
 	g.fetched.index = last.Index // an offer may be repeated before the leader knows
 	return true
+}
+
+// chargeGain has the throttle count a piece only as far as it gains on the leader. So a catch-up ends, however fast that writes.
+func (g *group) chargeGain(piece *pb.Message) {
+	if g.fetched.index == 0 || piece.Index != g.fetched.index { // a new catch-up
+		g.leaderAt = piece.Commit
+	}
+	entries := uint64(len(piece.Entries))
+	written := min(piece.Commit-min(piece.Commit, g.leaderAt), entries)
+	if g.leaderAt += written; g.atLeisure.Load() {
+		g.store.throttle.charge(piece.SizeVT() * int(entries-written) / int(entries))
+	}
 }
 
 // noteBacklog runs once a fetched piece is appended. The replica knew the log to be committed up to an index before that.

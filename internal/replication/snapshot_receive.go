@@ -126,6 +126,9 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	rows := at(descriptorOf(offer.Desc), offer.Applied)
 	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout/2)
 	defer cancel()
+	if offer.Urgent {
+		s.throttle.lift(streamTimeout / 2)
+	}
 	if s.receiving.take(ctx) != nil {
 		return errors.New("busy with other snapshots")
 	}
@@ -173,6 +176,9 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *
 		return ancestors.note(&chunk)
 	}
 	for !chunk.Last {
+		if chunk.Urgent {
+			s.throttle.lift(urgentFor)
+		}
 		s.throttle.wait(st.ctx, chunkBytes)
 		s.Queue.Yield()
 		stop := s.watchRoom(st, d, stage.heldBytes)

@@ -42,6 +42,7 @@ func (g *group) copyTo(id uint64) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	p.copying, p.endCopy = true, cancel
 	began := s.now()
+	s.tasks.Go(func() { g.watchNeed(ctx, id) })
 	s.tasks.Go(func() {
 		defer cancel()
 		status := raft.SnapshotFinish
@@ -94,6 +95,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	}
 	st, closeStream := s.newStream(ctx, to, conn)
 	defer closeStream()
+	offer.Urgent = s.copyIsAwaited()
 	if err := st.write(offer); err != nil {
 		return err
 	}
@@ -120,6 +122,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		// The last row, which may be large, is sent from where it lies.
 		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
 		s.throttle.wait(ctx, size)
+		chunk.Urgent = s.copyIsAwaited()
 		var release func()
 		if release, sendErr = s.memory.out.reserve(ctx, to, size); sendErr == nil {
 			sendErr = st.write(chunk)
@@ -159,7 +162,7 @@ func (c *gatheredChunk) keep(b []byte) []byte {
 func (c *gatheredChunk) empty() {
 	clear(c.Keys)
 	clear(c.Values)
-	c.Keys, c.Values, c.Last, c.bytes = c.Keys[:0], c.Values[:0], false, c.bytes[:0]
+	c.Keys, c.Values, c.Last, c.Urgent, c.bytes = c.Keys[:0], c.Values[:0], false, false, c.bytes[:0]
 }
 
 func (c *gatheredChunk) release() {

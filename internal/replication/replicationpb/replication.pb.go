@@ -1772,6 +1772,7 @@ type Offer struct {
 	From          uint64 `protobuf:"varint,185,opt,name=from,proto3" json:"from,omitempty"`
 	Term          uint64 `protobuf:"varint,186,opt,name=term,proto3" json:"term,omitempty"`
 	Overrules     bool   `protobuf:"varint,187,opt,name=overrules,proto3" json:"overrules,omitempty"`
+	Urgent        bool   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"` // as in a chunk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1841,6 +1842,13 @@ func (x *Offer) GetOverrules() bool {
 	return false
 }
 
+func (x *Offer) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`    // empty for yes
@@ -1906,6 +1914,7 @@ type Chunk struct {
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Urgent        bool                   `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"` // commits wait for one of the sender's snapshots. A hint, which nodes before cluster version 12 ignore
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1966,13 @@ func (x *Chunk) GetValues() [][]byte {
 func (x *Chunk) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *Chunk) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -2325,21 +2341,23 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"\xbc\x01\n" +
+	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"\xd4\x01\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\x12\x13\n" +
 	"\x04from\x18\xb9\x01 \x01(\x04R\x04from\x12\x13\n" +
 	"\x04term\x18\xba\x01 \x01(\x04R\x04term\x12\x1d\n" +
-	"\toverrules\x18\xbb\x01 \x01(\bR\toverrules\"Y\n" +
+	"\toverrules\x18\xbb\x01 \x01(\bR\toverrules\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"Y\n" +
 	"\aVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1a\n" +
 	"\bneedless\x18\x02 \x01(\bR\bneedless\x12\x18\n" +
-	"\apending\x18\x03 \x01(\bR\apending\"G\n" +
+	"\apending\x18\x03 \x01(\bR\apending\"_\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xa3\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x16\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\xa3\x01\n" +
 	"\x06Replay\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12,\n" +
 	"\x03log\x18\x02 \x03(\v2\x1a.keelhaul.replication.MarkR\x03log\x12\x18\n" +
