@@ -176,7 +176,7 @@ func (d *Directory) exclusively(ctx context.Context, f func() error) error {
 }
 
 // adopt makes t the node's copy if it is newer, or if the node goes over to its history. The copy is on the disk before
-// anyone acts on it, so that a restart cannot take the node back to an old roster.
+// anyone but the lease acts on it, so that a restart cannot take the node back to an old roster.
 func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 	return d.exclusively(ctx, func() error {
 		old := d.Table()
@@ -204,11 +204,21 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		if rewinds { // with the table, since the operator's word on the peers' disks does not outlast their processes
 			d.Disk.ForgetMarks()
 		}
+		reseats := base == 0 || !leadsTo(base, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing
 		var err error
-		if old == nil {
+		switch {
+		case old == nil:
 			err = d.enrol(b, t)
-		} else {
+		case entered || t.Version <= old.Version:
+			d.rostered = 0
 			err = d.Disk.Sync(b)
+		default:
+			if reseats {
+				d.setRoster(t)
+			}
+			stop := d.followRosters(t)
+			err = d.Disk.Sync(b)
+			stop()
 		}
 		if err != nil {
 			return err
@@ -225,7 +235,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		if rewinds {
 			d.Rewound()
 		}
-		if base == 0 || !leadsTo(base, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
+		if reseats {
 			d.seat(t)
 		}
 		close(*d.changed.Swap(new(make(chan struct{}))))
@@ -236,18 +246,9 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 // seat hands the roster to the lease. If the roster shows that this disk has been
 // replaced, or was never admitted, seat fails the disk as stale.
 func (d *Directory) seat(t *placement.Table) {
-	var seats []membership.Seat
-	provisional := t.Provisional()
-	for _, m := range t.Members {
-		seats = append(seats, make([]membership.Seat, m.Seat-len(seats))...)
-		seats = append(seats, membership.Seat{
-			ID: m.ID, Name: m.Name, Addr: m.Addr, Resolved: m.Resolved, URL: m.URL, Machine: m.Machine, Zone: m.Zone,
-			Provisional: m.ID == provisional,
-		})
-	}
 	d.members.SetCluster(t.Cluster)
 	d.members.SetRetired(memberIDs(t.Retired))
-	d.members.SetRoster(seats, t.Version)
+	d.setRoster(t)
 
 	switch self := t.Member(d.Self.ID); {
 	case self == nil:
