@@ -33,6 +33,8 @@ var (
 
 // A rumour is the newest table that a peer is known to have.
 type rumour struct {
+	rostered uint64 // the version whose roster the lease has; it changes only with the copy
+
 	wake chan struct{}
 
 	mu      sync.Mutex
@@ -206,17 +208,10 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		reseats := base == 0 || !leadsTo(base, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing
 		var err error
-		switch {
-		case old == nil:
+		if old == nil {
 			err = d.enrol(b, t)
-		case entered || t.Version <= old.Version:
-			d.rostered = 0
-			err = d.Disk.Sync(b)
-		default:
-			if reseats {
-				d.setRoster(t)
-			}
-			stop := d.followRosters(t)
+		} else {
+			stop := d.followRosters(old, t, reseats)
 			err = d.Disk.Sync(b)
 			stop()
 		}

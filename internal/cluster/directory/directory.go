@@ -94,7 +94,6 @@ type Directory struct {
 	// adopting is held while the copy changes, which takes a sync. It also guards
 	// reservation, so that a node cannot promise itself and enrol at once.
 	adopting    chan struct{}
-	rostered    uint64 // the version of the table whose roster the lease has
 	reservation reservation
 
 	confirming atomic.Int32 // how many plans this node is carrying out; see [Directory.checkSoleCoordinator]

@@ -29,14 +29,22 @@ func seatsOf(t *placement.Table) (seats []membership.Seat) {
 
 // setRoster gives the lease t's roster, unless it has a later one. The copy must not change meanwhile.
 func (d *Directory) setRoster(t *placement.Table) {
-	if t.Version > d.rostered {
-		d.rostered = t.Version
+	if t.Version > d.rumour.rostered {
+		d.rumour.rostered = t.Version
 		d.members.SetRoster(seatsOf(t), t.Version)
 	}
 }
 
-// followRosters gives the lease the rosters that come while t is being synced.
-func (d *Directory) followRosters(t *placement.Table) (stop func()) {
+// followRosters gives the lease t's roster, if that is new, and those that come while t is being synced.
+// A node enters another history only by its disk.
+func (d *Directory) followRosters(old, t *placement.Table, reseats bool) (stop func()) {
+	if t.History != old.History || t.Version <= old.Version {
+		d.rumour.rostered = 0
+		return func() {}
+	}
+	if reseats {
+		d.setRoster(t)
+	}
 	ctx, cancel := context.WithCancel(d.ctx)
 	done := make(chan struct{})
 	go func() {
