@@ -27,6 +27,7 @@ type Indexable interface {
 // The function must depend on the state's stored fields alone, and change nothing. If it panics, the turn fails.
 // Raise the version whenever it would give some state another value. A new index, a new version and
 // a new [Migrate] each have the index built in the background, and queries fail until that is done.
+// Any other deploy has it checked and mended in the background, and queries may get old values until one is found.
 func Index[S any, V Indexable](name string, version uint32, value func(S) (V, bool)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
 		err := checkName(name)

@@ -246,7 +246,7 @@ func (h *Host) Lead(log journal.Log) {
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads,
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
-			ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
+			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
 			Spend: func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -22,16 +23,35 @@ import (
 // every actor of those types the entries that it should have, and no others. Once the job has passed the slice and
 // left nothing, all that are declared are built, and the void ones have no rows.
 //
+// A function may change under one version, or be given other states by a changed Migrate or unmarshaler. So the catalog also names
+// its last host's program, and any other runs the job too. Queries go on meanwhile, unless the job meets an entry that differs.
+//
 // Catalog and progress are rows of the slice, and not the shard's. So they are true of its other rows
 // after a split, a restore or a recovery too, and none of those calls for a new build.
 
 // catalogName is that of a slice's catalog, among its rows of progress.
 var catalogName = []byte{byte(sweepIndexes), 'c'}
 
+// checkedIndexVersion brought a catalog's program, and the stage in which an index is checked.
+const checkedIndexVersion = 12
+
 // indexWork is what a session's fence has found unfinished, in any of its slices.
 type indexWork struct {
 	unbuilt []uint64 // of the declared indexes
 	types   []string // whose actors need a visit
+	needed  []string // those of them that have more than a check to be made
+	stale   sync.Map // has the indexes in which the job has changed an entry
+}
+
+func (w *indexWork) isStale(index uint64) bool { _, is := w.stale.Load(index); return is }
+
+// noteStale takes an actor's entries as they were, and as they are to be.
+func (w *indexWork) noteStale(old, entries []app.IndexEntry) {
+	for _, e := range slices.Concat(old, entries) {
+		if !slices.ContainsFunc(old, e.Equal) || !slices.ContainsFunc(entries, e.Equal) {
+			w.stale.Store(e.Index, true)
+		}
+	}
 }
 
 func (w *indexWork) add(c *pb.Catalog) {
@@ -41,6 +61,9 @@ func (w *indexWork) add(c *pb.Catalog) {
 		}
 		if x.Stage != pb.Catalog_BUILT && !slices.Contains(w.types, x.Type) {
 			w.types = append(w.types, x.Type)
+		}
+		if x.Stage != pb.Catalog_BUILT && x.Stage != pb.Catalog_CHECKING && !slices.Contains(w.needed, x.Type) {
+			w.needed = append(w.needed, x.Type)
 		}
 	}
 }
@@ -66,6 +89,9 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 			finishCatalog(old)
 		}
 		c, changed := redeclare(old, s.Indexes)
+		if old.Program != 0 || s.mayWrite(checkedIndexVersion) {
+			changed = takeOver(c, s.Program) || changed
+		}
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
 			finishCatalog(c)
 		} else if changed {
@@ -143,7 +169,7 @@ func finishCatalog(c *pb.Catalog) {
 
 // redeclare returns a catalog as a host with these indexes must have it.
 func redeclare(old *pb.Catalog, declared []app.Index) (c *pb.Catalog, changed bool) {
-	c = &pb.Catalog{Indexes: old.Indexes}
+	c = &pb.Catalog{Indexes: old.Indexes, Program: old.Program}
 	for _, x := range c.Indexes {
 		switch has := slices.ContainsFunc(declared, func(d app.Index) bool { return d.ID == x.Id }); {
 		case !has && x.Stage != pb.Catalog_VOID:
@@ -160,6 +186,33 @@ func redeclare(old *pb.Catalog, declared []app.Index) (c *pb.Catalog, changed bo
 	return c, changed
 }
 
+// takeOver has a catalog's indexes checked, if another program has kept them.
+func takeOver(c *pb.Catalog, program uint64) (changed bool) {
+	if c.Program == program || len(c.Indexes) == 0 {
+		return false
+	}
+	for _, x := range c.Indexes {
+		if x.Stage == pb.Catalog_BUILT {
+			x.Stage = pb.Catalog_CHECKING
+		}
+	}
+	c.Program = program
+	return true
+}
+
+// mayPassOver reports whether the job may end without a state that it cannot index. A mere check must not hold up the build of another type's index.
+func (s *Session) mayPassOver(typ string) bool {
+	w, others := &s.indexWork, false
+	for _, x := range s.Indexes {
+		if unready := slices.Contains(w.unbuilt, x.ID) || w.isStale(x.ID); unready && x.Type == typ {
+			return false
+		} else if unready {
+			others = true
+		}
+	}
+	return others && !slices.Contains(w.needed, typ)
+}
+
 // Indexer gives the entries that the program has for a state. Its error is [ErrEnded] if the session is over.
 type Indexer func(ident.Actor, ident.Position, app.State) ([]app.IndexEntry, error)
 
@@ -173,13 +226,17 @@ func IndexJob(s *Session, index Indexer) *SweepJob {
 			entries, err := index(v.Actor, a.Position(), a.State())
 			if errors.Is(err, ErrEnded) {
 				return nil, err
+			} else if err != nil && s.mayPassOver(v.Actor.Type) {
+				return nil, nil
 			} else if err != nil {
 				v.Leave("the state", err.Error(), true)
 				return nil, nil
 			}
-			if old, err := a.indexEntries(); err != nil || slices.EqualFunc(old, entries, app.IndexEntry.Equal) {
+			old, err := a.indexEntries()
+			if err != nil || slices.EqualFunc(old, entries, app.IndexEntry.Equal) {
 				return nil, err
 			}
+			s.indexWork.noteStale(old, entries)
 			return func(d *Draft) error { return d.setIndexed(entries) }, nil
 		},
 	}

@@ -75,7 +75,7 @@ func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, p
 func (s *Session) checkBuilt(index uint64) error {
 	if !slices.ContainsFunc(s.Indexes, func(x app.Index) bool { return x.ID == index }) {
 		return ErrNoIndex
-	} else if !slices.Contains(s.indexWork.unbuilt, index) {
+	} else if !slices.Contains(s.indexWork.unbuilt, index) && !s.indexWork.isStale(index) {
 		return nil
 	}
 	progress := s.progressOf(sweepIndexes)

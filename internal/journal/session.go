@@ -53,6 +53,8 @@ type Config struct {
 	Feeds []string
 	// Indexes are all that the host's turns keep up. The fence voids any other.
 	Indexes []app.Index
+	// Program tells the host's build from others, whose indexes it checks against its own functions.
+	Program uint64
 	// FeedBudget is the bytes that the [feedTail] may take just now; none if nil.
 	FeedBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.

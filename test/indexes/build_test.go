@@ -33,6 +33,41 @@ func TestIndexIsAddedAndChangedByRollingDeploys(t *testing.T) {
 	})
 }
 
+// release is deploy for a program that has been built anew.
+func (y *yard) release(b build) {
+	for _, n := range y.Nodes {
+		n.Config.Executable++
+		y.deploy(b, n)
+	}
+}
+
+func TestIndexFollowsAFunctionThatChangesUnderOneVersion(t *testing.T) {
+	inYard(t, build{byPort}, func(y *yard) {
+		y.fill(200, 0)
+		y.release(build{actor.Index("port", 1, func(b box) (string, bool) { return b.Port[:2], true })})
+		y.want("port?eq=NL", in("NL"))
+		y.want("port?eq=at", at("at sea"))
+		y.want("port?eq=NLRTM", at("nowhere"))
+		y.release(build{byPort})
+		y.want("port?eq=NLRTM", at("NLRTM"))
+		y.want("port?eq=at", at("nowhere"))
+	})
+}
+
+func TestCheckedIndexAnswersUntilAnEntryDiffers(t *testing.T) {
+	inYard(t, build{byPort, byKilos}, func(y *yard) {
+		y.fill(200, 0)
+		y.release(build{byKilos, actor.Index("port", 1, func(b box) (string, bool) {
+			if b.Port == "DEHAM" {
+				panic("no such port") // so the check never ends
+			}
+			return b.Port[:2], true
+		})})
+		y.wantError(y.Nodes[0], "box/port?eq=DEHAM", http.StatusServiceUnavailable, "no such port")
+		y.want("kilos?", anyBox)
+	})
+}
+
 func TestNodeThatLacksAnIndexSaysToRetryWhileAHostHasIt(t *testing.T) {
 	inYard(t, nil, func(y *yard) {
 		old := y.Nodes[0]

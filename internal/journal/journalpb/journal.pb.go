@@ -188,6 +188,7 @@ const (
 	Catalog_VOID     Catalog_Stage = 0
 	Catalog_BUILDING Catalog_Stage = 1
 	Catalog_BUILT    Catalog_Stage = 2
+	Catalog_CHECKING Catalog_Stage = 3 // built by another program, whose function may have differed; from cluster version 12
 )
 
 // Enum value maps for Catalog_Stage.
@@ -196,11 +197,13 @@ var (
 		0: "VOID",
 		1: "BUILDING",
 		2: "BUILT",
+		3: "CHECKING",
 	}
 	Catalog_Stage_value = map[string]int32{
 		"VOID":     0,
 		"BUILDING": 1,
 		"BUILT":    2,
+		"CHECKING": 3,
 	}
 )
 
@@ -1691,6 +1694,7 @@ func (x *Swept) GetLeftovers() []*Leftover {
 type Catalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Indexes       []*Catalog_Index       `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Program       uint64                 `protobuf:"fixed64,2,opt,name=program,proto3" json:"program,omitempty"` // the digest of the last host's executable; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,6 +1734,13 @@ func (x *Catalog) GetIndexes() []*Catalog_Index {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *Catalog) GetProgram() uint64 {
+	if x != nil {
+		return x.Program
+	}
+	return 0
 }
 
 // Indexed is an actor's entries in all indexes.
@@ -4267,17 +4278,19 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x01(\x04R\n" +
 	"unreadable\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\x04R\awaiting\x128\n" +
-	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"\xd4\x01\n" +
+	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"\xfc\x01\n" +
 	"\aCatalog\x129\n" +
-	"\aindexes\x18\x01 \x03(\v2\x1f.keelhaul.journal.Catalog.IndexR\aindexes\x1ab\n" +
+	"\aindexes\x18\x01 \x03(\v2\x1f.keelhaul.journal.Catalog.IndexR\aindexes\x12\x18\n" +
+	"\aprogram\x18\x02 \x01(\x06R\aprogram\x1ab\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x125\n" +
-	"\x05stage\x18\x03 \x01(\x0e2\x1f.keelhaul.journal.Catalog.StageR\x05stage\"*\n" +
+	"\x05stage\x18\x03 \x01(\x0e2\x1f.keelhaul.journal.Catalog.StageR\x05stage\"8\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04VOID\x10\x00\x12\f\n" +
 	"\bBUILDING\x10\x01\x12\t\n" +
-	"\x05BUILT\x10\x02\"y\n" +
+	"\x05BUILT\x10\x02\x12\f\n" +
+	"\bCHECKING\x10\x03\"y\n" +
 	"\aIndexed\x129\n" +
 	"\aentries\x18\x01 \x03(\v2\x1f.keelhaul.journal.Indexed.EntryR\aentries\x1a3\n" +
 	"\x05Entry\x12\x14\n" +

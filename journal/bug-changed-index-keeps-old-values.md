@@ -1,0 +1,16 @@
+# An index whose function had changed answered from old values for good
+
+**Who found it.** A review, as `changed_index_keeps_old_values`.
+
+**How it showed.** A release changed an index's function and not its version. Sleeping actors stayed under their old values.
+
+**The cause.** The version was the only evidence.
+
+**The fix.** From cluster version 12 a slice's catalog names its last host's executable. Any other host runs the job that builds indexes, which writes only the entries that differ. From the first of those, queries get 503 until the shard is done.
+That refuses no release, and also covers a changed `Migrate` or unmarshaler. A sample at the gate would have missed a change for one port in a hundred.
+
+**Test.** `TestIndexFollowsAFunctionThatChangesUnderOneVersion`, `TestCheckedIndexAnswersUntilAnEntryDiffers`.
+
+**Cost.** Each deploy reads every indexed state again in spare time, and begins anew when a shard moves between releases.
+
+**What is left.** `changed_index_answers_until_it_is_checked`: queries get old values until the first difference is found. To close that, every deploy would have to stop all queries for as long as a build takes.
