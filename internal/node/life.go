@@ -49,6 +49,7 @@ type life struct {
 	store      *replication.Store
 	directory  *directory.Directory
 	gate       *gate.Gate
+	unreadable *unreadable
 	quarantine *quarantine.Quarantine
 	host       *host.Host
 	router     *router.Router
@@ -96,6 +97,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	release := gate.ReleaseOf(cfg.Types, cfg.Services, cfg.build())
 	l.gate = gate.New(release, schemas{l}, e.Log)
+	l.unreadable = newUnreadable(l)
 	l.directory, err = directory.New(directory.Config{
 		Schemas: gate.Founding(release), MayJoin: schemas{l}.mayJoin,
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,

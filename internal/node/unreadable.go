@@ -20,13 +20,18 @@ const (
 )
 
 // unreadable finds the values that this node hosts and that its build cannot read, as after a rollback.
-// Their actors may be asleep, so no failure shows them. Like all vitals, it works only while somebody looks.
+// Their actors may be asleep, so no failure shows them. Like all vitals, it works only while somebody looks,
+// or while the node stands in for another.
 type unreadable struct {
 	life *life
 
 	mu      sync.Mutex
 	surveys map[api.Hosted]shardSurvey
 	running chan struct{} // closed when the pass ends; nil if none is under way
+}
+
+func newUnreadable(l *life) *unreadable {
+	return &unreadable{life: l, surveys: map[api.Hosted]shardSurvey{}}
 }
 
 type shardSurvey struct {
@@ -56,6 +61,29 @@ func (u *unreadable) describe(r *api.Report) {
 		found = u.life.host.Outdated()
 	}
 	r.Unreadable = api.SumUnreadable(found)
+}
+
+// Outdated makes the life a [directory.Load]. It waits for no survey, since it is soon asked again.
+func (l *life) Outdated() (outdated bool, shards []ident.Shard) {
+	if !l.gate.Suspects() {
+		return false, nil
+	}
+	u, hosting, table := l.unreadable, l.host.Hosting(), l.directory.Table()
+	lent := slices.DeleteFunc(slices.Clone(hosting), func(h api.Hosted) bool {
+		s := table.Shard(h.Shard)
+		return s == nil || s.Replicas[0] == l.self.ID
+	})
+	if len(lent) > 0 {
+		u.refresh(hosting)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, h := range lent {
+		if len(u.surveys[h].found) > 0 {
+			shards = append(shards, h.Shard)
+		}
+	}
+	return true, shards
 }
 
 // refresh begins a pass over the shards whose survey is missing or old, unless one is under way.

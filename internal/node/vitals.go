@@ -33,14 +33,13 @@ func (l *life) newMonitor() *vitals.Monitor {
 	for name, typ := range cfg.Types {
 		types[name] = slices.Sorted(maps.Keys(typ.Collections))
 	}
-	unreadable := &unreadable{life: l, surveys: map[api.Hosted]shardSurvey{}}
 	return vitals.New(vitals.Config{
 		Env: cfg.Env, Transport: l.transport, Host: l.host, Types: types,
 		Status: view.Status, Table: l.directory.Table, Alive: l.alive,
 		Describe: func(r *api.Report) {
 			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.quarantine.Crashes()
 			r.Build = cfg.build()
-			unreadable.describe(r)
+			l.unreadable.describe(r)
 			r.Overload, r.Undialled = l.queue.Overload(), l.undialled()
 			if err := view.Ready(); err != nil {
 				r.Waiting = err.Detail

@@ -74,6 +74,8 @@ type Load interface {
 	Sweeps(tell func(slices ident.Range, epoch uint32, ended bool))
 	// Overloaded reports whether it has lately refused work, or kept some waiting for long.
 	Overloaded() bool
+	// Outdated reports whether the node's release may be unable to read some stored values, and in which shards of other nodes it has found such.
+	Outdated() (bool, []ident.Shard)
 }
 
 // Directory is one node's part in keeping the table.

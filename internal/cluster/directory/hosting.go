@@ -83,7 +83,14 @@ func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
 				health.Turns += rate
 			}
 		}
+		health.ReadsAll, health.Outdated = c.ReadsAll, c.Outdated
 		sample.Health[node] = health
+		for _, shard := range c.Unreadable {
+			if sample.Unreadable == nil {
+				sample.Unreadable = make(map[ident.Shard]ident.Node)
+			}
+			sample.Unreadable[ident.Shard(shard)] = node
+		}
 	}
 	return sample
 }
@@ -97,6 +104,11 @@ func (d *Directory) counters() *pb.Counters {
 	}
 	if d.Load != nil {
 		c.Sweeps = d.sweeps()
+		outdated, shards := d.Load.Outdated()
+		c.ReadsAll, c.Outdated = !outdated, outdated
+		for _, shard := range shards {
+			c.Unreadable = append(c.Unreadable, uint32(shard))
+		}
 		d.Load.Turns(func(shard ident.Shard, token ident.Token, turns uint64) {
 			c.Tallies = append(c.Tallies, &pb.Tally{Shard: uint32(shard), Token: uint64(token), Turns: turns})
 		})

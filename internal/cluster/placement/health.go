@@ -17,6 +17,8 @@ type Health struct {
 	Overloaded bool
 	// Turns is how many turns a second it hosted.
 	Turns float64
+	// ReadsAll says that its release reads all that any other can have stored, and Outdated that it does not. It may have said neither.
+	ReadsAll, Outdated bool
 }
 
 // slowdown is how many times longer its work takes than it would if no thread waited, or zero if that is not known.

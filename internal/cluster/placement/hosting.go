@@ -38,6 +38,8 @@ const (
 type Sample struct {
 	Health map[ident.Node]Health   // of those that are willing, and answered
 	Rates  map[ident.Shard]float64 // in turns a second
+	// Unreadable has the hosts that stand in for another, and cannot read some of a shard's values.
+	Unreadable map[ident.Shard]ident.Node
 }
 
 // A HostBalancer has the healthiest replica host. A slow follower is outvoted, but every turn
@@ -122,6 +124,7 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	for _, m := range t.Members {
 		b.relieve(m.ID, h, changes)
 	}
+	b.passOnUnreadable(t, sample, changes)
 	return changes
 }
 
@@ -243,6 +246,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	switch {
 	case !b.mayTake(from, to):
 		return false
+	case b.readsLess(to, from) && !b.machineSlower(s, from, to):
+		return false
 	case (h.strained || !b.reported(slowSamples, s.Replicas...)) && !b.machineSlower(s, from, to):
 		return false // all its replicas are busier than usual, and a move would only add to that
 	case latest[to].Turns+fewTurns < h.due[to]/2 && !b.machineSlower(s, from, to):
@@ -310,6 +315,9 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 // first replica may be too busy with its own shards, or with those that it stands in for.
 func (b *HostBalancer) needless(s *Shard, h hosting) bool {
 	first, latest := s.Replicas[0], b.latest()
+	if b.readsLess(first, s.StandIn) {
+		return false
+	}
 	if !b.reported(1, s.Replicas...) || b.glances.grey(first) || narrow.slower(latest[first], latest[s.StandIn]) {
 		return false
 	}

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -10,8 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 )
 
-// Placement knows nothing of releases. Each shard has a replica on the new node that is left, which could read all of it.
-func TestBugOldNodeIsGivenNewerValues(t *testing.T) {
+// Each shard has a replica on the new node that is left, which could read all of it.
+func TestOldNodePassesOnAShardThatItCannotRead(t *testing.T) {
 	deploying(t, 3, func(d deployRun) {
 		deploy[withNote](d, d.Nodes...)
 		d.wantReady(20*time.Second, d.Nodes...)
