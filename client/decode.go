@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"reflect"
@@ -70,7 +69,7 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 	own := members.Of(reflect.TypeFor[T]())
 	if err := clientjson.DecodeResponse(data, into); err != nil || !own.Ambiguous(data) {
 		return err
-	} else if again, _ := clientjson.Show(into); bytes.Equal(again, data) { // its own marshaler adds those members
+	} else if again, _ := clientjson.Show(into); members.Within(data, again) { // its own marshaler adds those members
 		return nil
 	}
 	check := func() error {

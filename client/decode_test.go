@@ -130,3 +130,24 @@ func TestNoTypedReadZeroesAMovedField(t *testing.T) {
 		followReleases[deriving[firstLedger]](t, deriving[firstLedger]{first}, deriving[doubleLedger]{double}, deriving[movedLedger]{moved})
 	})
 }
+
+// readFrom reads one state through a new client of S.
+func readFrom[S any](t *testing.T, node http.Handler) (S, error) {
+	server := httptest.NewServer(node)
+	defer server.Close()
+	c := must.Get(client.New(client.Config{URLs: []string{server.URL}, Types: []actor.Definition{actor.Define[S]("ledger")}}))
+	defer c.Close()
+	return client.Read(t.Context(), c, actor.Key[S]("a"))
+}
+
+func nodeShowing(value any) *showing {
+	node := &showing{}
+	node.value.Store(&value)
+	return node
+}
+
+func TestNewerClientTakesNoDerivedMemberForAMovedField(t *testing.T) {
+	if got, err := readFrom[deriving[doubleLedger]](t, nodeShowing(deriving[firstLedger]{firstLedger{Cents: 900}})); err != nil || got.Is.Cents != 900 {
+		t.Errorf("it reads %+v, %v", got, err)
+	}
+}

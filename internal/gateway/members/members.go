@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -117,6 +118,25 @@ func (o Outline) part(i int) Part {
 func (o Outline) Ambiguous(data []byte) bool {
 	w := walk(data, o, nil)
 	return w.surplus && w.absent
+}
+
+// Within reports whether each member of some JSON, at any depth, has a namesake in another.
+func Within(data, other []byte) bool {
+	var within func(a, b any) bool
+	within = func(a, b any) bool {
+		members, _ := a.(map[string]any)
+		others, _ := b.(map[string]any)
+		for name, member := range members {
+			if namesake, has := others[name]; !has || !within(member, namesake) {
+				return false
+			}
+		}
+		list, _ := a.([]any)
+		otherList, _ := b.([]any)
+		return len(list) == 0 || slices.EqualFunc(list, otherList, within)
+	}
+	var a, b any
+	return bytes.Equal(data, other) || json.Unmarshal(data, &a) == nil && json.Unmarshal(other, &b) == nil && within(a, b)
 }
 
 // ErrOtherWriter means that an outline is not that of the type that wrote the JSON.

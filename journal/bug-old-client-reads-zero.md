@@ -1,0 +1,8 @@
+# An older Go client can still read 0 for a moved field
+
+**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows both cases.
+
+**Two newer releases side by side.** The answer comes from one and the outline from the other. Hosts, receipts and feeds would have to carry the outline's hash, which was not tried.
+
+**A rename within a `MarshalJSON`, of a member that is omitted when empty.** We had the client compare the answer with what its own marshaler writes. That caught only members that are never omitted, which were caught already, so it was undone.
+A node could find its members by marshaling made-up values, but that would run the program's code outside the quarantine, at any client's request.
