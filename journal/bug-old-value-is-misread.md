@@ -51,3 +51,13 @@ We also tested the belief, by having the changed program save what it had misrea
 In six the bytes differ, and the old writer refuses the type of the last. We refuse nothing on that ground, since an unchanged program with a nonce or a field from the clock also writes other bytes the second time.
 
 All ten now wait in a program that has declared nothing (`unseen_test.go`). What is left is a program whose declaration is untrue. Its test, `marshalers_declared_unchanged_have_changed`, has two programs that store the same bytes for a held parcel and for a free one.
+
+## Conversions, and arrays
+
+A review found three more cases of `old_value_is_misread`.
+
+| Case | Result | Test |
+| --- | --- | --- |
+| A value was read by the type that its writer had converted from | The stamp lists that type from cluster version 8, so it waits. | `TestOldConvertedValueWaitsForAReleaseFromBeforeItsConversion` |
+| The omitted zero of an array of enums took another name | It waits for the program's word, as an enum's does. Both now do so too if the reader no longer omits the field. | `TestOmittedZeroOfAnArrayKeepsItsText` |
+| A value from before a folded field skipped its `Convert` | In the fault model, as `same_fields_mean_another_thing`. The test shows that a converted value of version 7 has the very same bytes. | `bug_old_value_does_not_say_its_conversions_test.go` |

@@ -46,7 +46,9 @@ func CheckState(data []byte, state any) error {
 // If there are no earlier forms, read may point to what has been read already.
 func (fs Forms) Check(data []byte, read any) (err error) {
 	value, st := cutStamp(data)
-	if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitEnums() {
+	if fs.isSuperseded(data) {
+		return values.Misfit{Why: "was saved by a release that converts from this one's type: keep every actor.Convert"}
+	} else if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitEnums() {
 		return nil
 	}
 	readings := []fit{{value: read}}
@@ -61,6 +63,15 @@ func (fs Forms) Check(data []byte, read any) (err error) {
 		}
 	}
 	return err
+}
+
+// isSuperseded reports whether a value would be read as the very type that its writer converted from, and so without the meaning that it has had since.
+func (fs Forms) isSuperseded(data []byte) bool {
+	if !Supersedes(data, fs.Type) || HasShapeOf(data, fs.Type) {
+		return false
+	}
+	readings, _ := fs.readings(data)
+	return !slices.ContainsFunc(fs.likeliest(readings, data), func(r fit) bool { return r.form > 0 })
 }
 
 func refuseIf(changed bool, v reflect.Value) error {

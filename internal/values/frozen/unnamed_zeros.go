@@ -16,14 +16,17 @@ import (
 // version 8 no stamp had its name. Later ones have only some names: see [shape.nameOfZero]. Today's name says nothing of the writer's,
 // so a value with a zero that its stamp does not name is refused until the program says that the enum is unchanged.
 
-func (f *slot) omittedEnums() map[*slot]bool {
-	return f.findOmitted(func(f *slot) bool { return f.inArrays().mayHoldEnum() })
-}
+func (f *slot) omittedEnums() map[*slot]bool { return f.findOmitted((*slot).isEnum) }
+
+func (f *slot) isEnum() bool { return f.inArrays().mayHoldEnum() }
 
 // mayHoldEnum adds to [shape.mayBeEnum] what no stamp ever named: a bool with methods, and a struct of the program's own that has a text,
-// such as an amount with its currency. A library's decimal or address needs no word.
+// such as an amount with its currency, or an array of enums. A library's decimal or address needs no word.
 func (s *shape) mayHoldEnum() bool {
 	scalar := func(f *slot) bool { return f.kind >= kindFlag && f.kind <= kindText }
+	if s.own && s.typ.Kind() == reflect.Array && has(s.typ.Elem(), textMarshaler) {
+		return true
+	}
 	return s.mayBeEnum() || s.own && (s.kind == kindFlag || has(s.typ, textMarshaler) && slices.ContainsFunc(s.fields, scalar) && inProgram(s.typ.PkgPath()))
 }
 
@@ -45,13 +48,17 @@ func (fs Forms) omitEnums() bool {
 
 // checkUnnamedZeros takes a value's stamp and JSON, and what has been read from them.
 func checkUnnamedZeros(st stamp, json []byte, v reflect.Value) error {
-	if !omitsEnums(v.Type()) {
+	reader, omitted := shapeOf(v.Type()), map[*slot]bool{}
+	retagged := len(st.shape) > 0 && !reader.own && !slices.Equal(st.shape, reader.stored) && // its writer may have omitted what the reader does not
+		slices.ContainsFunc(reader.allFields, (*slot).isEnum)
+	if !retagged && !omitsEnums(v.Type()) {
 		return nil
 	}
-	reader, omitted := shapeOf(v.Type()), map[*slot]bool{}
 	reader.walk(v, schemaOf(v.Type()).sharedWith(v, json, stored), true, func(f *slot, s *shape, v reflect.Value) bool {
 		if s == f.shape && f.omitsEnum() && v.IsValid() && v.IsZero() {
 			maps.Copy(omitted, f.enumsWithin())
+		} else if s == f.shape && retagged && v.IsValid() && v.IsZero() && !f.cache && f.isEnum() {
+			omitted[f] = true
 		}
 		return !s.own && !f.cache // the word for a type with marshalers holds for all within it
 	})

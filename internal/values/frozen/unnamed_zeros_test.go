@@ -123,3 +123,18 @@ func TestOmittedZeroOfABoolOrAStructWaitsForTheProgramsWord(t *testing.T) {
 		wantNoError(t, "a declared struct", err)
 	}
 }
+
+// sizeInArray is an array with a text, and an enum within it.
+type sizeInArray[N interface{ names() []string }] [1]ranked[N]
+
+func (s sizeInArray[N]) MarshalText() ([]byte, error)     { return s[0].MarshalText() }
+func (s *sizeInArray[N]) UnmarshalText(text []byte) error { return s[0].UnmarshalText(text) }
+
+func TestOmittedZeroOfAnArrayKeepsItsText(t *testing.T) {
+	view, err := viewOfOld[struct{ V sizeInArray[from10ft] }](t, 10, new(zeroOmitted[sizeInArray[from20ft]]))
+	if err == nil && !strings.Contains(view, "20ft") {
+		t.Errorf("20ft is misread as %s", view)
+	}
+	view, err = viewOfOld[zeroOmitted[sizeInArray[from10ft]]](t, 10, new(zeroOmitted[sizeInArray[from20ft]]))
+	wantNewer(t, "20ft, read as "+view, err)
+}
