@@ -12,4 +12,4 @@
 
 **Cost.** An actor that has such a zero already takes only turns that set it, until the field gets `omitempty`.
 
-**What is left.** To add such a field without `omitempty` still makes reads of stored actors fail, with an error that names the type.
+**The other door.** To add such a field made reads of stored actors fail too. The gate now refuses that release: `TestAddedEnumMustLeaveStoredValuesReadable`.

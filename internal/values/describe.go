@@ -101,6 +101,7 @@ func (d *describer) node(t placed, path string) *node {
 	}
 	n := &node{kind: builtIn[t.Type], layout: layout{typ: t.Type, stride: t.Size()}}
 	d.nodes[t], n.leafType = n, sync.OnceValue(n.findLeafType)
+	n.specimens, n.rejectsZero = sync.OnceValue(n.makeSpecimens), sync.OnceValue(n.findRejectsZero)
 	said, isDeclared := declarationOf(t.Type)
 	hasMethods := t.Type == d.binary || hasJSONMethods(t.Type)
 	switch {
@@ -226,7 +227,7 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 		default:
 			// JSON never takes a struct or an array for empty.
 			empty := slices.Contains(options[1:], "omitempty") && f.Type.Kind() != reflect.Struct && f.Type.Kind() != reflect.Array
-			added := field{d.node(inner, path), cmp.Or(stored, shown, f.Name), empty || slices.Contains(options[1:], "omitzero"), at.offset, empty}
+			added := field{d.node(inner, path), cmp.Or(stored, shown, f.Name), empty || slices.Contains(options[1:], "omitzero"), at.offset, empty, hidden || !f.IsExported()}
 			if n.find(added.name) >= 0 {
 				d.refuse("%s is stored as %q, and so is another field: give one another name", path, added.name)
 			}

@@ -158,7 +158,12 @@ func (r Record) stillStored(ctx context.Context, name string, census Census) err
 		return nil
 	}
 	id := values.ID(r.Schemas[i].Schema)
-	found, err := census.count(ctx, func(schema []byte) bool { return values.ID(schema) == id })
+	found, err := census.count(ctx, func(schema []byte) bool {
+		stays := func(e Entry) bool {
+			return e.Name() == name && e.Redefines && !r.called(name)(e) && slices.Equal(e.Schema, schema)
+		}
+		return values.ID(schema) == id && !slices.ContainsFunc(r.Schemas, stays)
+	})
 	if err != nil {
 		return err
 	}
