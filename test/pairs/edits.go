@@ -13,7 +13,8 @@ type Pair struct {
 	Edits []string // by name
 
 	old, new            *typ
-	upgrades, rollsBack bool // there is a Migrate or a Convert in that direction
+	upgrades, rollsBack bool   // there is a Migrate or a Convert in that direction
+	third               *third // if any
 }
 
 // Generate returns the pair that a seed stands for.
@@ -56,6 +57,7 @@ func Generate(seed uint64) Pair {
 	p.upgrades = p.upgrades && (p.Place == "State" || renames(p.old, p.new))
 	// A type with a Dropped field fits its predecessor's JSON, so it cannot be converted back as well.
 	p.rollsBack = p.upgrades && p.Place != "State" && !slices.Contains(p.Edits, "drop") && g.IntN(2) == 0
+	p.third = p.drawThird(g.lastID)
 	return p
 }
 

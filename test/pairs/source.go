@@ -66,26 +66,20 @@ func (s *source) pair(p Pair) {
 	old, new := s.declare(p.old, fmt.Sprint("Old", p.Seed)), s.declare(p.new, fmt.Sprint("New", p.Seed))
 	s.inLibrary = false
 	release := func(own, other string, converts bool) string {
-		switch p.Place {
-		case "Mail", "Timer":
-			s.printf("func (m %s) Apply(*actor.Turn[play.Desk]) error { return play.Got(m) }", own)
-		case "Sequel":
-			s.printf("func (m %s) Resume(*actor.Turn[play.Desk], int, error) error { return play.Got(m) }", own)
-		}
 		declaration := ""
 		if converts && p.Place == "State" {
 			declaration = fmt.Sprintf("actor.Migrate(1, play.Convert[%s, %s])", other, own)
 		} else if converts {
 			declaration = fmt.Sprintf("actor.Convert(play.Convert[%s, %s])", other, own)
 		}
-		return fmt.Sprintf("play.%s[%s](%s)", p.Place, own, declaration)
+		return s.release(p.Place, own, declaration)
 	}
 	only := func(edits ...string) bool {
 		return !slices.ContainsFunc(p.Edits, func(e string) bool { return !slices.Contains(edits, e) })
 	}
 	appends, free := only("append", "move"), only("append", "move", "insert", "drop", "reorder", "omit", "quote", "embed", "methods", "rename in Go")
-	// Half of the binary states are stored by their methods. The author renames the form only for a field at its end, which the new methods can do without.
-	sealed := p.old.form >= gob && p.Seed%2 == 0
+	// The author of a sealed type renames its form only for a field at its end, which the new methods can do without.
+	sealed := p.isSealed()
 	if sealed && appends {
 		s.printf(`func init() { actor.ByMethods[%s]("first"); actor.ByMethods[%s]("second", "first") }`, old, new)
 	} else if sealed {
@@ -96,8 +90,19 @@ func (s *source) pair(p Pair) {
 	if p.old.form >= gob {
 		s.printf("func init() { actor.UnchangedMarshalers[%s](); actor.UnchangedMarshalers[%s]() }", old, new)
 	}
-	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v} }",
-		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free)
+	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v, Third: %s} }",
+		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free, s.third(p, old, new))
+}
+
+// release gives a type the handler that its place needs, and returns it as a [play.Release].
+func (s *source) release(place, own, conversions string) string {
+	switch place {
+	case "Mail", "Timer":
+		s.printf("func (m %s) Apply(*actor.Turn[play.Desk]) error { return play.Got(m) }", own)
+	case "Sequel":
+		s.printf("func (m %s) Resume(*actor.Turn[play.Desk], int, error) error { return play.Got(m) }", own)
+	}
+	return fmt.Sprintf("play.%s[%s](%s)", place, own, conversions)
 }
 
 type source struct {

@@ -1,5 +1,5 @@
-// Package pairs generates pairs of releases of a program: a type, and that type after an edit or two. Types with methods
-// cannot be made by reflection, so it writes Go source, which the test compiles and runs. Package play has the oracle.
+// Package pairs generates pairs of releases of a program: a type, and that type after an edit or two. Most have a third release too.
+// Types with methods cannot be made by reflection, so it writes Go source, which the test compiles and runs. Package play has the oracle.
 //
 //	go test ./test/pairs -v -timeout 0 -pairs 20000 -first 1000   # many
 //	go test ./test/pairs -v -pairs 1 -first 417                   # one again

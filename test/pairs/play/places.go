@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // Release is a program that keeps values of one type in one place. It is declared through package actor, and run as a host runs it.
@@ -26,6 +27,10 @@ type Release struct {
 	schema []byte // of its place
 	blind  bool   // before cluster version 11, its writer knew of no conversion
 	sweep  func(stored) (stored, error)
+
+	definition actor.Definition
+	entries    gate.Release
+	typedReads typedReads // of a state
 }
 
 // stored is what a cluster keeps between two releases.
@@ -105,6 +110,7 @@ func start(typ reflect.Type, d actor.Definition) (program, Release) {
 	registry, err := actor.Registry(d)
 	p := program{registry, registry["desk"]}
 	r := Release{typ: typ, err: err, read: func(s stored) error { _, err := p.turn("read", s); return err }}
+	r.definition, r.entries = d, gate.ReleaseOf(registry, nil, "")
 	if err != nil || p.typ.Handlers["read"] == nil {
 		return p, r
 	} else if h := p.typ.Handlers["read"]; h.Message == typ {
@@ -158,6 +164,7 @@ func State[S any](migrations ...actor.Part[S]) Release {
 		return r
 	}
 	r.migrated, r.schema = len(migrations) > 0, p.typ.Places[0].Schema
+	r.typedReads = typedReadsOf[S]()
 	r.sweep = func(s stored) (_ stored, err error) {
 		s.state, err = p.typ.RewriteState(s.state)
 		return s, err
@@ -234,6 +241,7 @@ func Request[Q any](earlier ...actor.Conversion) Release {
 	p, r := startDesk(reflect.TypeFor[Q](), actor.OnAnswer[answered[int]]("answered"))
 	services, err := actor.ServicesOf(p.types, bank.Provide(func(_ context.Context, _ string, q Q) (int, error) { return 1, Got(q) }, actor.Limits{}, earlier...))
 	if r.err, r.blind = errors.Join(r.err, err), true; err == nil {
+		r.entries = gate.ReleaseOf(p.types, services, "")
 		r.at(services["bank"].Places, "request", services["bank"].RewriteRequest)
 	}
 	r.save = p.saving(func(t *actor.Turn[Desk], v any) { actor.Call(t, bank, v.(Q), answered[int]{}) },

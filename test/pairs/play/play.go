@@ -29,6 +29,7 @@ type Pair struct {
 	Appends bool
 	// Sealed says that the types are declared ByMethods, and Free that New has only changes that need no declaration.
 	Sealed, Free bool
+	Third        *Third // if any
 }
 
 // The verdicts on one passage of a value from a writer to a reader.
@@ -117,7 +118,16 @@ func (p Pair) play() *Report {
 		}
 	}
 	if version > lastOldVersion {
-		report.deploy(p)
+		if p.Third != nil && p.Third.err != nil {
+			report.note(FalseRefusal, "the third does not start: %v", p.Third.err)
+			return report
+		}
+		if report.deploy(p); report.deployAll(p) {
+			report.passAmongThree(p)
+		}
+		if p.Old.typedReads != nil {
+			report.readByClients(p)
+		}
 	} else {
 		report.undeclared = true
 		report.exchange(sides)
