@@ -2,6 +2,7 @@ package play
 
 import (
 	"context"
+	"encoding"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -95,6 +96,8 @@ func (r *Report) readByClients(p Pair) {
 				switch moved := hasMoved(value, own.typ); {
 				case moved != "" && err == nil:
 					r.note(SilentLoss, "%s of %s gives a %v with no %s", how, show(value), own.typ, moved)
+				case err != nil && own.typ.Implements(reflect.TypeFor[encoding.BinaryMarshaler]()) && strings.Contains(err.Error(), "is unexported"):
+					r.Verdicts[Refused]++ // no JSON can fill such a state
 				case err != nil:
 					r.refuse(value.Type() == own.typ || p.Appends && own.typ != all[len(all)-1].typ && i/3 < 2, "%s of %s as a %v: %v", how, show(value), own.typ, err)
 				default:
