@@ -219,7 +219,8 @@ func (r *Report) pass(value reflect.Value, from, to side) (read reflect.Value, o
 	given, got = nil, nil
 	err = to.read(saved)
 	read = reflect.ValueOf(got)
-	if !old && from.converts && !to.converts { // a release from before a conversion waits for all that the new one has saved
+	listed := !old || version >= 8 && !from.blind // the value says what its writer converts from
+	if listed && from.converts && !to.converts {  // a release from before a conversion waits for all that the new one has saved
 		if due = false; err == nil {
 			r.note(SilentLoss, "%s: it is read without its conversion's meaning", what)
 		}
