@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -65,6 +66,66 @@ func TestRowThatATableRefusesWaitsAndStopsNoOther(t *testing.T) {
 	w.wantRows("DROP INDEX keelhaul.small", "[]")
 	w.wantRows(paid, "[[a 100001] [b 2]]")
 	c.says("ready\n")
+}
+
+func TestRowThatADeferredConstraintRefusesStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD EXCLUDE ((state->>'paid_cents') WITH =) INITIALLY DEFERRED", "[]")
+	w.pay("b", 1)
+	w.pay("c", 2)
+	w.wantRows(paid, "[[a 1] [c 2]]")
+	w.pay("a", 2)
+	w.wantRows(paid, "[[a 3] [b 1] [c 2]]")
+}
+
+func TestDeletionThatAForeignKeyForbidsWaitsAndStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	for _, key := range []string{"a", "b", "c"} {
+		w.pay(key, 1)
+	}
+	w.wantRows(paid, "[[a 1] [b 1] [c 1]]")
+	w.wantRows("CREATE TABLE keelhaul.claims (now text REFERENCES keelhaul.shipment, later text REFERENCES keelhaul.shipment INITIALLY DEFERRED)", "[]")
+	w.wantRows("INSERT INTO keelhaul.claims VALUES ('a', 'b')", "[]")
+	for _, key := range []string{"a", "b", "c"} {
+		w.keelhaul("erase", "shipment/"+key, "--yes")
+	}
+	w.pay("d", 2)
+	w.wantRows(paid, "[[a 1] [b 1] [d 2]]")
+	c.says(`"shipment/a" and of 1 other`)
+	w.pay("b", 5)
+	w.wantRows("SELECT key FROM keelhaul._refused", "[[a]]")
+	c.stop()
+	w.wantRows("DELETE FROM keelhaul.claims", "[]")
+	c.start()
+	w.wantRows(paid, "[[b 5] [d 2]]")
+	c.says("ready\n")
+}
+
+func TestConnectorOutlivesTheReaderOfItsLog(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1]]")
+	c.stop()
+	w.wantRows("TRUNCATE keelhaul.shipment", "[]") // which gives it something to log
+	reader, log, err := os.Pipe()
+	must.Do(t, err)
+	defer log.Close()
+	reader.Close()
+	unheard := exec.CommandContext(t.Context(), w.program, "run", c.file)
+	unheard.Stderr = log
+	must.Do(t, unheard.Start())
+	t.Cleanup(func() { _ = unheard.Wait() })
+	c.says("has lost rows")
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.wantRows(paid, "[[a 1]]")
 }
 
 func TestStandbyHoldsNoSnapshot(t *testing.T) {

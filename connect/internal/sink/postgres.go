@@ -163,9 +163,9 @@ func (t *tables) create(name string) string {
 func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	err := t.store(ctx, page, t.put)
+	err := t.store(ctx, page, false)
 	if refusal(err) != nil {
-		err = t.store(ctx, page, t.putOrSetAside)
+		err = t.store(ctx, page, true)
 	}
 	if err != nil {
 		return fmt.Errorf("writing to PostgreSQL: %w", err)
@@ -175,32 +175,34 @@ func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 }
 
 // store writes a page and its cursor in one transaction.
-func (t *tables) store(ctx context.Context, page client.FeedPage, put func(context.Context, pgx.Tx, []*api.FeedActor) error) error {
+func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) error {
 	var before, after pgx.Batch
+	put := t.put
+	if sifting {
+		put = t.putOrSetAside
+		before.Queue(`SET CONSTRAINTS ALL IMMEDIATE`) // a refusal at the commit would name no row
+	}
 	t.checkSamples(&before)
-	actors, live := latest(page), map[string][]*api.FeedActor{}
+	actors := latest(page)
+	live, ended := make([][]*api.FeedActor, len(t.Types)), make([][]*api.FeedActor, len(t.Types))
 	patience := silence
 	for _, a := range actors {
 		patience += time.Duration(len(a.Key)+len(a.State)) * timePerByte
 	}
 	before.Queue(`SELECT set_config('idle_in_transaction_session_timeout', $1, true)`, fmt.Sprint(min(patience, writeTimeout).Milliseconds()))
-	for _, name := range t.Types {
-		var all, ended []string
+	for i, name := range t.Types {
+		var all []string
 		for _, a := range actors {
 			if a.Type != name {
 				continue
 			} else if all = append(all, storableKey(a.Key)); a.Ended {
-				ended = append(ended, storableKey(a.Key))
+				ended[i] = append(ended[i], a)
 			} else {
-				live[name] = append(live[name], a)
+				live[i] = append(live[i], a)
 			}
 		}
 		if t.anyRefused {
 			before.Queue(`DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = ANY ($2)`, name, all)
-		}
-		if len(ended) > 0 {
-			after.Queue(`DELETE FROM `+t.table(name)+` WHERE key = ANY ($1)`, ended)
-			after.Queue(`DELETE FROM `+t.table(samplesTable)+` WHERE type = $1 AND key = ANY ($2)`, name, ended)
 		}
 	}
 	t.takeSamples(&after)
@@ -214,9 +216,9 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, put func(conte
 	t.noteSampled(&after)
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
-		for _, name := range t.Types {
-			if err == nil && len(live[name]) > 0 {
-				err = put(ctx, tx, live[name])
+		for _, alike := range slices.Concat(live, ended) {
+			if err == nil && len(alike) > 0 {
+				err = put(ctx, tx, alike)
 			}
 		}
 		if err != nil {
@@ -226,11 +228,17 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, put func(conte
 	})
 }
 
-// put writes the rows of some actors of one type.
+// put writes the rows of some actors of one type, or deletes them if all have ended.
 func (t *tables) put(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
 	keys, positions, states := make([]string, len(actors)), make([]int64, len(actors)), make([][]byte, len(actors))
 	for i, a := range actors {
 		keys[i], positions[i], states[i] = storableKey(a.Key), int64(a.StatePosition), a.State
+	}
+	if name := actors[0].Type; actors[0].Ended {
+		var batch pgx.Batch
+		batch.Queue(`DELETE FROM `+t.table(name)+` WHERE key = ANY ($1)`, keys)
+		batch.Queue(`DELETE FROM `+t.table(samplesTable)+` WHERE type = $1 AND key = ANY ($2)`, name, keys)
+		return tx.SendBatch(ctx, &batch).Close()
 	}
 	_, err := tx.Exec(ctx, `INSERT INTO `+t.table(actors[0].Type)+` AS saved (key, position, state) SELECT * FROM unnest($1::text[], $2::bigint[], $3::jsonb[])
 		ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state WHERE saved.position < excluded.position`, keys, positions, states)

@@ -16,6 +16,7 @@ import (
 
 // An index, a constraint or a generated column that users have added may refuse one actor's state. That must stop no other
 // actor's row. So the state waits in [refusedTable], and is reported, until its table takes it or a later turn replaces it.
+// A deletion that a foreign key forbids waits there too, as an empty state.
 
 // Every retryPause, so many refused rows are tried again.
 const retryPause, retriedRows = 5 * time.Second, 200
@@ -41,7 +42,11 @@ func refusal(err error) *pgconn.PgError {
 // putOrSetAside is like [tables.put], for states that PostgreSQL or the table may not take as they are.
 func (t *tables) putOrSetAside(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
 	for _, a := range actors {
-		a.State = storableJSON(a.State)
+		if a.Ended {
+			a.State = []byte{}
+		} else {
+			a.State = storableJSON(a.State)
+		}
 	}
 	return t.sift(ctx, tx, actors)
 }
@@ -82,6 +87,7 @@ func (t *tables) retryRefused(ctx context.Context) error {
 	rows, _ := t.db.Query(ctx, `SELECT type, key, position, state FROM `+t.table(refusedTable)+` WHERE type = ANY ($1) AND part = $2 ORDER BY tried LIMIT $3`, t.Types, t.part, retriedRows)
 	actors, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (a api.FeedActor, err error) {
 		err = row.Scan(&a.Type, &a.Key, &a.StatePosition, (*[]byte)(&a.State))
+		a.Ended = len(a.State) == 0
 		return a, err
 	})
 	if err != nil || len(actors) == 0 {
@@ -102,7 +108,7 @@ func (t *tables) reportRefused(ctx context.Context) error {
 	}
 	var trouble error
 	if t.anyRefused = count > 0; t.anyRefused {
-		trouble = fmt.Errorf("PostgreSQL refuses the latest state of %q and of %d other actors; the table %s says why", first, count-1, t.table(refusedTable))
+		trouble = fmt.Errorf("PostgreSQL refuses the latest change of %q and of %d other actors; the table %s says why", first, count-1, t.table(refusedTable))
 	}
 	t.status.Report("rows", trouble)
 	return nil
