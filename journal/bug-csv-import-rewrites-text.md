@@ -1,19 +1,15 @@
-# Csv import rewrites text
+# Import changed the text of a cell
 
-`csv_import_rewrites_text`. Open; no fix has been tried. [Its script](../test/bugs/real/csv_import_rewrites_text/run.py) shows it.
+`csv_import_rewrites_text`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: wrong answer (a text is changed, with exit 0, and its id is used up: the true event then gets 409 `id_reused`)
+**How it showed.** A CR LF within quotes was applied as LF, so the same event by HTTP got `id_reused`. Half a character of UTF-16 was applied as U+FFFD.
 
-Needs: plain use: a CSV cell with a CR LF inside its quotes, such as an address from a web form. Or UTF-16 with half an emoji
+**The cause.** `encoding/csv` drops the CR of every CR LF, and the decoder of UTF-16 replaces what it cannot read.
 
-Promise: For a string, a cell is "its text"; a line "saved in another form counts as applied before"; an event that comes by two ways counts once (docs/bulk.md)
+**The fix.** The import notes how each line ends, and puts the CRs back into the cells. Half a character makes a bad line.
 
-Seen: "Quay 7\r\nRotterdam" is applied as "Quay 7\nRotterdam", and the same event by HTTP gets `id_reused`. Half a surrogate pair is applied as U+FFFD, where HTTP gives 400.
+**Test.** `TestAFileIsReadAsItWasMeantOrRefused` and `TestHalfACharacterOfUTF16MakesABadLine`.
 
-3 of 3 runs. With `--control` the break is LF alone and the emoji whole, and both arrive unchanged.
-
-Cause (by reading): Go's `encoding/csv`, in `rows` (internal/ops/bulk/csv.go), drops the CR of every CR LF, within quotes too. `unicode.BOMOverride`, in `Open` (file.go), replaces bad UTF-16.
-
-Fix to try: read quoted cells byte for byte, and call a line with bad UTF-16 bad. Mind that a file which this release has imported would then get `id_reused` on a second run.
+**Cost.** Such a row that an earlier release has imported gets `id_reused` on a second run. It does not count twice.

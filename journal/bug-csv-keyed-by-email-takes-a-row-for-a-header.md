@@ -1,17 +1,15 @@
-# Csv keyed by email takes a row for a header
+# A sound CSV file had a row taken for a header
 
-`csv_keyed_by_email_takes_a_row_for_a_header`. Open; no fix has been tried. [Its script](../test/bugs/real/csv_keyed_by_email_takes_a_row_for_a_header/run.py) shows it.
+`csv_keyed_by_email_takes_a_row_for_a_header`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-- **Harm.** The import exits 1 at that row, and leaves out all below. **Regression**: 79a1140c (`--old`) imports all. journal/bug-joined-csv-swaps-columns.md names it as a cost.
+**How it showed.** With the columns `email,phone,prefers,fallback` and the key `email`, the row `b,2,email,phone` stopped the import, and no flag helped.
 
-- **Needs.** `--key-field=email`, and a row with the values `email` and `phone`. The control has `mail`.
+**The cause.** It has the key's name and another. The same bytes come of joining a file with the columns `b`, `2`, `email` and `phone`, whose rows would then fill the wrong fields. So no rule is right for both.
 
-- **Promise.** Sound use is not refused; docs/bulk.md does state the rule.
+**The fix.** The user says which. The import still stops there, since that loses nothing, and its error names `--one-header`, with which every later row is data.
 
-- **Seen.** 2 of 2 at 552ae6bd. It is the file of `csv_row_is_taken_for_a_header`, with another key.
+**Test.** `TestAFileIsReadAsItWasMeantOrRefused`.
 
-- **Cause.** `isHeader` (internal/ops/bulk/table.go) goes by the key's name and one more.
-
-- **Fix to try.** Stop only if most cells are names, or let the user say that there is one header.
+**Cost.** Such a file needs the flag, and did not at 79a1140c.

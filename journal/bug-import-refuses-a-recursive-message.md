@@ -1,19 +1,15 @@
-# Import refuses a recursive message
+# Import could not tell the fields of a recursive message
 
-`import_refuses_a_recursive_message`. Open; no fix has been tried. [Its script](../test/bugs/real/import_refuses_a_recursive_message/run.py) shows it.
+`import_refuses_a_recursive_message`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: another promise (a sound file is refused, with errors that name other faults; nothing is lost)
+**How it showed.** A line of JSON got 400 for the key's field, and CSV failed at its header.
 
-Needs: plain use: a message that has a field of its own type, such as a list of parts
+**The cause.** `/openapi.json` called the whole message "any JSON" if some type within it was recursive.
 
-Promise: "A field that is there only for the key or the id is left out of the body", and a cell is read by its field's type (docs/bulk.md)
+**The fix.** Each type that leads to a cycle is described where it first comes, and is "any" only where it comes again. So the document still does not grow with the number of paths.
 
-Seen: a line of JSON gets 400 for the key's field, which was left in. CSV fails at its header: the key's column is said to be "for a field that takes any JSON".
+**Test.** `TestBugOpenAPIOfLinkedTypes`.
 
-3 of 3 runs. CSV works with `--ignore` for the key and id and `--as` for every other column. With `--control` the message is flat, and both are imported.
-
-Cause (a guess): /openapi.json has only a `$ref` for such a message, and `completeLayout` (cmd/keelhaul/import.go) follows none, so the schema has no type and no fields.
-
-Fix to try: resolve references against the components, at any depth.
+**Cost.** Code that is generated from the document gets types where it had none.

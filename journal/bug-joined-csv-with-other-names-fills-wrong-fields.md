@@ -1,17 +1,17 @@
-# Joined csv with other names fills wrong fields
+# Joined CSV files with other column names filled the wrong fields
 
-`joined_csv_with_other_names_fills_wrong_fields`. Open; no fix has been tried. [Its script](../test/bugs/real/joined_csv_with_other_names_fills_wrong_fields/run.py) shows it.
+`joined_csv_with_other_names_fills_wrong_fields`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-- **Harm.** Exit 0. The second header is applied as a message, and the rows below go into the first file's fields: a phone number is stored as an email. 79a1140c has it too.
+**How it showed.** After `user,email,prefers`, the headers `user,phone,fallback` and `login,prefers,email` were applied as rows, and a phone number was stored as an email.
 
-- **Needs.** Joined files of equal width, whose headers share only the key's name, or every name but the key's. The control shares the key's and one more.
+**The cause.** A header was known only by the first header's names, one of them the key's.
 
-- **Promise.** docs/bulk.md: "Files may be joined". Its rule for a header does leave these out.
+**The fix.** Every row of several names that could head a file of its own is now a header, since the message's fields and the flags' columns count as names too. So such files are read together as they are apart. A row that has all the header's names but one, and at least two, stops the import.
 
-- **Seen.** 2 of 2 at 552ae6bd.
+**Test.** `TestJoinedFilesAreReadAsTheyAreApart` and `TestAFileIsReadAsItWasMeantOrRefused`.
 
-- **Cause.** `isHeader` (internal/ops/bulk/table.go) knows only the first header's names, and since 64d8323e needs the key's.
+**Cost.** Data that looks so needs `--one-header`.
 
-- **Fix to try.** Also count the message's field names, and stop at a row of which all cells but one are names.
+**What no rule can tell.** Take the lines `user,email`, `login,mail` and `e,555`. They are one file of two users, and also two files joined, of which the second could not be imported alone. Any row of texts can be read as such a header, so a rule that caught them all would refuse every file of texts. That is in the fault model.

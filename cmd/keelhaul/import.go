@@ -18,7 +18,7 @@ import (
 
 var (
 	layoutFlags = []string{"key-field", "id-field", "id"}
-	csvFlags    = []string{"skip", "rename", "ignore", "as", "decimal", "spaces"}
+	csvFlags    = []string{"skip", "rename", "ignore", "as", "decimal", "spaces", "one-header"}
 )
 
 // importJob is one run of the command import.
@@ -54,6 +54,7 @@ even if lines have been added, moved or mended.`,
 	flags.StringToStringVar(&j.dialect.As, "as", nil, "CSV: `COLUMN=text` or COLUMN=json, for a field that takes any JSON")
 	flags.StringVar(&j.dialect.Decimal, "decimal", "", "CSV: the decimal `mark`, point or comma")
 	flags.StringVar(&j.dialect.Spaces, "spaces", "", "CSV: `trim` or keep the spaces around a text")
+	flags.BoolVar(&j.dialect.OneHeader, "one-header", false, "CSV: every later row is data, even if it has the names of columns")
 	cmd.RunE = j.run
 	return cmd
 }
@@ -90,7 +91,16 @@ func (j *importJob) run(cmd *cobra.Command, args []string) error {
 		defer opened.Close()
 		input = opened
 	}
-	switch file, err := bulk.Open(name, j.watched(ctx, input), plainFile(input) == nil); {
+	var again func() io.Reader
+	if info := plainFile(input); info != nil {
+		file := input.(*os.File)
+		start, err := file.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return err
+		}
+		again = func() io.Reader { return j.watched(ctx, io.NewSectionReader(file, start, info.Size()-start)) }
+	}
+	switch file, err := bulk.Open(name, j.watched(ctx, input), again); {
 	case err != nil:
 		return fmt.Errorf("%s: %w", name, err)
 	case file.IsCSV() && bodies:

@@ -3,6 +3,7 @@ package openapi
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/test/must"
@@ -46,7 +47,7 @@ type (
 
 // Types that refer to each other are not written out once for each path between them.
 func TestBugOpenAPIOfLinkedTypes(t *testing.T) {
-	if s := schemaOf(reflect.TypeFor[linkedA]()); len(s.Properties) > 0 {
-		t.Errorf("a recursive type is unrolled: %s", must.Get(json.Marshal(s)))
+	if s := string(must.Get(json.Marshal(schemaOf(reflect.TypeFor[linkedA]())))); strings.Count(s, `"properties"`) != 2 {
+		t.Errorf("each of the two structs should have its fields described once: %s", s)
 	}
 }

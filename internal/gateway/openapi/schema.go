@@ -15,7 +15,7 @@ import (
 )
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
-// wrong, so a type that is too hard, such as a recursive one, is "any".
+// wrong, so what is too hard is "any", such as a recursive type where it comes again.
 // It allows for other fields, since a later release may add some.
 func schemaOf(t reflect.Type) *jsonschema.Schema { return describeWhole(t, false) }
 
@@ -23,11 +23,7 @@ func schemaOf(t reflect.Type) *jsonschema.Schema { return describeWhole(t, false
 func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describeWhole(t, true) }
 
 func describeWhole(t reflect.Type, closed bool) *jsonschema.Schema {
-	d := describer{closed: closed, recurs: new(false)}
-	if s := d.describe(t); !*d.recurs {
-		return s
-	}
-	return anyJSON()
+	return describer{closed: closed, recursive: map[reflect.Type]bool{}}.describe(t)
 }
 
 // anyJSON has a description because an empty schema is written as `true`, which
@@ -38,11 +34,15 @@ func anyJSON() *jsonschema.Schema { return &jsonschema.Schema{Description: "Any 
 type describer struct {
 	closed bool
 	within []reflect.Type
-	recurs *bool // ends the walk, since the paths among types that refer to each other are countless
+	// recursive has the types that lead to a cycle. Each is described once, since the paths among them are countless.
+	recursive map[reflect.Type]bool
 }
 
 func (d describer) describe(t reflect.Type) *jsonschema.Schema {
-	if *d.recurs = *d.recurs || slices.Contains(d.within, t); *d.recurs {
+	if d.recursive[t] || slices.Contains(d.within, t) {
+		for _, outer := range d.within {
+			d.recursive[outer] = true
+		}
 		return anyJSON()
 	}
 	d.within = append(d.within, t)
@@ -113,7 +113,7 @@ func (d describer) addFields(s *jsonschema.Schema, t reflect.Type, always bool) 
 		case f.Tag.Get("json") == "-", !f.IsExported() && !embeds:
 		case embeds && tag[0] == "":
 			if !slices.Contains(d.within, plain) {
-				describer{d.closed, append(d.within, plain), d.recurs}.addFields(s, plain, always && plain == f.Type)
+				describer{d.closed, append(d.within, plain), d.recursive}.addFields(s, plain, always && plain == f.Type)
 			}
 		case s.Properties[name] != nil: // either may be the one that counts, or neither
 			s.Properties[name] = anyJSON()

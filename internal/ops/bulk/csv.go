@@ -20,6 +20,8 @@ type Dialect struct {
 	As      map[string]string // "text" or "json", for the columns of fields that take any JSON
 	Decimal string            // "point" or "comma"
 	Spaces  string            // around a text: "trim" or "keep"
+	// OneHeader says that no files were joined, so that every later row is data.
+	OneHeader bool
 }
 
 // Rows reads CSV with a header.
@@ -40,8 +42,8 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 	if err != nil {
 		return fmt.Errorf("line %d: %w", above, err)
 	}
-	var last lastByte
-	bounded := &io.LimitedReader{R: io.TeeReader(f.text, &last)}
+	var ends lineEnds
+	bounded := &io.LimitedReader{R: io.TeeReader(f.text, &ends)}
 	text := bufio.NewReader(bounded) // which the reader of CSV takes for its own
 	r := csv.NewReader(text)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
@@ -55,6 +57,7 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 		var item Item
 		if err == nil {
 			item.Line, _ = r.FieldPos(0)
+			ends.restore(row, item.Line)
 			item.Line += above
 		}
 		switch broken, _ := errors.AsType[*csv.ParseError](err); {
@@ -72,10 +75,10 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 			continue
 		case t.isHeader(row):
 			if t, err = newTable(l, d, headings(row), separator); err != nil {
-				return fmt.Errorf("line %d is another header: %w", item.Line, err)
+				return fmt.Errorf("line %d is another header: %w; or if it is data, give --one-header", item.Line, err)
 			}
 			continue
-		case f.piped && text.Buffered() == 0 && last != '\n':
+		case f.piped && text.Buffered() == 0 && ends.last != '\n':
 			item.Flaw = errors.New("the input ends within this line, and may have been cut off: end it with a line break, or name a file")
 		default:
 			item.Flaw = t.read(&item, row)
@@ -85,12 +88,39 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 	return nil
 }
 
-// lastByte is the last that was written to it.
-type lastByte byte
+// lineEnds notes how the lines that are written to it end, since the reader of CSV drops the CR of a CR LF even within quotes.
+type lineEnds struct {
+	last   byte
+	passed int    // so many lines are forgotten
+	withCR []bool // of the others
+}
 
-func (b *lastByte) Write(p []byte) (int, error) {
-	*b = lastByte(p[len(p)-1])
+func (e *lineEnds) Write(p []byte) (int, error) {
+	for _, b := range p {
+		if b == '\n' {
+			e.withCR = append(e.withCR, e.last == '\r')
+		}
+		e.last = b
+	}
 	return len(p), nil
+}
+
+// restore puts the CRs back into a row that begins on some line, and forgets the lines before that.
+func (e *lineEnds) restore(row []string, line int) {
+	e.withCR, e.passed = e.withCR[line-1-e.passed:], line-1
+	withCR := e.withCR
+	for i, cell := range row {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		lines := strings.Split(cell, "\n")
+		for n := range len(lines) - 1 {
+			if withCR[n] {
+				lines[n] += "\r"
+			}
+		}
+		row[i], withCR = strings.Join(lines, "\n"), withCR[len(lines)-1:]
+	}
 }
 
 const (
@@ -134,7 +164,9 @@ func (f *File) header(key string, d Dialect) (names []string, separator rune, nu
 }
 
 // heading is a column's name, in which a space stands for a line break.
-func heading(cell string) string { return strings.ReplaceAll(strings.TrimSpace(cell), "\n", " ") }
+func heading(cell string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(strings.TrimSpace(cell), "\r\n", " "), "\n", " ")
+}
 
 func headings(row []string) (names []string) {
 	for _, cell := range row {

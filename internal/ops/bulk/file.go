@@ -3,15 +3,11 @@ package bulk
 import (
 	"bufio"
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
@@ -28,17 +24,19 @@ type File struct {
 }
 
 // Open undoes gzip, and reads UTF-8, or what a byte-order mark says. The name may be empty.
-func Open(name string, data io.Reader, piped bool) (*File, error) {
-	raw := bufio.NewReader(data)
+// again reads the same data once more, and is nil for a pipe.
+func Open(name string, data io.Reader, again func() io.Reader) (_ *File, err error) {
+	f, raw := &File{name: name, piped: again == nil}, bufio.NewReader(data)
 	head, _ := raw.Peek(2)
 	if data = raw; api.IsGzip(head) {
-		var err error
-		if data, err = gzip.NewReader(raw); err != nil {
+		if data, err = unzip(raw, again); err != nil {
 			return nil, err
 		}
-		piped = false // gzip knows its end
+		f.piped = false // gzip knows its end
 	}
-	f := &File{bufio.NewReader(transform.NewReader(data, unicode.BOMOverride(transform.Nop))), name, piped}
+	if f.text, err = decode(data); err != nil {
+		return nil, err
+	}
 	switch head, err := f.text.Peek(4); {
 	case err != nil && err != io.EOF:
 		return nil, err
@@ -82,4 +80,4 @@ func (f *File) line() (line []byte, err error) {
 	return line, err
 }
 
-var errNotUTF8 = errors.New("it is not UTF-8: save the file as that")
+var errNotUTF8 = errors.New("it is not UTF-8: save the file as that, and with no half of a character")

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -23,7 +24,7 @@ func transcript(text string, l Layout, d Dialect) string {
 	if l.Schema == nil {
 		_ = json.Unmarshal([]byte(feeSchema), &l.Schema)
 	}
-	f, err := Open("", strings.NewReader(text), false)
+	f, err := Open("", strings.NewReader(text), func() io.Reader { return strings.NewReader(text) })
 	if err != nil {
 		return fmt.Sprintln("stop:", err)
 	}
@@ -69,7 +70,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("box\tid\tcents\n007\ta\t5")), fee},
 		{plain + "\ufeff" + plain, fee + "\n" + fee},
 		{packed.String(), fee + "\n008 b"},
-		{packed.String()[:packed.Len()-8], fee + "\nstop: unexpected EOF"},
+		{packed.String()[:packed.Len()-8], "stop: nothing was sent"},
 		{"box,id,cents,note\nx,y,1,234,\nx,y,1,\"two\nlines\"\nx,y\"\n,y,1,\n1.23457E+11,y,1,\nx ,y,1,\nx,y,1,\xe5\n007,a,5,\n",
 			"line 2: it has 5 cells\nx y\nline 5: it has a stray quote\nline 6: it has no value\nline 7: box: \"1.23457E+11\" is a number\nline 8: box: \"x \" has space\nline 9: it is not UTF-8\n" + fee},
 		{plain + "x,\"y,1\nx,z,2\n", fee + "\nstop: line 3: a quote is not closed"},
@@ -137,7 +138,10 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: plain + "box,id,euros\nk,8,4\n", want: fee + "\nstop: line 3 is another header"},
 		{text: "box,id,cents\nk,7,5box,cents,id\nk,400,8\n", want: "stop: line 2 is another header"},
 		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {"},
-		{text: "box,id,note\nk,note,id\n", want: `k note {"note":"id"}`},
+		{text: "box,id,note,cents\nk,note,id,5\n", want: `k note {"note":"id","cents":5}`},
+		{text: "box,id,note\ncrate,note,id\nk,a,7\n", want: "stop: line 2 is another header"},
+		{"box,id,note\nk,note,id\nk,box,id\nbox,id,note\n", "k note {\nk box {\nbox id {", Dialect{OneHeader: true}},
+		{text: "box,id,note,to.port\r\n\r\nk\"\r\nk,1,\"a\r\nb\nc\r\r\n.\",\"d\ne\r\nf\"\r\n", want: "line 3: it has a stray\n" + `k 1 {"note":"a\r\nb\nc\r\r\n.","to":{"port":"d\ne\r\nf"}}`},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
 		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
 		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},
@@ -167,7 +171,7 @@ func TestAPipeMustEndItsLastRow(t *testing.T) {
 	l := byID
 	must.Do(t, json.Unmarshal([]byte(feeSchema), &l.Schema))
 	var flaws []error
-	for item, err := range must.Get(Open("", strings.NewReader("box,id,cents\nk,1,900\nk,2,9"), true)).Rows(&l, Dialect{}) {
+	for item, err := range must.Get(Open("", strings.NewReader("box,id,cents\nk,1,900\nk,2,9"), nil)).Rows(&l, Dialect{}) {
 		must.Do(t, err)
 		flaws = append(flaws, item.Flaw)
 	}
@@ -188,5 +192,45 @@ func TestNoTextIsMadeUpForAFieldWithoutAColumn(t *testing.T) {
 	must.Do(t, json.Unmarshal([]byte(`[{"type": "object", "additionalProperties": false, "properties": {"kind": {"type": "string"}}}]`), &l.Earlier))
 	for text, want := range map[string]string{"box,id,price\nk,1,9\n": `k 1 {"price":"9"}`, "box,id,kind\nk,1,a\n": `stop: line 1: the field "price" needs`} {
 		wantLines(t, text, transcript(text, l, Dialect{}), want)
+	}
+}
+
+func TestJoinedFilesAreReadAsTheyAreApart(t *testing.T) {
+	files := []string{"box,note\n%d,a\n", "box,to.port\n%d,b\n", "kilos,BOX\n1,%d\n", "box,remark\n%d,c\n", "box,text\n%d,d\n"}
+	l, d := Layout{Key: "box", ID: "load"}, Dialect{Ignore: []string{"remark", "text"}}
+	for _, first := range files {
+		for _, second := range files {
+			a, b := fmt.Sprintf(first, 1), fmt.Sprintf(second, 2)
+			wantLines(t, a+b, transcript(a+b, l, d), strings.TrimSpace(transcript(a, l, d)+transcript(b, l, d)))
+		}
+	}
+}
+
+func TestHalfACharacterOfUTF16MakesABadLine(t *testing.T) {
+	encode := func(text string) string {
+		return must.Get(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().String(text))
+	}
+	whole := "\ufffd" + strings.Repeat("a\U0001f600", 3000)
+	text := encode("\ufeffbox,id,note\nk,1,") + "\xd8\x3d" + encode("\nk,2,"+whole+"\nk,3,") + "\xde\x00" + encode("\nk,4,a") + "\x00"
+	wantLines(t, text, transcript(text, byID, Dialect{}), "line 2: it is not\n"+`k 2 {"note":"`+whole+"\"}\nline 4: it is not\nline 5: it is not")
+}
+
+func TestNothingIsReadOfADamagedGzip(t *testing.T) {
+	var packed bytes.Buffer
+	w := must.Get(gzip.NewWriterLevel(&packed, gzip.NoCompression))
+	must.Get(w.Write([]byte("box,id,cents\nk,1,500\n" + strings.Repeat("k,2,1\n", 10_000))))
+	w.Close()
+	sound, damaged := packed.String(), strings.Replace(packed.String(), "500", "400", 1)
+	wantLines(t, "a damaged file", fmt.Sprintf("%.200s", transcript(damaged, byID, Dialect{})), "stop: nothing was sent")
+	for _, piped := range []string{sound, damaged} {
+		if _, err := Open("", strings.NewReader(piped), nil); (err == nil) != (piped == sound) {
+			t.Errorf("from a pipe: %v", err)
+		}
+	}
+	again := must.Get(spool(strings.NewReader(sound), 100))
+	for range 2 {
+		if string(must.Get(io.ReadAll(again()))) != sound {
+			t.Error("what is spooled to the disk comes back changed")
+		}
 	}
 }

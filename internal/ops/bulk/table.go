@@ -18,7 +18,7 @@ type table struct {
 	*Layout
 	cells
 	header  []string
-	names   map[string]bool // of the header, in lower case
+	names   map[string]bool // that a column may have, in lower case; true for the header's own
 	sources []int           // the columns of the key and of the IDFields
 	body    member
 }
@@ -48,6 +48,9 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 		return nil, t.errPassedOver("key", column, "--key-field")
 	} else if column := d.find(header, l.Declared.IDFrom); l.Declared.IDFrom != "" && column >= 0 && (l.ID != "" || !slices.Equal(t.sources[1:], []int{column})) {
 		return nil, t.errPassedOver("id", column, "--id and --id-field")
+	}
+	for _, name := range slices.Concat(d.Ignore, slices.Collect(maps.Keys(d.Rename))) {
+		t.names[strings.ToLower(name)] = false
 	}
 	for column, name := range header {
 		if name != "" {
@@ -190,19 +193,28 @@ func pathIn(object *jsonschema.Schema, field string) []*member {
 	return nil
 }
 
-// isHeader finds another header, where files have been joined, by two of this one's names. It may have other columns, in any order or case.
-// One name must be the key's, unless the header has run into a last row that had no line break.
+// isHeader is true of every row of several names that could head a file which is imported alone, so joined files are read as they would be apart.
+// It is also true of some that could not, and the import then stops and asks: those that have the key's name and another, all names but the
+// key's, or two names and the wrong width. Nothing in a file tells any other header from data.
 func (t *table) isHeader(row []string) bool {
-	var found []string
-	for _, cell := range row {
-		if name := strings.ToLower(heading(cell)); t.names[name] && !slices.Contains(found, name) {
-			found = append(found, name)
+	if t.OneHeader {
+		return false
+	}
+	cells := headings(row)
+	key, own, others := t.find(cells, t.Key), 0, 0
+	for i, cell := range cells {
+		isOwn, known := t.names[strings.ToLower(cell)]
+		if known = known || key >= 0 && cell != "" && (pathIn(t.Schema, cell) != nil || t.addresses(cell)); !known || slices.ContainsFunc(cells[:i], named(cell)) {
+			continue
+		}
+		if isOwn {
+			own++
+		}
+		if i != key {
+			others++
 		}
 	}
-	if len(found) < 2 {
-		return len(found) == 1 && slices.Equal(headings(row), t.header)
-	}
-	return slices.Contains(found, strings.ToLower(t.header[t.sources[0]])) || len(row) != len(t.header)
+	return key >= 0 && others > 0 || own >= 2 && (own >= len(row)-1 || len(row) != len(t.header)) || slices.Equal(cells, t.header)
 }
 
 // rowsWithin is how many rows a program that quotes nothing would have meant, or 1 if the row cannot be such a program's.
