@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -51,7 +53,12 @@ func passOverAddress(h *app.Handler, message *place) {
 			return fields
 		})
 	}
-	if h.IgnoresUnknown || spare == nil {
+	if h.IgnoresUnknown {
+		h.PassesOver = func(path []string) bool {
+			return !slices.ContainsFunc(message.forms(), func(form reflect.Type) bool { return clientjson.MayRead(form, path) })
+		}
+		return
+	} else if spare == nil {
 		return
 	}
 	bare := func(in app.Input) app.Input {

@@ -1,19 +1,15 @@
-# Ignored field gets an event refused
+# An event was refused for half an emoji that nothing reads
 
-`ignored_field_gets_an_event_refused`. Open; no fix has been tried. [Its script](../test/bugs/real/ignored_field_gets_an_event_refused/run.py) shows it.
+`ignored_field_gets_an_event_refused`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: promise (a provider's event gets 400 at every delivery, for a field that the program never reads)
+**How it showed.** A sender cut a text within an emoji, in a field that `IgnoreUnknown` passes over. Its payment got 400 at every delivery.
 
-Needs: plain use: `IgnoreUnknown`, and a sender that cuts a text within an emoji. `JSON.stringify` then writes `\ud83d`, which RFC 8259's grammar allows
+**The cause.** The gateway judged all of a body's text, before anything was passed over.
 
-Promise: with `IgnoreUnknown`, "A field that the message lacks | It is passed over", at any depth (docs/webhooks.md). No page lists this among the refusals.
+**The fix.** For such a message the gateway replaces half a pair by U+FFFD, in texts that no form of the message reads and that are not its id or key. Anywhere else it is still refused. To keep the escape would have given older hosts, and every reader of the history, a body that is not Unicode.
 
-Seen, in 3 of 3 runs: 400, "the body is not valid JSON: invalid surrogate pair ... within /preview". The payment is never applied, and its sender cannot be made to mend it.
+**Test.** `TestHalfAnEmojiIsRefusedOnlyWhereItIsRead`.
 
-With `--control` the emoji is whole, and it gets 200: 2 of 2.
-
-Cause (read): `normalize` (internal/gateway/validate.go) judges all of a body's text before anything is passed over.
-
-Fix to try: for such a message, refuse half a pair only in the id, the key and the fields that are read, and keep the escape as it is elsewhere.
+**Cost.** The history has U+FFFD there. In a deploy that adds that very field, so may a new host that gets the event through an old node.

@@ -41,7 +41,7 @@ func (g *Gateway) describeWebhook(x *exchange) error {
 	return x.respond(g.webhooks[webhookName{x.actor.Type, x.message}])
 }
 
-// webhooks has the messages that take an id or a key from their bodies.
+// webhooks has the messages that take an id or a key from their bodies, or ignore unknown fields.
 type webhooks map[webhookName]api.Webhook
 
 type webhookName struct{ actorType, message string }
@@ -50,7 +50,7 @@ func webhooksOf(types app.Registry) webhooks {
 	all := webhooks{}
 	for _, t := range types {
 		for name, h := range t.Handlers {
-			if h.IDFrom != "" || h.KeyFrom != "" {
+			if h.IDFrom != "" || h.KeyFrom != "" || h.IgnoresUnknown {
 				all[webhookName{t.Name, name}] = api.Webhook{IDFrom: h.IDFrom, KeyFrom: h.KeyFrom}
 			}
 		}
@@ -86,7 +86,7 @@ func (g *Gateway) parseWebhook(x *exchange, s *api.Send) (_ *api.Send, err *api.
 func (g *Gateway) checkWebhook(x *exchange, s *api.Send) (err *api.Error) {
 	if err := x.needMessage(s.Type, s.Message); err != nil {
 		return err
-	} else if s.Body, err = normalize(s.Body); err != nil {
+	} else if s.Body, err = normalizeFor(g.Types[s.Type].Handlers[s.Message], s.Body); err != nil {
 		return err
 	}
 	misfit := g.webhooks[webhookName{s.Type, s.Message}].Fill(s.Body, &s.Key, &s.ID)

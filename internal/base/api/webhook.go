@@ -76,7 +76,7 @@ var seekers = sync.Pool{New: func() any { return new(seeker) }}
 
 func (s *seeker) begin(body []byte) {
 	s.input = *bytes.NewBuffer(body)
-	s.dec.Reset(&s.input, jsontext.AllowDuplicateNames(true))
+	s.dec.Reset(&s.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // readString checks the texts that count
 }
 
 // seek reads the next value to its end, since a name may come again.

@@ -60,6 +60,8 @@ type Handler struct {
 	ForgetID bool // its id is remembered only for the retention, and not for the actor's life
 	// IgnoresUnknown says that a client's body may have more than the message does.
 	IgnoresUnknown bool
+	// PassesOver is set with that, and reports whether no form of the message reads what a body has at a path.
+	PassesOver func(path []string) bool
 	// IDFrom and KeyFrom, unless empty, are JSON Pointers to the id and the actor's key in a client's body.
 	IDFrom, KeyFrom string
 	// EarlierForms are the types that the message is converted from.
