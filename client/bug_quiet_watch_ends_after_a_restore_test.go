@@ -13,7 +13,7 @@ import (
 )
 
 // Once a watch's last turn has outlived the retention, only the count of recoveries shows that its position still holds.
-// The second stream is from a node of an earlier release, which gives no count.
+// The second stream is from a node of an earlier release, which gives no count. The third lasts through a recovery.
 func TestBugQuietWatchEndsAfterARestore(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		var said []string
@@ -25,14 +25,17 @@ func TestBugQuietWatchEndsAfterARestore(t *testing.T) {
 				rw.Header().Set(api.HeaderRecoveries, "2")
 			}
 			fmt.Fprintf(rw, "id: %d\nevent: turn\ndata: {\"position\": %[1]d}\n\n", len(said))
+			if len(said) == 3 {
+				fmt.Fprint(rw, "id: 3\nrecoveries: 5\n\n")
+			}
 			return true
 		}})
 		for turn, err := range w.c.Watch(w.Context(), "shipment", "box", 1) {
-			if err != nil || turn.Position == 3 {
+			if err != nil || turn.Position == 4 {
 				break
 			}
 		}
-		if !slices.Equal(said, []string{"0", "2", "2"}) {
+		if !slices.Equal(said, []string{"0", "2", "2", "5"}) {
 			w.Errorf("the watch named the counts %q", said)
 		}
 	})

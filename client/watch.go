@@ -123,9 +123,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	}
 
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
-	if count, err := strconv.ParseUint(resp.Header.Get(api.HeaderRecoveries), 10, 32); err == nil {
-		w.recoveries = uint32(count) // the node has found that the position holds as of this
-	}
+	w.holdsAsOf(resp.Header.Get(api.HeaderRecoveries))
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)
 	if _, told := err.(*api.Error); err != nil && !told {
 		err = fmt.Errorf("the stream from %s broke off: %w", base, err)
@@ -133,11 +131,18 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	return 0, err
 }
 
+// holdsAsOf takes the count of recoveries as of which a node has found that the position holds, if it gives one.
+func (w *watch) holdsAsOf(recoveries string) {
+	if count, err := strconv.ParseUint(recoveries, 10, 32); err == nil {
+		w.recoveries = uint32(count)
+	}
+}
+
 // events reads server-sent events. One counts only once its blank line has come.
 func (w *watch) events(stream io.Reader, watchdog *time.Timer) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, limits.Shown)
-	var id, event string
+	var id, event, recoveries string
 	var data []byte
 	for lines.Scan() {
 		field, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
@@ -146,6 +151,8 @@ func (w *watch) events(stream io.Reader, watchdog *time.Timer) error {
 			id = string(value)
 		case "event":
 			event = string(value)
+		case "recoveries":
+			recoveries = string(value)
 		case "data":
 			data = append(data, value...)
 		}
@@ -156,7 +163,8 @@ func (w *watch) events(stream io.Reader, watchdog *time.Timer) error {
 		if err := w.dispatch(id, event, data); err != nil || w.stopped {
 			return err
 		}
-		id, event, data = "", "", nil
+		w.holdsAsOf(recoveries)
+		id, event, recoveries, data = "", "", "", nil
 	}
 	if err := lines.Err(); err != nil {
 		return err

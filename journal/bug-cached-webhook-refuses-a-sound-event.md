@@ -14,4 +14,4 @@
 
 **Cost.** A program that makes a webhook for each event pays a round trip for each, and its other sends to the type wait for that.
 
-**What is left.** A `Webhook` that the program itself keeps still gets `invalid` once after such a deploy.
+A `Webhook` that the program itself keeps has [a fix of its own](bug-kept-webhook-refuses-a-sound-event.md).

@@ -12,4 +12,6 @@
 
 **Tests.** `TestBugQuietWatchEndsAfterARestore`, and "a watch takes its count of recoveries from each stream" for the other two.
 
-**Cost.** None. A stream gives its count only as it begins. So a watch whose one stream lasts through a forced recovery, and then through the retention of its last turn, still ends with `expired` if that stream breaks.
+**A stream that lasts through a recovery** gave its count only as it began, so the same happened to it later, as a review found. Now a node that hears of a recovery checks each watcher's last turn at once, and sends the new count in the stream, as `recoveries: N`. Older clients pass over that. `TestQuietStreamTellsOfARecoveryThatKeptItsTurn` shows it.
+
+**Cost.** One read for each watcher after a recovery. A watch whose last turn had expired before the recovery ends then, and not at its actor's next turn.

@@ -44,6 +44,7 @@ type watcher struct {
 	next       ident.Position
 	token      ident.Token    // of the turn before next, or zero if that is not known
 	recoveries uint32         // as of which next is meant
+	told       uint32         // the count of recoveries that the client has been given
 	reached    ident.Position // by the actor, as last heard
 	limit      int            // of the next page
 }
@@ -95,7 +96,7 @@ func (g *Gateway) watch(x *exchange) error {
 	header.Set("Content-Type", "text/event-stream")
 	header.Set("X-Accel-Buffering", "no") // or nginx holds events back
 	header.Set(api.HeaderRecoveries, fmt.Sprint(w.recoveries))
-	if w.token != 0 {
+	if w.told = w.recoveries; w.token != 0 {
 		header.Set(api.HeaderLastToken, fmt.Sprint(w.token))
 	}
 	// An id without an event lets a client resume even if it has seen no turn.
@@ -178,6 +179,9 @@ func (w *watcher) await() ([]api.Turn, error) {
 	}
 	ctx, cancel := context.WithTimeout(w.x.readContext(), w.silence-watchMargin)
 	defer cancel()
+	if w.token != 0 && w.countRecoveries(w.x.actor) > w.recoveries {
+		return nil, w.locate(ctx) // now, while the history has the turn that can show the position to hold
+	}
 	if w.reached < w.next {
 		var err error
 		if w.reached, err = w.Browser.Await(ctx, w.x.actor, w.next); err == nil && w.token != 0 && w.reached < w.next-1 {
@@ -249,7 +253,10 @@ func (w *watcher) hold(turns []api.Turn) []api.Turn {
 // send writes turns, or else a comment to show that this node lives.
 func (w *watcher) send(turns []api.Turn) (ok bool) {
 	defer w.x.memory.setBulk(0)
-	if len(turns) == 0 {
+	if len(turns) == 0 && w.recoveries > w.told {
+		w.told = w.recoveries
+		return w.write(fmt.Appendf(nil, "id: %s\nrecoveries: %d\n\n", w.eventID(w.next-1), w.recoveries))
+	} else if len(turns) == 0 {
 		return w.write([]byte(": idle\n\n"))
 	}
 	var events []byte

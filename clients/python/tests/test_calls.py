@@ -141,6 +141,65 @@ class CallsTest(unittest.TestCase):
         send(client, "b", 30)
         self.assertEqual((errors, self.applied), ([keelhaul.Unknown], ["a", "b"]))
 
+    def test_a_message_keeps_its_place_though_all_its_calls_give_up_before_an_attempt(self) -> None:
+        kinds = "send", "webhook"
+        for ahead, first, repeat in product(kinds, kinds, kinds):
+            with self.subTest(ahead=ahead, first=first, repeat=repeat), ThreadPoolExecutor() as pool:
+                client, asked, answer = self.client(), threading.Event(), threading.Event()
+                slow = "/v1/webhooks/" if ahead == "webhook" else "/v1/actors/"
+
+                def hold(path: str) -> None:
+                    if path.startswith(slow):
+                        asked.set()
+                        answer.wait(20)
+
+                self.before = hold
+                head = pool.submit(SENDS[ahead], client, "x", 30)
+                asked.wait()
+                errors = list[type]()
+                while keelhaul.Unknown not in errors and not head.done():  # until the two have overlapped
+                    calls = [pool.submit(SENDS[kind], client, "a", 0.1) for kind in (first, repeat)]
+                    errors = [type(call.exception()) for call in calls]
+                answer.set()
+                head.result()
+                SENDS["send"](client, "b", 30)
+                self.assertIn(keelhaul.Unknown, errors)
+                self.assertEqual(self.applied, ["x", "a", "b"])
+
+    def test_a_webhook_does_not_deny_an_event_that_an_equal_call_may_apply(self) -> None:
+        client, asked, answer = self.client(), threading.Event(), threading.Event()
+
+        def hold(path: str) -> None:
+            asked.set()
+            answer.wait(20)
+
+        self.before = hold
+        with ThreadPoolExecutor() as pool:
+            patient = pool.submit(SENDS["webhook"], client, "a", 30)
+            asked.wait()
+            self.assertRaises(keelhaul.Unavailable, SENDS["webhook"], client, "z", 0.02)
+            with self.assertRaises(keelhaul.Unknown) as told:
+                SENDS["webhook"](client, "a", 0.02)
+            self.assertRaises(keelhaul.Unknown, SENDS["send"], client, "a", 0.02)
+            answer.set()
+            patient.result()
+        client.webhook("t", "m").send({"id": "a", "key": "k"}, id=told.exception.id)
+        self.assertEqual(set(self.applied), {"a"})
+
+    def test_a_kept_webhook_calls_no_sound_event_invalid_after_a_deploy(self) -> None:
+        client, body = self.client(), {"id": "a", "new": "b", "newer": "c", "key": "k"}
+        hook = client.webhook("t", "m")
+        otherwise = problem(400, "invalid", detail='the message takes its id from /new in its body, but it was sent with "a"')
+        hook.send(body)
+        self.document["id_from"], self.results = "/new", [otherwise]
+        hook.send(body)
+        self.document["id_from"] = "/newer"
+        hook.send({"newer": "c", "key": "k"})
+        self.assertEqual(self.applied, ["a", "b", "c"])
+        self.results = [otherwise, problem(400, "invalid")]  # from a node of another release, and for a bad event
+        self.assertRaises(keelhaul.Unavailable, hook.send, body)
+        self.assertRaises(keelhaul.Problem, hook.send, body)
+
     def test_no_send_passes_those_that_a_forced_recovery_may_have_lost(self) -> None:
         client = self.client()
         SENDS["send"](client, "a", 30)

@@ -271,9 +271,11 @@ class ClientTest(unittest.TestCase):
             said.append(h.headers["Keelhaul-Recoveries"])
             count = "Keelhaul-Recoveries: 2\r\n" if len(said) == 1 else ""  # an earlier release gives none
             h.wfile.write(f"HTTP/1.0 200 OK\r\n{count}\r\n{event(len(said))}".encode())
+            if len(said) == 3:
+                h.wfile.write(b"id: 3\nrecoveries: 5\n\n")
 
-        list(islice(self.serve(stream, stream, stream).watch(1), 3))
-        self.assertEqual(said, ["0", "2", "2"])
+        list(islice(self.serve(*[stream] * 4).watch(1), 4))
+        self.assertEqual(said, ["0", "2", "2", "5"])
 
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)

@@ -194,7 +194,7 @@ class HostsTest(unittest.TestCase):
                 super().remove(turn)
                 raise KeyboardInterrupt
 
-        def queue_up(line: Any, _: object) -> None:
+        def queue_up(line: Any, *_: object) -> None:
             line.turns = Interrupted([*line.turns, successor])
 
         with self.assertRaises(KeyboardInterrupt):

@@ -42,21 +42,7 @@ export class Actor<T extends ActorType = ActorType> {
     body: T["messages"][M]["body"],
     { id = crypto.randomUUID(), ...options }: SendOptions = {},
   ): Promise<Ack<T["messages"][M]["reply"]>> {
-    needString("an id", id);
-    needString("a message's name", message);
-    const encoded = stringify(body ?? {});
-    checkSizes(this.type, this.key, message, id, encoded);
-    const envelope = JSON.stringify({ type: this.type, key: this.key, message, id });
-    const request: Send = {
-      id,
-      members: ackMembers,
-      attempts: [],
-      slice: this.#slice,
-      path: `${this.#path}/${segment("a message's name", message)}`,
-      body: encoded,
-      entry: `${envelope.slice(0, -1)},"body":${encoded}}`,
-      headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
-    };
+    const request = sendOf(this.type, this.key, message, body, id);
     try {
       type Answer = Ack<T["messages"][M]["reply"]> & { taken_in?: number };
       const sent = this.lines.send<Answer>(this.#path, request, this.#limit(options), this.arrived ? undefined : this.type);
@@ -86,7 +72,7 @@ export class Actor<T extends ActorType = ActorType> {
    * It also frees an id that has got "expired", whose next use is then a new message. For any other it does nothing.
    */
   async forget(id: string, options: CallOptions = {}): Promise<void> {
-    return this.lines.forget(this.#path, needString("an id", id), this.#limit(options));
+    return this.lines.forget(this.type, this.#path, needString("an id", id), this.#limit(options));
   }
 
   /** Returns the state, with every turn that was committed before the call. */
@@ -162,7 +148,8 @@ export class Actor<T extends ActorType = ActorType> {
       const stream: Stream = await this.nodes.stream(request, from, this.#limit(options));
       token ??= stream.lastToken;
       recoveries = stream.recoveries || recoveries; // the node has found that the position holds as of this
-      for await (const { event, data = "" } of stream) {
+      for await (const { event, data = "", recoveries: count } of stream) {
+        if (count) recoveries = Number(count);
         if (event === "turn") {
           const turn = parse(data) as Turn;
           token = String(turn.token);
@@ -195,4 +182,23 @@ function headerOf(id: string): string {
     throw new TypeError(`the id ${JSON.stringify(id)} has a control character, half a character, or a space at one end`);
   }
   return String.fromCharCode(...new TextEncoder().encode(id));
+}
+
+/** Checks a message, and makes the request that carries it. */
+export function sendOf(type: string, key: string, message: string, body: unknown, id: string): Send {
+  needString("an id", id);
+  needString("a message's name", message);
+  const encoded = stringify(body ?? {});
+  checkSizes(type, key, message, id, encoded);
+  const envelope = JSON.stringify({ type, key, message, id });
+  return {
+    id,
+    members: ackMembers,
+    attempts: [],
+    slice: sliceOf(type, key),
+    path: `${actorPath(type, key)}/${segment("a message's name", message)}`,
+    body: encoded,
+    entry: `${envelope.slice(0, -1)},"body":${encoded}}`,
+    headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
+  };
 }

@@ -11,6 +11,9 @@
 //
 // A webhook's call knows its actor only once it has read its body, and perhaps asked a node. It does that in a line for
 // the whole type, which the type's other messages pass through for as long as it exists.
+//
+// Whoever is told Unknown may send the next message, and repeat this one later. So a repeat that gives up before its own
+// attempt leaves its message in its place, in either kind of line, and the calls behind it take that along.
 
 import { Blocked, Problem, Unavailable } from "./errors.js";
 import { type Moment, moment } from "./exchange.js";
@@ -25,8 +28,25 @@ export interface Send extends ActorRequest {
   id: string;
   /** An earlier call with its id was unsettled when it came, so "not applied" may be untrue even if it never left. */
   repeat?: boolean;
-  /** Shared by the calls with its id that are under way. `told` says that one has left with `Unknown`. */
-  calls?: { count: number; told?: boolean };
+}
+
+/** A message on its way to its actor's line. */
+export interface Arrival {
+  /** Its actor and id, if they are known. */
+  address?: { actor: string; id: string };
+  /** If they are not: what equal calls have in common, as far as it has been read. */
+  event?: { name: string; text?: string; mayHave(actor: string, id: string): boolean };
+  /** Is called if it gives up. It hears whether another arrival may be the same message, and says whether this one stays. */
+  doubted(alike: boolean): boolean;
+  /** Takes it to its actor's line without its caller. */
+  keep(limit: Limit): unknown;
+}
+
+function mayBe(a: Arrival, b: Arrival): boolean {
+  if (a.address && b.address) return a.address.id === b.address.id && a.address.actor === b.address.actor;
+  if (a.event && b.event) return a.event.name === b.event.name && (a.event.text ?? b.event.text) === (b.event.text ?? a.event.text);
+  const [address, event] = [a.address ?? b.address, a.event ?? b.event];
+  return !!address && !!event && event.mayHave(address.actor, address.id);
 }
 
 interface Line {
@@ -34,6 +54,10 @@ interface Line {
   /** What wakes each sender that waits, in the order of their calls. */
   waiting: Set<() => void>;
   doubt?: Send;
+  /** By id, the messages that were left here with `Unknown`. */
+  kept?: Map<string, { place: number; request: Send }>;
+  /** A type's line has these instead, in their order. Those before the one that has the line were left. */
+  arrivals?: Set<Arrival>;
 }
 
 /** Since when each message is in doubt, until a caller is told how it ended. Only the latest doubts are kept. */
@@ -69,60 +93,114 @@ class DoubtStarts {
 export class Lines {
   readonly #lines = new Map<string, Line>();
 
-  /** The calls that are under way for each message, by its actor and id. */
-  readonly #calls = new Map<string, Send["calls"]>();
+  /** How many calls each message has in its actor's line, by its actor and id. */
+  readonly #calls = new Map<string, number>();
 
   readonly #starts = new DoubtStarts();
+  readonly #latest = new Map<string, number>();
+  #places = 0;
 
   constructor(private readonly nodes: Nodes) {}
 
+  /** Notes a call. The result says whether it is still its type's latest, so that nothing can have passed it. */
+  begin(type: string): () => boolean {
+    const call = ++this.#places;
+    this.#latest.set(type, call);
+    return () => this.#latest.get(type) === call;
+  }
+
   /** Runs `join` while a type's later messages wait. It must not wait for the message's answer. */
-  arrive<T>(type: string, limit: Limit, join: () => Promise<{ sent: Promise<T> }>): Promise<T> {
-    return this.#inTurn(type, limit, join).then(({ sent }) => sent);
+  arrive<T>(type: string, arrival: Arrival, limit: Limit, join: () => Promise<{ sent: Promise<T> }>): Promise<T> {
+    const arrivals = (this.#line(type).arrivals ??= new Set()).add(arrival);
+    const inTurn = async () => {
+      for (const earlier of arrivals) {
+        if (earlier === arrival) break;
+        await earlier.keep(limit);
+        arrivals.delete(earlier);
+      }
+      const joined = await join();
+      arrivals.delete(arrival);
+      return joined;
+    };
+    const gaveUp = () => {
+      let alike = false;
+      for (const other of arrivals) if ((alike = other !== arrival && mayBe(arrival, other))) break;
+      if (!arrival.doubted(alike)) arrivals.delete(arrival);
+    };
+    return this.#inTurn(type, limit, inTurn, gaveUp).then(({ sent }) => sent);
   }
 
   /** Returns one of the ids that is in doubt or under way. */
   unsettled(actor: string, ids: readonly string[]): string | undefined {
     const line = this.#lines.get(actor);
-    return line && ids.find((id) => line.doubt?.id === id || this.#calls.has(`${actor} ${id}`));
+    return line && ids.find((id) => line.doubt?.id === id || line.kept?.has(id) || this.#calls.has(`${actor} ${id}`));
+  }
+
+  /** Puts a message that has no caller in its actor's line, by default at the end. */
+  keep(actor: string, request: Send, place = ++this.#places): void {
+    const line = this.#line(actor);
+    request.repeat = true;
+    if (line.doubt?.id === request.id) return;
+    this.#starts.share(`${actor} ${request.id}`, request);
+    const earlier = (line.kept ??= new Map()).get(request.id) ?? { place, request };
+    line.kept.set(request.id, { ...earlier, place: Math.min(place, earlier.place) });
   }
 
   /**
    * Sends in turn, and after the calls that are arriving for the type, if that is given. After an error it may be applied
    * all the same, if it is `uncertain` or a `repeat`.
    */
-  async send<T>(actor: string, request: Send, limit: Limit, type?: string): Promise<T> {
-    const message = `${actor} ${request.id}`;
-    const calls = (request.calls = this.#calls.get(message) ?? { count: 0 });
-    request.repeat = calls.count++ > 0 || this.#lines.get(actor)?.doubt?.id === request.id;
-    if (request.repeat) request.repeats = moment();
-    this.#starts.share(message, request);
-    this.#calls.set(message, calls);
-    const send = () => this.#send<T>(actor, message, request, limit);
-    try {
-      return await (type && this.#lines.has(type) ? this.arrive(type, limit, async () => ({ sent: send() })) : send());
-    } catch (error) {
-      calls.told ||= request.repeat;
-      throw error;
-    } finally {
-      if (--calls.count === 0) this.#calls.delete(message);
+  send<T>(actor: string, request: Send, limit: Limit, type?: string): Promise<T> {
+    if (type) this.begin(type);
+    if (!type || !this.#lines.has(type)) return this.#send(actor, request, limit);
+    const [repeat, came] = [this.unsettled(actor, [request.id]), moment()];
+    const keep = () => this.keep(actor, request);
+    const doubted = (alike: boolean) => {
+      [request.repeat, request.repeats] = [alike, came];
+      const placed = repeat ?? this.unsettled(actor, [request.id]);
+      if (placed) keep();
+      return alike && !placed;
+    };
+    const arrival = { address: { actor, id: request.id }, keep, doubted };
+    return this.arrive(type, arrival, limit, async () => ({ sent: this.#send<T>(actor, request, limit, !!repeat) }));
+  }
+
+  /** Settles the messages that were left before a place, up to one that the request repeats. */
+  async #clearWay(line: Line, place: number, request: Send, limit: Limit): Promise<void> {
+    const earlier = [...(line.kept?.values() ?? [])].filter((kept) => kept.place < place).sort((a, b) => b.place - a.place);
+    for (let doubt: Send | undefined; (doubt = line.doubt ??= earlier.pop()?.request); ) {
+      if (same(doubt, request)) {
+        [request.uncertain, request.repeat] = [doubt.uncertain, true]; // the caller is settling it
+        request.repeats = doubt.repeats ?? doubt.began;
+        return;
+      }
+      doubt.abandoned = true;
+      try {
+        await this.#settle(line, doubt, limit);
+      } catch (error) {
+        // With a bad token, this message would have got the same.
+        if (!(error instanceof Problem) || error.code === "unauthenticated") {
+          line.doubt = doubt;
+          throw error;
+        }
+        if (line.doubt) throw new Blocked(doubt.id, error);
+      }
     }
   }
 
-  #send<T>(actor: string, message: string, request: Send, limit: Limit): Promise<T> {
-    return this.#inTurn(actor, limit, async (line) => {
-      const { doubt } = line;
-      if (doubt && same(doubt, request)) {
-        request.uncertain = true; // the caller is settling it
-        request.repeats = doubt.repeats ?? doubt.began;
-      } else if (doubt) {
-        doubt.abandoned = true;
-        await this.#settle(line, doubt, limit).catch((error) => {
-          // With a bad token, this message would have got the same.
-          if (!(error instanceof Problem) || error.code === "unauthenticated") throw error;
-          if (line.doubt) throw new Blocked(doubt.id, error);
-        });
-      }
+  #send<T>(actor: string, request: Send, limit: Limit, repeat = false): Promise<T> {
+    const [message, place] = [`${actor} ${request.id}`, ++this.#places];
+    request.repeat = repeat || this.unsettled(actor, [request.id]) !== undefined;
+    if (request.repeat) request.repeats = moment();
+    this.#starts.share(message, request);
+    this.#calls.set(message, (this.#calls.get(message) ?? 0) + 1);
+    let tried = false;
+    const gaveUp = (line: Line) => {
+      if (!tried && (request.repeat || line.kept?.has(request.id))) this.keep(actor, request, place);
+    };
+    const inTurn = async (line: Line) => {
+      if (line.doubt || line.kept?.size) await this.#clearWay(line, place, request, limit);
+      tried = true;
       this.#starts.share(message, request);
       try {
         const ack = await this.#settle<T>(line, request, limit);
@@ -134,30 +212,47 @@ export class Lines {
         else if (request.uncertain || request.repeat) this.#starts.note(message, request, expired);
         throw error;
       }
+    };
+    return this.#inTurn(actor, limit, inTurn, gaveUp).finally(() => {
+      const others = this.#calls.get(message)! - 1;
+      if (others) this.#calls.set(message, others);
+      else this.#calls.delete(message);
     });
   }
 
   /** Drops the message in doubt, if it has this id. */
-  forget(actor: string, id: string, limit: Limit): Promise<void> {
-    return this.#inTurn(actor, limit, async (line) => {
-      if (line.doubt?.id === id) line.doubt = undefined;
-      this.#starts.free(`${actor} ${id}`);
-    });
+  forget(type: string, actor: string, id: string, limit: Limit): Promise<void> {
+    const forget = () =>
+      this.#inTurn(actor, limit, async (line) => {
+        if (line.doubt?.id === id) line.doubt = undefined;
+        line.kept?.delete(id);
+        this.#starts.free(`${actor} ${id}`);
+      });
+    if (!this.#lines.has(type)) return forget();
+    return this.arrive(type, { doubted: () => false, keep() {} }, limit, async () => ({ sent: forget() })); // it may have been left there
   }
 
-  /** Runs `use` with an actor's line to itself, after the calls that came before. */
-  async #inTurn<T>(actor: string, limit: Limit, use: (line: Line) => Promise<T>): Promise<T> {
-    limit.signal?.throwIfAborted();
-    const line = this.#lines.get(actor) ?? { busy: false, waiting: new Set() };
-    this.#lines.set(actor, line);
-    if (line.busy) await waitIn(line, limit);
+  #line(name: string): Line {
+    const line = this.#lines.get(name) ?? { busy: false, waiting: new Set() };
+    this.#lines.set(name, line);
+    return line;
+  }
+
+  /** Runs `use` with an actor's line to itself, after the calls that came before. No later call has it before `gaveUp` has run. */
+  async #inTurn<T>(actor: string, limit: Limit, use: (line: Line) => Promise<T>, gaveUp?: (line: Line) => void): Promise<T> {
+    const line = this.#line(actor);
+    if (line.busy) await waitIn(line, limit, () => gaveUp?.(line));
     line.busy = true;
     try {
+      limit.signal?.throwIfAborted();
       return await use(line);
+    } catch (error) {
+      gaveUp?.(line);
+      throw error;
     } finally {
       const [wakeNext] = line.waiting;
       if (wakeNext) wakeNext();
-      else if (line.doubt) line.busy = false;
+      else if (line.doubt || line.kept?.size || line.arrivals?.size) line.busy = false;
       else this.#lines.delete(actor);
     }
   }
@@ -170,13 +265,13 @@ export class Lines {
       return ack;
     } catch (error) {
       if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
-      // Whoever is told Unknown may send the next message, and repeat this one later. So it keeps its place.
-      if (!(error instanceof Problem)) request.uncertain ||= request.repeat || request.calls?.told;
+      if (!(error instanceof Problem)) request.uncertain ||= request.repeat || line.kept?.has(request.id);
       expired = error instanceof Problem && error.code === "expired";
       request.repeat ||= expired; // it may be applied, even if not by this call
       throw error;
     } finally {
       line.doubt = request.uncertain && !expired ? request : undefined;
+      line.kept?.delete(request.id);
     }
   }
 }
@@ -186,7 +281,7 @@ function same(a: Send, b: Send): boolean {
 }
 
 /** Waits until the line is handed over, or leaves it at the limit. */
-function waitIn(line: Line, { deadline, signal }: Limit): Promise<void> {
+function waitIn(line: Line, { deadline, signal }: Limit, gaveUp: () => void): Promise<void> {
   return new Promise((resolve, reject) => {
     const leaving = (then: () => void) => () => {
       line.waiting.delete(wake);
@@ -195,10 +290,11 @@ function waitIn(line: Line, { deadline, signal }: Limit): Promise<void> {
       then();
     };
     const wake = leaving(resolve);
-    const abort = leaving(() => reject(signal?.reason));
-    const expire = leaving(() => reject(new Unavailable("the time ran out behind earlier messages")));
+    const abort = leaving(() => (gaveUp(), reject(signal?.reason)));
+    const expire = leaving(() => (gaveUp(), reject(new Unavailable("the time ran out behind earlier messages"))));
     const timer = atDeadline(deadline, expire);
     signal?.addEventListener("abort", abort);
     line.waiting.add(wake);
+    if (signal?.aborted) abort();
   });
 }

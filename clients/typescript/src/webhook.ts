@@ -1,12 +1,13 @@
 // Sends bodies that have their own ids and keys.
 
-import { Actor, type SendOptions } from "./actor.js";
+import { Actor, sendOf, type SendOptions } from "./actor.js";
 import { actorPath, limitOf, segment } from "./call.js";
 import type { Ack } from "./documents.js";
-import { Problem, Unknown } from "./errors.js";
+import { Problem, Unavailable, Unknown } from "./errors.js";
+import { moment } from "./exchange.js";
 import { parse, stringify, Verbatim } from "./json.js";
 import { maxBody } from "./limits.js";
-import type { Lines } from "./lines.js";
+import type { Arrival, Lines } from "./lines.js";
 import type { Limit, Nodes } from "./nodes.js";
 
 export interface WebhookOptions extends SendOptions {
@@ -17,6 +18,22 @@ export interface WebhookOptions extends SendOptions {
 interface Pointers {
   id_from: string;
   key_from: string;
+}
+
+/** Begins the id that `Unknown` names if the pointers were not known. It counts only if the message takes none from its body. */
+const standIn = "keelhaul-stand-in-";
+
+/** Whether a caller leaves the id to the body. */
+const isOpen = (id?: string) => id === undefined || (typeof id === "string" && id.startsWith(standIn));
+
+/** One call of `Webhook.send`. */
+interface Call {
+  body: Blob | string;
+  key?: string;
+  id?: string;
+  limit: Limit;
+  /** Those by which it was addressed. */
+  pointers?: Pointers;
 }
 
 /** A kind of message that is registered with IDFrom or KeyFrom, from `Client.webhook`. Make one, and keep it. */
@@ -42,42 +59,105 @@ export class Webhook {
   async send(body: unknown, { key, id, ...options }: WebhookOptions = {}): Promise<Ack> {
     const limit = limitOf(options, this.timeoutMs);
     const given = body instanceof Uint8Array || body instanceof ArrayBuffer ? new Blob([new Uint8Array(body)]) : stringify(body);
+    const call: Call = { body: given, key, id, limit };
+    const isLatest = this.lines.begin(this.type);
+    for (let mayRepeat = true; ; mayRepeat = false) {
+      try {
+        return await this.#arrive(call);
+      } catch (error) {
+        const cause = error instanceof Unknown ? error.cause : error;
+        const used = call.pointers;
+        if (!used || !(cause instanceof Problem) || cause.code !== "invalid") throw error;
+        if (this.#pointers === used) this.#pointers = undefined; // a release may have moved them
+        if (error instanceof Unknown) throw error;
+        const now = (this.#pointers ??= await this.#lookUp(limit));
+        const moved = now.id_from !== used.id_from || now.key_from !== used.key_from;
+        if (moved && mayRepeat && isLatest()) continue;
+        const differs = /takes its (id|key) from .* but it was sent with/s.exec(cause.detail);
+        if (!moved && !(differs && (differs[1] === "id" ? id : key) === undefined)) throw error;
+        throw new Unavailable("a deploy has moved the message's id or key; send it again", { cause });
+      }
+    }
+  }
+
+  #address({ id_from, key_from }: Pointers, tree: unknown, key?: string, id?: string): [key: string, id: string | undefined] {
+    if (key === undefined && !key_from) {
+      throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);
+    }
+    return [key === undefined ? textAt(tree, key_from, "key") : key, id_from && isOpen(id) ? textAt(tree, id_from, "id") : id];
+  }
+
+  /** Sends once the body has been read, and the pointers are known. Until then any of its texts may be its key or its id. */
+  async #arrive(call: Call): Promise<Ack> {
+    const { body, key, id, limit } = call;
     // The first call asks before its turn, or a webhook for each event would take one round trip after another.
     const early = this.#used ? undefined : this.#lookUp(limit);
     early?.catch(() => {}); // the call may fail before it needs the answer
     this.#used = true;
-    let addressed = false;
+    const [came, own] = [moment(), id ?? standIn + crypto.randomUUID()];
+    let tree: unknown;
+    let found: { ids: string[]; actors: string[] } | undefined;
+    const candidates = () => (found ??= candidatesIn(tree, this.type, key, id));
+    const repeated = () => candidates().actors.map((actor) => this.lines.unsettled(actor, candidates().ids)).find(Boolean);
+    const event: NonNullable<Arrival["event"]> = {
+      name: JSON.stringify([this.message, key, isOpen(id) ? null : id].map(String)),
+      text: typeof body === "string" ? body : undefined,
+      mayHave: (actor, id) => tree === undefined || (candidates().ids.includes(id) && candidates().actors.includes(actor)),
+    };
+    const reading = read(body).then((result) => ([event.text, tree] = result)[0]);
+    reading.catch(() => {});
+    let unknown: Promise<string | undefined> | undefined;
+    const doubted = (alike: boolean) => {
+      const judge = () => repeated() ?? (alike ? own : undefined);
+      const verdict = tree === undefined ? reading.then(judge) : judge();
+      unknown = Promise.resolve(verdict).catch(() => undefined);
+      return verdict !== undefined;
+    };
+    const keep = async (limit: Limit) => {
+      const told = await unknown;
+      if (!told) return;
+      try {
+        this.#pointers ??= await this.#lookUp(limit);
+      } catch (error) {
+        if (error instanceof Problem && error.code !== "unauthenticated") return;
+        throw error;
+      }
+      try {
+        const [actor, named = own] = this.#address(this.#pointers, tree, key, own);
+        if (named === own && told !== own) return; // its caller could not repeat it
+        const request = sendOf(this.type, actor, this.message, new Verbatim(await reading), named);
+        this.lines.keep(actorPath(this.type, actor), { ...request, repeats: came });
+      } catch {
+        // It could never have been sent.
+      }
+    };
+    const send = async (pointers: Pointers, text: string) => {
+      const [to, named] = this.#address(pointers, tree, key, id);
+      const actor = new Actor(this.nodes, this.lines, limit.deadline - performance.now(), this.type, to, true);
+      return actor.send(this.message, new Verbatim(text), { id: named, signal: limit.signal });
+    };
     try {
-      return await this.lines.arrive(this.type, limit, async () => {
-        const [text, tree] = await read(given);
-        const pointers = (this.#pointers ??= await (early ?? this.#lookUp(limit)));
-        addressed = true;
-        if (key === undefined && !pointers.key_from) {
-          throw new Problem(400, "invalid", `"${this.message}" does not take its actor's key from its body: give one`);
-        }
-        if (key === undefined) key = textAt(tree, pointers.key_from, "key");
-        if (id === undefined && pointers.id_from) id = textAt(tree, pointers.id_from, "id");
-        const actor = new Actor(this.nodes, this.lines, limit.deadline - performance.now(), this.type, key, true);
-        return { sent: actor.send(this.message, new Verbatim(text), { id, signal: limit.signal }) };
+      return await this.lines.arrive(this.type, { event, doubted, keep }, limit, async () => {
+        const text = await reading;
+        call.pointers = this.#pointers ??= await (early ?? this.#lookUp(limit));
+        return { sent: send(call.pointers, text) };
       });
     } catch (error) {
-      const repeated = addressed ? undefined : await this.#repeated(given, key, id);
-      const cause = error instanceof Unknown ? error.cause : error;
-      if (cause instanceof Problem && cause.code === "invalid") this.#pointers = undefined; // a release may have moved them
-      throw repeated ? new Unknown(repeated, error) : error;
+      const told = await unknown;
+      throw told ? new Unknown(told, error) : error;
     }
-  }
-
-  /** Returns an unsettled id that a call may have repeated. Without pointers, any text of its body may be its key or its id. */
-  async #repeated(body: Blob | string, key?: string, id?: string): Promise<string | undefined> {
-    const all = texts((await read(body))[1]);
-    const keys = key === undefined ? all.filter((text) => !/^\.\.?$|\p{Surrogate}/u.test(text)) : [key];
-    return keys.map((some) => this.lines.unsettled(actorPath(this.type, some), id === undefined ? all : [id])).find(Boolean);
   }
 
   #lookUp(limit: Limit): Promise<Pointers> {
     return this.nodes.document({ path: this.#path, members: ["id_from", "key_from"], slice: 0 }, limit);
   }
+}
+
+/** Returns the ids and the actors that a body may have, whatever the pointers are. */
+function candidatesIn(tree: unknown, type: string, key?: string, id?: string): { ids: string[]; actors: string[] } {
+  const all = texts(tree);
+  const keys = (key === undefined ? all : [key]).filter((text) => typeof text === "string" && !/^\.\.?$|\p{Surrogate}/u.test(text));
+  return { ids: [...(isOpen(id) ? all : []), ...(id ? [id] : [])], actors: keys.map((some) => actorPath(type, some)) };
 }
 
 function texts(tree: unknown): string[] {

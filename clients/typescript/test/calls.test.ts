@@ -120,6 +120,58 @@ test("a message keeps its place once a repeat is told Unknown", async () => {
   assert.deepEqual(cluster.applied, ["a", "b"]);
 });
 
+test("a message keeps its place though all its calls give up before an attempt", async () => {
+  const kinds = ["send", "webhook"];
+  for (const [ahead, first, repeat] of kinds.flatMap((a) => kinds.flatMap((b) => kinds.map((c) => [a, b, c] as const)))) {
+    const [cluster, leave] = [new Cluster(), new AbortController()];
+    const client = cluster.client();
+    cluster.silent = ({ pathname }) => pathname.startsWith(ahead === "webhook" ? "/v1/webhooks/" : "/v1/actors/");
+    const head = sends[ahead]!(client, "x", { signal: leave.signal }).catch(() => {});
+    const calls = await Promise.allSettled([first, repeat].map((kind) => sends[kind]!(client, "a", { timeoutMs: 30 })));
+    assert.ok(calls.some((call) => call.status === "rejected" && call.reason instanceof Unknown), `${[ahead, first, repeat]}`);
+    leave.abort();
+    await head;
+    cluster.silent = () => false;
+    await sends["send"]!(client, "b");
+    assert.deepEqual(cluster.applied.filter((id) => id !== "x"), ["a", "b"], `${[ahead, first, repeat]}`);
+  }
+});
+
+test("a webhook does not deny an event that an equal call may apply", async () => {
+  for (const kind of ["webhook", "gzipped"]) {
+    const [cluster, leave] = [new Cluster(), new AbortController()];
+    const client = cluster.client();
+    cluster.silent = () => true;
+    const patient = sends[kind]!(client, "a", { signal: leave.signal }).catch((error) => error);
+    await assert.rejects(sends[kind]!(client, "a", { timeoutMs: 10 }), Unknown);
+    await assert.rejects(sends["send"]!(client, "a", { timeoutMs: 10 }), Unknown);
+    await assert.rejects(sends["webhook"]!(client, "z", { timeoutMs: 10 }), Unavailable);
+    leave.abort();
+    const told = await patient;
+    assert.ok(told instanceof Unknown);
+    cluster.silent = () => false;
+    await client.webhook("t", "m").send(event("a"), { id: told.id });
+    assert.deepEqual(cluster.applied, ["a"]);
+  }
+});
+
+test("a kept webhook calls no sound event invalid after a deploy", async () => {
+  const cluster = new Cluster();
+  const client = cluster.client();
+  const hook = client.webhook("t", "m");
+  const detail = 'the message takes its id from /new in its body, but it was sent with "old"';
+  cluster.judge = (id) => (id === "old" ? problem(400, "invalid", { detail }) : id === "bad" ? problem(400, "invalid") : ack);
+  await hook.send(event("a"));
+  cluster.document = { id_from: "/new", key_from: "/key" };
+  await hook.send({ ...event("old"), new: "b" });
+  cluster.document = { id_from: "/id", key_from: "/key" };
+  // It is not sent again behind a later message.
+  await Promise.all([assert.rejects(hook.send({ ...event("c"), new: "old" }), Unavailable), sends["send"]!(client, "d")]);
+  await assert.rejects(hook.send(event("old")), Unavailable); // from a node of another release
+  await assert.rejects(hook.send(event("bad")), { code: "invalid" });
+  assert.deepEqual(cluster.applied, ["a", "b", "d"]);
+});
+
 test("no send passes those that a forced recovery may have lost", async () => {
   const cluster = new Cluster();
   const client = cluster.client();

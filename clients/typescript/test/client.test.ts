@@ -235,11 +235,11 @@ test("a watch takes its count of recoveries from each stream", async (t) => {
   const stream = (response: ServerResponse) => {
     said.push(response.req.headers["keelhaul-recoveries"]);
     const count = said.length === 1 ? { "Keelhaul-Recoveries": "2" } : {}; // an earlier release gives none
-    response.writeHead(200, count).end(event(said.length));
+    response.writeHead(200, count).end(event(said.length) + (said.length === 3 ? "id: 3\nrecoveries: 5\n\n" : ""));
   };
-  const { actor } = await serve(t, [stream, stream, stream]);
-  for await (const { position } of actor.watch({ from: 1 })) if (position === 3) break;
-  assert.deepEqual(said, ["0", "2", "2"]);
+  const { actor } = await serve(t, [stream, stream, stream, stream]);
+  for await (const { position } of actor.watch({ from: 1 })) if (position === 4) break;
+  assert.deepEqual(said, ["0", "2", "2", "5"]);
 });
 
 /** A client whose requests stay under way until the test answers them. */

@@ -48,9 +48,10 @@ class Actor:
         Raises Refused, NotYet, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be
         applied, or after an interruption that is no Exception, such as KeyboardInterrupt.
         """
-        return self._send(message, body, id, self._deadline(timeout))
+        self._process.get().lines.begin(self.type)
+        return self._send(self._request(message, body, id), self._deadline(timeout))
 
-    def _send(self, message: str, body: Any, id: str | None, deadline: float, joined: Joined | None = None) -> Ack:
+    def _request(self, message: str, body: Any, id: str | None) -> Request:
         if id is None:
             id = str(uuid.uuid4())
         elif not isinstance(id, str):
@@ -60,7 +61,7 @@ class Actor:
         encoded = encode(body)
         check_sizes(self.type, self.key, message, id, encoded)
         envelope = json.dumps({"type": self.type, "key": self.key, "message": message, "id": id}).encode()
-        request = Request(
+        return Request(
             f"{self._path}/{_segment(message)}",
             encoded,
             {"Idempotency-Key": id.encode(), "Content-Type": b"application/json"},
@@ -69,12 +70,14 @@ class Actor:
             id=id,
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
+
+    def _send(self, request: Request, deadline: float, joined: Joined | None = None) -> Ack:
         try:
             ack = self._process.get().lines.send(self.type, self._path, request, deadline, joined)
             return decode(Ack, {**ack, "duplicate": False} if request.took(ack.get("taken_in")) else ack)
         except Exception as error:  # the token's function, or a signal's handler, may raise anything
             if request.uncertain or request.undeniable:
-                raise Unknown(id) from error
+                raise Unknown(request.id) from error
             raise
 
     def erase(self, *, id: str | None = None, timeout: float | None = None) -> Ack:
@@ -94,7 +97,7 @@ class Actor:
         It also frees an id that has got "expired", whose next use is then a new message.
         For any other id it does nothing.
         """
-        self._process.get().lines.forget(self._path, id, self._deadline(timeout))
+        self._process.get().lines.forget(self.type, self._path, id, self._deadline(timeout))
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
@@ -176,6 +179,7 @@ class Actor:
             recoveries = stream.recoveries or recoveries  # the node has found that the position holds as of this
             with closing(stream):
                 for event in stream:
+                    recoveries = int(event.get("recoveries", recoveries))
                     if event.get("event") == "turn":
                         turn = decode(Turn, parse(event["data"]))
                         token = str(turn.token)

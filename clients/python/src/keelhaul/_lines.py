@@ -12,6 +12,9 @@ to the id: a call that repeats it takes the age over, even once the first call i
 
 A webhook's call may have to ask a node before it knows its actor. It does that in a line for the whole type, which
 the type's other messages pass through for as long as it exists.
+
+Whoever is told Unknown may send the next message, and repeat this one later. So a repeat that gives up before its own
+attempt leaves its message in its place, in either kind of line, and the calls behind it take that along.
 """
 
 import queue
@@ -21,7 +24,9 @@ from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from functools import partial
+from itertools import count
+from typing import Any, NamedTuple
 
 from ._errors import Blocked, Problem, Unavailable
 from ._exchange import Moment, Request, moment
@@ -70,13 +75,49 @@ class _DoubtStarts:
                 del self._starts[actor, id]
 
 
+@dataclass(eq=False)
+class Arrival:
+    """A message on its way to its actor's line."""
+
+    name: tuple[object, ...]  # the same for equal calls
+    keep: Callable[[float], None]  # takes it there without its caller, by a deadline
+    address: tuple[str, str] | None = None  # its actor and id, if they are known
+    may_have: Callable[[str, str], bool] = lambda actor, id: False  # if they are not
+    id: str = ""  # tells equal calls apart, in case they are two messages
+
+    def repeats(self, other: "Arrival") -> bool:
+        return (self.name, self.id) == (other.name, other.id)
+
+    def may_be(self, other: "Arrival") -> bool:
+        pairs = (self, other), (other, self)
+        return self.name == other.name or any(a.address and b.may_have(*a.address) for a, b in pairs)
+
+
+class _Kept(NamedTuple):
+    place: int
+    request: Request
+
+
 @dataclass
 class _Line:
     # The callers, in the order in which they came; the first has the line. A lock would let a late one barge in.
     turns: "deque[queue.SimpleQueue[None]]" = field(default_factory=deque)
+    places: "count[int]" = field(default_factory=count)
     ids: Counter[str] = field(default_factory=Counter)  # of their messages
     doubt: Request | None = None
-    kept: set[str] = field(default_factory=set)  # those ids of which a repeat has left with Unknown
+    kept: dict[str, _Kept] = field(default_factory=dict)  # by id, the messages that were left here with Unknown
+    # A type's line has these instead: the arrivals that have callers, and by their places those that were left.
+    arriving: set[Arrival] = field(default_factory=set)
+    left: dict[int, Arrival] = field(default_factory=dict)
+
+    def has(self, id: str) -> bool:
+        return id in self.ids or id in self.kept or self.doubt is not None and self.doubt.id == id
+
+    def keep(self, place: int, request: Request) -> None:
+        request.undeniable = True
+        if not self.doubt or self.doubt.id != request.id:
+            earlier = self.kept.get(request.id, _Kept(place, request))
+            self.kept[request.id] = earlier._replace(place=min(place, earlier.place))
 
 
 class Lines:
@@ -88,59 +129,127 @@ class Lines:
         self._locks = [threading.Lock() for _ in range(64)]
         self._lines: dict[str, _Line] = {}
         self._starts = _DoubtStarts()
+        self._latest: dict[str, object] = {}
+
+    def begin(self, type: str) -> Callable[[], bool]:
+        """Note a call. The result says whether it is still its type's latest, so that nothing can have passed it."""
+        call = self._latest[type] = object()
+        return lambda: self._latest[type] is call
 
     def arrive(
         self,
         type: str,
+        arrival: Arrival,
         deadline: float,
         use: Callable[[Joined], Any],
-        request: Request | None = None,
-        meanwhile: Callable[[], Any] | None = None,
+        doubted: Callable[[bool], bool],
+        meanwhile: Callable[[], Any] = lambda: None,
     ) -> Any:
-        """Run `use` while a type's later messages wait, until it calls its argument. `meanwhile` does not wait for earlier ones."""
-        return self._in_turn(type, deadline, lambda _, leave: use(leave), request, meanwhile)
+        """Run `use` while a type's later messages wait, until it calls its argument. `meanwhile` does not wait for earlier ones.
+
+        If it fails before that, `doubted` hears whether another arrival may be the same message, and says whether this one stays.
+        """
+        used = False
+
+        def entered(line: _Line) -> None:
+            with self._lock(type):
+                line.arriving.add(arrival)
+            meanwhile()
+
+        def in_turn(line: _Line, place: int, leave: Joined) -> Any:
+            nonlocal used
+            with self._lock(type):
+                earlier = sorted(before for before in line.left if before < place)
+            for before in earlier:
+                line.left[before].keep(deadline)
+                with self._lock(type):
+                    del line.left[before]
+            used = True
+            try:
+                return use(leave)
+            finally:
+                with self._lock(type):
+                    line.arriving.discard(arrival)
+
+        def gave_up(line: _Line, place: int) -> None:
+            if used:
+                return
+            with self._lock(type):
+                others = [*line.arriving - {arrival}, *line.left.values()]
+            stays = doubted(any(map(arrival.may_be, others)))
+            with self._lock(type):
+                line.arriving.discard(arrival)
+                if stays and not any(at < place and arrival.repeats(other) for at, other in line.left.items()):
+                    line.left[place] = arrival
+
+        return self._in_turn(type, deadline, in_turn, None, entered, gave_up)
 
     def unsettled(self, actor: str, ids: Collection[str]) -> str | None:
         """Return one of the ids that is in doubt or under way."""
         with self._lock(actor):
-            if line := self._lines.get(actor):
-                return next((id for id in ids if id in line.ids or line.doubt and line.doubt.id == id), None)
-        return None
+            line = self._lines.get(actor)
+            return next(filter(line.has, ids), None) if line else None
+
+    def keep(self, actor: str, request: Request) -> None:
+        """Put a message that has no caller at the end of its actor's line."""
+        self._starts.share(actor, request)
+        with self._lock(actor):
+            line = self._lines.setdefault(actor, _Line())
+            line.keep(next(line.places), request)
 
     def send(self, type: str, actor: str, request: Request, deadline: float, joined: Joined | None = None) -> Any:
         """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
         if joined or type not in self._lines:
             return self._send(actor, request, deadline, joined)
-        arrival = Request(actor, id=f"{actor} {request.id}")
+        repeat, came = self.unsettled(actor, [request.id]), moment()
 
-        def send(joined: Joined) -> Any:
-            arrival.undeniable = False  # it is for the actor's line to say
-            return self._send(actor, request, deadline, joined)
+        def doubted(alike: bool) -> bool:
+            request.undeniable, request.repeats = alike, came
+            if repeat:  # so it has had its place there
+                self.keep(actor, request)
+            return alike and not repeat
 
-        request.undeniable = self.unsettled(actor, [request.id]) is not None
-        try:
-            return self.arrive(type, deadline, send, arrival)
-        finally:
-            request.undeniable |= arrival.undeniable
+        arrival = Arrival((actor, request.id), lambda _: self.keep(actor, request), (actor, request.id))
+        return self.arrive(type, arrival, deadline, partial(self._send, actor, request, deadline), doubted)
+
+    def _clear_way(self, actor: str, line: _Line, place: int, request: Request, deadline: float) -> None:
+        """Settle the messages that were left before a place, up to one that the request repeats."""
+        while True:
+            with self._lock(actor):
+                first = min(line.kept.values(), key=lambda kept: kept.place, default=None)
+                if first and first.place < place and not line.doubt:
+                    line.doubt = line.kept.pop(first.request.id).request
+            if not (doubt := line.doubt):
+                return
+            if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
+                request.uncertain, request.undeniable = doubt.uncertain, True  # the caller is settling it
+                request.repeats = doubt.repeats or doubt.began
+                return
+            doubt.abandoned = True
+            try:
+                self._settle(actor, line, doubt, deadline)
+            except Problem as problem:
+                if problem.code == "unauthenticated":  # this message would have got the same
+                    line.doubt = doubt
+                    raise
+                if line.doubt:
+                    raise Blocked(doubt.id, problem) from problem
 
     def _send(self, actor: str, request: Request, deadline: float, joined: Joined | None) -> Any:
-        def send(line: _Line, _: Joined) -> Any:
-            if doubt := line.doubt:
-                if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
-                    request.uncertain = True  # the caller is settling it
-                    request.repeats = doubt.repeats or doubt.began
-                else:
-                    doubt.abandoned = True
-                    try:
-                        self._settle(line, doubt, deadline)
-                    except Problem as problem:
-                        if problem.code == "unauthenticated":  # this message would have got the same
-                            raise
-                        if line.doubt:
-                            raise Blocked(doubt.id, problem) from problem
+        tried = False
+
+        def gave_up(line: _Line, place: int) -> None:
+            with self._lock(actor):
+                if not tried and (request.undeniable or request.id in line.kept):
+                    line.keep(place, request)
+
+        def send(line: _Line, place: int, _: Joined) -> Any:
+            nonlocal tried
+            self._clear_way(actor, line, place, request, deadline)
+            tried = True
             self._starts.share(actor, request)
             try:
-                ack = self._settle(line, request, deadline)
+                ack = self._settle(actor, line, request, deadline)
             except BaseException as error:
                 if isinstance(error, Problem) and (error.code in FINAL or error.settled):
                     self._starts.end(actor, request)
@@ -150,19 +259,23 @@ class Lines:
             self._starts.end(actor, request)
             return ack
 
-        return self._in_turn(actor, deadline, send, request, joined)
+        return self._in_turn(actor, deadline, send, request, lambda _: joined and joined(), gave_up)
 
-    def forget(self, actor: str, id: str, deadline: float) -> None:
+    def forget(self, type: str, actor: str, id: str, deadline: float) -> None:
         """Drop the message in doubt, if it has this id."""
 
-        def forget(line: _Line, _: Joined) -> None:
+        def forget(line: _Line, *_: object) -> None:
+            with self._lock(actor):
+                line.kept.pop(id, None)
             if line.doubt and line.doubt.id == id:
                 line.doubt = None
             self._starts.free(actor, id)
 
+        if (arriving := self._lines.get(type)) and arriving.left:  # it may be one of those
+            self.arrive(type, Arrival((), lambda _: None), deadline, lambda _: None, lambda _: False)
         self._in_turn(actor, deadline, forget)
 
-    def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
+    def _settle(self, actor: str, line: _Line, request: Request, deadline: float) -> Any:
         expired = False
         try:
             ack = self._nodes.document(request, deadline)
@@ -174,12 +287,15 @@ class Lines:
             expired = problem.code == "expired"
             request.undeniable |= expired  # it may be applied, even if not by this call
             raise
-        except Unavailable:
-            # Whoever is told Unknown may send the next message, and repeat this one later. So it keeps its place.
-            request.uncertain |= request.undeniable or request.id in line.kept
+        except BaseException:
+            with self._lock(actor):
+                request.uncertain |= request.undeniable or request.id in line.kept
             raise
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain and not expired else None
+            if request.id in line.kept:
+                with self._lock(actor):
+                    del line.kept[request.id]
 
     def _lock(self, actor: str) -> threading.Lock:
         return self._locks[hash(actor) % len(self._locks)]
@@ -188,11 +304,12 @@ class Lines:
         self,
         actor: str,
         deadline: float,
-        use: Callable[[_Line, Joined], Any],
+        use: Callable[[_Line, int, Joined], Any],
         request: Request | None = None,
-        joined: Joined | None = None,
+        entered: Callable[[_Line], object] = lambda line: None,
+        gave_up: Callable[[_Line, int], None] = lambda line, place: None,
     ) -> Any:
-        """Run `use` with the line to itself, and a way to leave it early.
+        """Run `use` with the line to itself, its place, and a way to leave it early.
 
         A context manager could be interrupted before its exit had begun.
         """
@@ -204,26 +321,29 @@ class Lines:
         lock = self._lock(actor)
         turn: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
         id = request.id if request else ""
+        place = None
         try:
             with lock:
                 line = self._lines.setdefault(actor, _Line())
+                repeat = line.has(id)
                 line.turns.append(turn)
                 line.ids[id] += 1
+                place = next(line.places)
                 if request:
-                    doubt = line.doubt
-                    request.undeniable = line.ids[id] > 1 or doubt is not None and doubt.id == id
-                    request.repeats = moment() if request.undeniable else None
+                    request.undeniable = repeat
+                    request.repeats = moment() if repeat else None
                     self._starts.share(actor, request)
-            if joined:
-                joined()
+            entered(line)
             while line.turns[0] is not turn:
                 if (left := deadline - time.monotonic()) <= 0:
-                    if request and request.undeniable:
-                        line.kept.add(id)
                     raise Unavailable("the time ran out behind earlier messages")
                 with suppress(queue.Empty):
                     turn.get(timeout=min(left, threading.TIMEOUT_MAX))
-            return use(line, leave)
+            return use(line, place, leave)
+        except BaseException:
+            if place is not None:
+                gave_up(line, place)
+            raise
         finally:
             try:
                 leave()
@@ -240,8 +360,7 @@ class Lines:
             line.ids[id] -= 1
             if line.ids[id] <= 0:
                 del line.ids[id]
-                line.kept.discard(id)
         if line.turns:
             line.turns[0].put(None)
-        elif line.doubt is None:
+        elif not (line.doubt or line.kept or line.left):
             del self._lines[actor]
