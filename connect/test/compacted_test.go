@@ -24,13 +24,7 @@ func TestConnectorSendsNothingThatItHeldOfACompactedPartitionThatItHasLost(t *te
 	w.makeTopic("in", map[string]*string{"cleanup.policy": new("compact")})
 	var healed atomic.Bool
 	var held, late atomic.Int32
-	node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(w.Nodes[0].URL)))
-	node.ModifyResponse = func(answer *http.Response) error { // so that the client does not go round the proxy
-		body, err := io.ReadAll(answer.Body)
-		answer.Header.Del("Content-Length")
-		answer.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(body), strings.TrimPrefix(w.Nodes[0].URL, "http://"), answer.Request.Host)))
-		return err
-	}
+	node := w.onlyWayToNode()
 	cut := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && !healed.Load() {
 			held.Add(1)
@@ -62,4 +56,15 @@ func TestConnectorSendsNothingThatItHeldOfACompactedPartitionThatItHasLost(t *te
 	if time.Sleep(time.Second); late.Load() > 0 {
 		t.Errorf("it has sent %d requests since", late.Load())
 	}
+}
+
+func (w *world) onlyWayToNode() http.Handler {
+	node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(w.Nodes[0].URL)))
+	node.ModifyResponse = func(answer *http.Response) error { // so that the client does not go round the proxy
+		body, err := io.ReadAll(answer.Body)
+		answer.Header.Del("Content-Length")
+		answer.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(body), strings.TrimPrefix(w.Nodes[0].URL, "http://"), answer.Request.Host)))
+		return err
+	}
+	return node
 }
