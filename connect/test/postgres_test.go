@@ -107,6 +107,25 @@ func TestDeletionThatAForeignKeyForbidsWaitsAndStopsNoOther(t *testing.T) {
 	c.says("ready\n")
 }
 
+func TestErasedRowGoesThoughTheNextStateIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.pay("a", 100)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows(paid, "[[a 100]]")
+	c.stop()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int > 10)", "[]")
+	w.keelhaul("erase", "shipment/a", "--yes")
+	w.pay("a", 1)
+	c.start()
+	c.says(`"shipment/a" and of 0 other`)
+	if rows := fmt.Sprint(w.sql(paid)); rows != "[]" {
+		t.Errorf("the table has %s", rows)
+	}
+	w.pay("a", 20)
+	w.wantRows(paid, "[[a 21]]")
+}
+
 func TestConnectorOutlivesTheReaderOfItsLog(t *testing.T) {
 	w := newWorld(t)
 	w.configure(servers + "sinks:\n" + toPostgres)

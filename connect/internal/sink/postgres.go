@@ -216,6 +216,9 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 	t.noteSampled(&after)
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
+		if err == nil && sifting {
+			err = t.deleteErased(ctx, tx, page)
+		}
 		for _, alike := range slices.Concat(live, ended) {
 			if err == nil && len(alike) > 0 {
 				err = put(ctx, tx, alike)

@@ -51,6 +51,22 @@ func (t *tables) putOrSetAside(ctx context.Context, tx pgx.Tx, actors []*api.Fee
 	return t.sift(ctx, tx, actors)
 }
 
+// deleteErased deletes the rows of actors that were erased and have a state again, since that may be refused and so not replace them.
+func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPage) error {
+	for _, turn := range page.Turns {
+		if !turn.Erases || turn.Ended {
+			continue
+		} else if err := t.putOrSetAside(ctx, tx, []*api.FeedActor{{Type: turn.Type, Key: turn.Key, Ended: true}}); err != nil {
+			return err
+		}
+		// A deletion that is forbidden must not wait, or it would take the new state.
+		if _, err := tx.Exec(ctx, `DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = $2`, turn.Type, storableKey(turn.Key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // sift halves what is refused until it has found the rows at fault.
 func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
 	if _, err := tx.Exec(ctx, `SAVEPOINT try`); err != nil {
