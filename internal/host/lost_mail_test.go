@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -248,6 +249,98 @@ func TestSkipOfMailOfAnotherRootLosesNoTrueRepeat(t *testing.T) {
 					s.t.Errorf("after %d skips, the operator was asked about %q", skipped, asked)
 				}
 				s.want("in the end", "x x")
+			})
+		})
+	}
+}
+
+// An operator takes news for the repeat of x, and skips it. Whatever the shop knows of that, the true repeat must not be dropped as well.
+func TestSkipHoldsBeforeItsSenderHearsOfItAndAfterItForgets(t *testing.T) {
+	for kin, c := range map[string]struct{ news, repeat string }{"another root": {"b", "a"}, "the same root": {"a", "a"}} {
+		for _, steps := range []string{
+			"recover news skip",
+			"recover copy news skip back",
+			"recover news copy skip back",
+			"copy recover news skip back",
+			"recover copy news back skip",
+			"recover copy news skip expire back",
+		} {
+			if c.news == "a" && strings.Contains(steps, "expire") {
+				continue // its timer would send the repeat meanwhile
+			}
+			t.Run(kin+": "+steps, func(t *testing.T) {
+				inStoryOf(t, 70*time.Second, func(s *story) {
+					s.set("a: x; b: x; toX: x")
+					first := s.copyOf(shop)
+					s.play("a")
+					if c.news == "a" {
+						s.set("a: y soon>toX")
+					}
+					var second replica
+					for step := range strings.FieldsSeq(steps) {
+						switch step {
+						case "recover":
+							s.recover(first)
+						case "copy":
+							if second = first; !strings.HasPrefix(steps, step) {
+								time.Sleep(2 * time.Second)
+								second = s.copyOf(shop)
+								time.Sleep(time.Second)
+							}
+						case "news":
+							s.play(c.news)
+						case "skip":
+							if !strings.Contains(steps, "back") {
+								time.Sleep(soon - 5*time.Second - 50*time.Millisecond)
+							}
+							s.skipParked()
+						case "expire":
+							time.Sleep(5 * time.Minute)
+						case "back":
+							s.recover(second)
+							time.Sleep(3 * time.Second)
+						}
+					}
+					s.set("a: x")
+					s.play(c.repeat)
+					time.Sleep(soon)
+					s.judge(func(string) bool { return false })
+					s.want("once the repeat is retried in its place", "x x")
+				})
+			})
+		}
+	}
+}
+
+func (s *story) skipParked() {
+	s.t.Helper()
+	parked := s.list(journal.ParkedList)
+	if len(parked) != 1 {
+		s.t.Fatalf("%+v is parked, want one message", parked)
+	}
+	s.retry(func() error { return s.unpark(parked[0], true).err })
+}
+
+// The ledger keeps its erasure, and the shop loses the turn whose mail that had erased.
+func TestRepeatOfErasedMailBringsNothingBack(t *testing.T) {
+	for name, course := range map[string]string{"applied": "", "parked": "panic"} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: secret; secret:" + course)
+				survivor := s.copyOf(shop)
+				s.play("a")
+				time.Sleep(time.Minute)
+				s.Must(<-s.post(s.at("1"), api.EraseMessage, "erasure", struct{}{}))
+				s.set("secret:")
+				s.recover(survivor)
+				s.play("a")
+				s.wantForgotten("after the recovery", 0, 1, 0)
+				s.skipParked()
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				time.Sleep(time.Minute)
+				if bytes.Contains(s.rowsOf(s.all[ledger]), []byte("secret")) {
+					t.Error("the ledger's rows have the erased text again")
+				}
 			})
 		})
 	}

@@ -1,6 +1,8 @@
 package host_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,51 @@ func TestReleaseOfMailDoesNotOutlastItsRecovery(t *testing.T) {
 				time.Sleep(time.Minute)
 				s.want("after it", "x")
 				s.wantForgotten("after it", 0, 1, 0)
+			})
+		})
+	}
+}
+
+func TestLossesThatWereReleasedBeforeTheUpgradeStayReleased(t *testing.T) {
+	for steps, lost := range map[string]int{
+		"release upgrade restore":                0,
+		"release upgrade wait recover":           0,
+		"release upgrade wait lose":              2,
+		"release upgrade wait lose restore":      2,
+		"release split upgrade restore restore":  0,
+		"upgrade restore":                        2,
+		"upgrade release failover wait restore":  0,
+		"upgrade release failover wait lose":     2,
+		"release upgrade release wait lose wait": 2,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.version.Store(journal.Baseline)
+				for i, step := range strings.Fields("lose " + steps) {
+					switch step {
+					case "lose":
+						survivor := s.copyOf(ledger)
+						s.set(fmt.Sprint("fee", i, ": x y"))
+						s.play(fmt.Sprint("fee", i))
+						s.recover(survivor)
+					case "release":
+						s.forgotten(pb.ScanQuestion_RELEASE)
+					case "upgrade":
+						s.forgotten(pb.ScanQuestion_LIST) // which waits for the scans
+						s.version.Store(journal.Version)
+					case "restore":
+						s.restore()
+					case "recover":
+						s.recover(s.copyOf(ledger))
+					case "split":
+						s.split(ledger)
+					case "failover":
+						s.failOver(ledger)
+					case "wait":
+						time.Sleep(5 * time.Second)
+					}
+				}
+				s.wantForgotten("in the end", 0, 0, lost)
 			})
 		})
 	}

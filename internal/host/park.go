@@ -173,7 +173,7 @@ type order struct {
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
 
-	// The skip of a sum, or of mail that is like listed mail, needs its sender's leave: see sums.go.
+	// The skip of mail that may repeat forgotten mail needs its sender's leave: see sums.go.
 	piece   *pb.Pair
 	allowed bool
 }
@@ -189,7 +189,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	}
 	r := p.Record
-	if j.order.skip && (p.Doubt == pb.Doubt_LISTED_SUM || p.Doubt == pb.Doubt_LISTED_ALIKE) && !j.order.allowed {
+	if j.order.skip && a.shard.session.SkipNeedsLeave(p.Doubt) && !j.order.allowed {
 		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return false, nil
@@ -222,6 +222,11 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
+	if erased, err := a.journal.MayRepeatErased(p); err != nil {
+		return false, err
+	} else if erased { // as with the sequel of an erased call, the turn shows nothing, and has the parked copy purged
+		skipped.Message = api.EraseMessage
+	}
 	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Scope: j.scope, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: true})
 }
 

@@ -32,12 +32,15 @@ var stories sync.Map // by name, for the handlers
 
 const shop, ledger, away = 0, 1, 2
 
+const soon = 20 * time.Second
+
 // task is noted, and then takes its course. That is a list of words:
 //
 //	x          mails the task x to the ledger
 //	2a>x       mails it to actor a of shard 2, whose key is made up if that is ?
 //	2a?x       asks that actor to do it
 //	later>x    sets a timer for it, under a name that is made up
+//	soon>x     sets one that takes 20 s
 //	beat>x     sets one that repeats every 10 s
 //	pay        calls the bank, always for the same
 //	nap        takes a second
@@ -61,6 +64,8 @@ func (m task) Apply(t *actor.Turn[clerk]) error {
 			panic("as asked")
 		case to == "later":
 			t.SetTimer(fmt.Sprint(rand.Uint64()), 100*time.Millisecond, task{m.Story, name})
+		case to == "soon":
+			t.SetTimer("soon", soon, task{m.Story, name})
 		case to == "beat":
 			t.RepeatTimer("beat", t.Now().Add(10*time.Second), 10*time.Second, task{m.Story, name})
 		case directed:

@@ -43,6 +43,7 @@ func (s *scan) run() {
 		if scanner.ListLosses() == nil { // or the next host goes on with it
 			s.hold.Store(nil)
 			s.complete.Store(true)
+			scanner.AwaitUpgrade()
 		}
 	})
 	s.relay.serve(s.outbox, forgotten)

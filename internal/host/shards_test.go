@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -34,6 +35,8 @@ type shards struct {
 	askHook atomic.Pointer[func(*pb.ScanQuestion) error]
 	// arrives, unless 0, is the highest number that is delivered from a shard that was never recovered.
 	arrives atomic.Uint64
+	// version, unless 0, is the cluster's.
+	version atomic.Uint32
 
 	mu      sync.Mutex
 	all     []*shardLog // by number
@@ -124,7 +127,7 @@ func (s *shards) start(definitions []actor.Definition, providers ...actor.Provid
 	e.Log = slog.New(slog.DiscardHandler)
 	h := host.New(host.Config{
 		Env: e, Name: "host", Types: types, Services: services, DB: s.node.Disk.DB, Fail: func(err error) { s.t.Error(err) },
-		ClusterVersion: func() uint32 { return journal.Version }, Retention: func() time.Duration { return s.retention },
+		ClusterVersion: func() uint32 { return cmp.Or(s.version.Load(), journal.Version) }, Retention: func() time.Duration { return s.retention },
 		Lineage: func() ident.Cluster { return scopedLineage },
 		Deliver: host.Singly(s.deliver), Peers: s.ask, Recovered: s.recovered,
 	})
@@ -324,6 +327,44 @@ func (s *shards) recover(survivors ...replica) (lost [][]byte) {
 		s.rebuild(log, r.entries)
 	}
 	return lost
+}
+
+// restore takes a backup, and has every shard begin again with only its rows.
+func (s *shards) restore() {
+	for _, log := range s.all {
+		s.retry(func() error {
+			_, err := s.host.Load().Mark(s.t.Context(), api.Mark{Slice: log.desc.Range.Start})
+			return err
+		})
+	}
+	for _, log := range s.all {
+		s.stop(log)
+	}
+	s.mu.Lock()
+	s.history++
+	epoch := (s.all[0].desc.Epoch/api.RecoveriesPerRestore + 1) * api.RecoveriesPerRestore
+	for _, log := range s.all {
+		log.desc.Epoch = epoch
+	}
+	s.mu.Unlock()
+	for _, log := range s.all {
+		s.rebuild(log, [][]byte{codec.Encode(&pb.Entry{Load: &pb.Load{Rows: s.rowsOf(log), Scan: &pb.Scan{Epoch: epoch}}})})
+	}
+}
+
+func (s *shards) rowsOf(log *shardLog) api.Rows {
+	var rows api.Rows
+	for _, span := range (journal.Machine{}).Spans(log.desc) {
+		it, err := s.node.Disk.DB.NewIter(span)
+		s.Must(err)
+		for ok := it.First(); ok; ok = it.Next() {
+			value, err := it.Value()
+			s.Must(err)
+			rows = rows.Append(it.Key(), value)
+		}
+		s.Must(it.Close())
+	}
+	return rows
 }
 
 // split gives the upper half of a shard to a new one.

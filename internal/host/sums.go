@@ -10,7 +10,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// unpark carries out an operator's order. The skip of a sum of beats, or of mail that is like listed mail, comes back undone,
+// unpark carries out an operator's order. The skip of mail that may repeat forgotten mail comes back undone,
 // and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
 func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 	sh.accept(a, admission.Promised, &job{kind: orderJob, order: o, done: func(ack api.Ack, err error) {

@@ -44,6 +44,8 @@ var ErrNoCut = errors.New("this node does not hold that cut")
 func (s *Session) Mark(ctx context.Context, epoch uint64) (uint64, error) {
 	if !scanned(s.meta.Load(), s.desc.Epoch) { // its rows do not say that their list of forgotten mail is incomplete
 		return 0, ErrScanning
+	} else if err := s.needRecordedReleases(); err != nil {
+		return 0, err
 	}
 	s.SeeBackupEpoch(epoch)
 	meta := s.commit(ctx, func(*pb.Entry) {})

@@ -43,6 +43,7 @@ const (
 	tagNumbers = 'n' // a digest of the route, and a note: see losses.go
 	// In the receiver's.
 	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
+	tagRecords = 'c' // the slice has such a row for every release, also those from before cluster version 12
 	tagLost    = 'l' // a digest of the route → Forgotten
 	// In the first slice of a recovered shard.
 	tagRoot = 'r' // root, and a slice that had a piece with it

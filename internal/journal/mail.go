@@ -150,6 +150,8 @@ func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 		p.Record.Number, p.Root, p.Way = number, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause)
 		p.Previous, p.Between = old.Position, count.Unrecorded-1
 		count.Position, count.Unrecorded = uint64(at), 0
+	} else if parked && p.Result == nil { // an erasure drops it, and a scan must find that it has come and cannot be traced
+		count.Position, count.Unrecorded = 0, 0
 	}
 	if parked {
 		err = d.putParked(ParkedID(from, "", number), nil)
@@ -174,6 +176,14 @@ func (a *Actor) DoubtOver(from string, number uint64) (bool, error) {
 		return false, err
 	}
 	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.released(), nil
+}
+
+// MayRepeatErased reports whether a parked message may be the repeat of mail that an erasure has taken from the actor.
+func (a *Actor) MayRepeatErased(p *pb.Stuck) (bool, error) {
+	if p.Record.From == "" || p.Doubt == pb.Doubt_NO_DOUBT || p.Doubt == pb.Doubt_BEHIND_GAP {
+		return false, nil
+	}
+	return a.erasedSince(0)
 }
 
 // Readmit drops the parked copy of a piece, so that its sender delivers it anew.

@@ -83,7 +83,10 @@ func (sc Scanner) ListLosses() error {
 	if err := sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses); err != nil {
 		return err
 	}
-	return sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses)
+	if err := sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses); err != nil {
+		return err
+	}
+	return sc.recordReleases()
 }
 
 // stage does what is left of one.
@@ -179,6 +182,8 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 			ahead = append(ahead, pair)
 		}
 	}
+	skips := possibleSkips{}
+	skips.add(found)
 	for len(ahead) > 0 {
 		to, _ := ident.ParseActor(ahead[0].To)
 		traces, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_TRACES, Cursor: CursorAt(to.Slice()), Pairs: ahead})
@@ -187,10 +192,11 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 		} else if err := s.commitScan(&pb.ScanStep{Rows: s.pieceRows(traces.Forgotten, scan)}); err != nil {
 			return err
 		}
+		skips.add(traces.Forgotten)
 		ahead = traces.Pairs
 	}
 	step.Rows = append(step.Rows, s.pieceRows(found, scan)...)
-	return nil
+	return s.reserveAgain(skips)
 }
 
 func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {

@@ -123,6 +123,9 @@ func (s *Session) traceParked(pair *pb.Pair) error {
 
 func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64) *pb.Forgotten {
 	f := &pb.Forgotten{From: pair.From, To: pair.To, Message: r.Message, Pieces: 1, Number: number}
+	if r.Outcome == pb.Outcome_SKIPPED {
+		f.Judged = 1
+	}
 	if !r.Erased {
 		f.Root, f.Likeness = root, likeness(pair.From, pair.To, r.Message, way, r.Body)
 		f.Content = contentOf(r.Body)
@@ -237,6 +240,9 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	if s.scan().GetStage() != pb.Scan_DONE {
 		return ErrScanning
 	} else if q.For != pb.ScanQuestion_LIST {
+		if err := s.needRecordedReleases(); err != nil {
+			return err
+		}
 		tags = []byte{tagAlike, tagDecided, tagLost, tagPiece, tagRoot}
 	}
 	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {

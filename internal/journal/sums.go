@@ -14,7 +14,7 @@ var errSumNeeded = api.Errorf(api.CodeConflict, "that message comes of several b
 
 func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), listedRoot(m))[0] }
 
-// AllowSkip is for a parked sum, or a piece that is like one of another root. It returns nil
+// AllowSkip is for a piece that is parked for its sender's doubt. It returns nil
 // once no later mail can be dropped in place of the listed pieces that it stands for.
 func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	f.striking.Lock()
