@@ -304,7 +304,7 @@ func TestSkipHoldsBeforeItsSenderHearsOfItAndAfterItForgets(t *testing.T) {
 					s.set("a: x")
 					s.play(c.repeat)
 					time.Sleep(soon)
-					s.judge(func(string) bool { return false })
+					s.judge(func(name string) bool { return name == "y" })
 					s.want("once the repeat is retried in its place", "x x")
 				})
 			})

@@ -130,6 +130,7 @@ func (s *shards) start(definitions []actor.Definition, providers ...actor.Provid
 		ClusterVersion: func() uint32 { return cmp.Or(s.version.Load(), journal.Version) }, Retention: func() time.Duration { return s.retention },
 		Lineage: func() ident.Cluster { return scopedLineage },
 		Deliver: host.Singly(s.deliver), Peers: s.ask, Recovered: s.recovered,
+		Reads: 1, // so that a read within another hangs
 	})
 	s.host.Store(h)
 	s.t.Cleanup(func() {

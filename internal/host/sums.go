@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -19,16 +21,26 @@ func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 			return
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(sh.session.Context(), api.DefaultTimeout)
-			defer cancel()
-			from, _ := ident.ParseActor(o.piece.From)
-			if _, err := sh.scan.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{o.piece}}); err != nil {
+			if err := sh.scan.askToSkip(o.piece); err != nil {
 				done(api.Ack{}, err)
 			} else {
 				sh.unpark(a, &order{id: o.id, skip: true, allowed: true}, done)
 			}
 		}()
 	}})
+}
+
+// askToSkip asks again if an answer is lost on its way.
+func (s *scan) askToSkip(piece *pb.Pair) error {
+	ctx, cancel := context.WithTimeout(s.session.Context(), api.DefaultTimeout)
+	defer cancel()
+	from, _ := ident.ParseActor(piece.From)
+	for {
+		_, err := s.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{piece}})
+		if _, answered := errors.AsType[*api.Error](err); answered || err == nil || !wake.After(ctx, firstRetry) {
+			return err
+		}
+	}
 }
 
 // allowSkip is the sender's part.

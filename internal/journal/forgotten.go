@@ -5,10 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -82,8 +82,10 @@ type Forgotten struct {
 	series map[ident.Slice]uint64
 	empty  atomic.Bool // and so it stays
 
-	striking sync.RWMutex // is read-locked by strikes, and locked to keep them out
+	striking *semaphore.Weighted // of which a strike takes one, and whoever keeps them out allStrikes
 }
+
+const allStrikes = 1 << 30
 
 // Series is what a route's numbers are raised by in a delivery.
 func (f *Forgotten) Series(r Route) uint64 {
@@ -188,8 +190,10 @@ func listedRoot(m *pb.Mail) []byte {
 // strike takes the pieces off the list that a run repeats. One entry does that and empties the
 // repeats in the outbox, so no piece on the list can answer for two, and none of the run needs two.
 func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
-	f.striking.RLock()
-	defer f.striking.RUnlock()
+	if f.striking.Acquire(f.s.ctx, 1) != nil {
+		return nil, ErrEnded
+	}
+	defer f.striking.Release(1)
 	run = slices.Clone(run)
 	from, to, slice := ownerOf(r.From), r.To.String(), r.From.Slice()
 	step, struck := new(pb.ScanStep), map[string][]byte{} // the last key of each likeness

@@ -50,6 +50,41 @@ func (s *Session) note(from owner, to string, what byte, numbers ...uint64) []*p
 	return []*pb.Row{{Key: key, Value: value}}
 }
 
+// noteAbandoned records that the receiver has had a piece under each number after one, and up to another.
+func (s *Session) noteAbandoned(from, to string, after, last uint64) []*pb.Row {
+	if after >= last {
+		return nil
+	}
+	sender, _ := ident.ParseActor(from)
+	return s.note(ownerOf(sender), to, noteAbandoned, after, last)
+}
+
+// noteReturn records that of all the numbers up to had, the sender remembers only so many. Its run is empty, since
+// it begins in a later series. The numbers cannot say how many pieces came: they may span recoveries that are themselves lost.
+func (s *Session) noteReturn(pair *pb.Pair, remembered, had uint64) []*pb.Row {
+	sender, _ := ident.ParseActor(pair.From)
+	return s.note(ownerOf(sender), pair.To, noteAbandoned, inSeriesOf(had+seriesNumbers, remembered), had)
+}
+
+func inSeriesOf(other, number uint64) uint64 {
+	return other - other%seriesNumbers + number%seriesNumbers
+}
+
+// noteTraces records the pieces that some pairs' receivers have had, but for those that were skipped, which nobody need make up for.
+func (s *Session) noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*pb.Row) {
+	for _, f := range found {
+		after := f.Number - 1
+		if f.Message == "" { // it stands for all the rest
+			pair := pairs[slices.IndexFunc(pairs, func(p *pb.Pair) bool { return p.From == f.From && p.To == f.To })]
+			after = inSeriesOf(f.Number, pair.Above)
+		}
+		if f.Judged == 0 {
+			rows = append(rows, s.noteAbandoned(f.From, f.To, after, f.Number)...)
+		}
+	}
+	return rows
+}
+
 // abandoned describes a page of the pairs that have such numbers. A sender may have forgotten that it ever wrote to the receiver.
 func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
@@ -61,13 +96,15 @@ func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		} else if key[noteAt] == noteAbandoned {
 			err = current(it, pair)
 		}
-		from, _ := ident.ParseActor(pair.From)
 		if to, ok := ident.ParseActor(pair.To); ok && err == nil && asker.Contains(to.Slice()) {
-			a.Pairs, err = append(a.Pairs, pair), s.describeSent(ownerOf(from), pair)
+			a.Pairs = append(a.Pairs, pair)
 		}
 		return key[:noteAt], err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return s.describeAll(a.Pairs)
 }
 
 // readNotes adds them to a pair.
@@ -77,7 +114,7 @@ func (s *Session) readNotes(from owner, pair *pb.Pair) error {
 		for ok := it.First(); ok; ok = it.Next() {
 			switch note := it.Key()[len(prefix):]; {
 			case len(note) == 17 && note[0] == noteAbandoned:
-				pair.Abandoned = append(pair.Abandoned, &pb.Numbers{After: lastNumber(note[:9]), Last: lastNumber(note)})
+				pair.Abandoned = addRun(pair.Abandoned, lastNumber(note[:9]), lastNumber(note))
 			case len(note) == 9 && note[0] == noteDropped:
 				pair.Dropped = extend(pair.Dropped, lastNumber(note)%seriesNumbers)
 			case len(note) == 9 && note[0] == noteJudged:
@@ -90,12 +127,15 @@ func (s *Session) readNotes(from owner, pair *pb.Pair) error {
 	}))
 }
 
-func extend(runs []*pb.Numbers, number uint64) []*pb.Numbers {
-	if n := len(runs); n > 0 && runs[n-1].Last+1 == number {
-		runs[n-1].Last++
+func extend(runs []*pb.Numbers, number uint64) []*pb.Numbers { return addRun(runs, number-1, number) }
+
+// addRun joins neighbours, unless one is empty.
+func addRun(runs []*pb.Numbers, after, last uint64) []*pb.Numbers {
+	if n := len(runs); n > 0 && runs[n-1].Last == after && runs[n-1].After < after && after < last {
+		runs[n-1].Last = last
 		return runs
 	}
-	return append(runs, &pb.Numbers{After: number - 1, Last: number})
+	return append(runs, &pb.Numbers{After: after, Last: last})
 }
 
 func countUpTo(runs []*pb.Numbers, number uint64) (n uint64) {

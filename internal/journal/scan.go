@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -75,7 +76,7 @@ func (sc Scanner) List() (*Forgotten, error) {
 			return nil, err
 		}
 	}
-	return &Forgotten{s: s, peers: sc.Peers, series: series}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
+	return &Forgotten{s: s, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
 }
 
 // ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.
@@ -170,9 +171,13 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 			found, scan.Unscanned = append(found, &pb.Forgotten{From: pair.From, Kind: pb.Forgotten_UNTRACED}), false
 		}
 		if had := max(pair.Last, pair.Parked.GetNumber()); had > pair.Above {
-			step.Rows = append(step.Rows, s.note(ownerOf(from), pair.To, noteAbandoned, had-had%seriesNumbers+delivered%seriesNumbers, had)...)
+			known, parked := pair.Above, pair.Parked.GetNumber()
 			if err := s.dropArrived(pair, delivered); err != nil {
 				return err
+			}
+			step.Rows = slices.Concat(step.Rows, s.noteReturn(pair, delivered, had), s.noteAbandoned(pair.From, pair.To, known, pair.Above))
+			if parked > pair.Above {
+				step.Rows = append(step.Rows, s.noteAbandoned(pair.From, pair.To, parked-1, parked)...)
 			}
 		}
 		if pair.Parked.GetNumber() > pair.Above {
@@ -189,7 +194,7 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 		traces, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_TRACES, Cursor: CursorAt(to.Slice()), Pairs: ahead})
 		if err != nil {
 			return err
-		} else if err := s.commitScan(&pb.ScanStep{Rows: s.pieceRows(traces.Forgotten, scan)}); err != nil {
+		} else if err := s.commitScan(&pb.ScanStep{Rows: append(s.pieceRows(traces.Forgotten, scan), s.noteTraces(ahead, traces.Forgotten)...)}); err != nil {
 			return err
 		}
 		skips.add(traces.Forgotten)

@@ -187,16 +187,24 @@ func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 
 // sent says how far the mail for the asker is known to be delivered.
 func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
-	var senders []owner
 	a.Next, err = s.counts(kindSent, q, func(from owner, to string, _ *pb.Count) {
-		senders, a.Pairs = append(senders, from), append(a.Pairs, &pb.Pair{From: from.address, To: to})
+		a.Pairs = append(a.Pairs, &pb.Pair{From: from.address, To: to})
 	})
-	for i, pair := range a.Pairs {
-		if err == nil {
-			err = s.describeSent(senders[i], pair)
+	if err != nil {
+		return err
+	}
+	return s.describeAll(a.Pairs)
+}
+
+// describeAll must not run within a walk, which holds one of the few places that its reads wait for.
+func (s *Session) describeAll(pairs []*pb.Pair) error {
+	for _, pair := range pairs {
+		from, _ := ident.ParseActor(pair.From)
+		if err := s.describeSent(ownerOf(from), pair); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {

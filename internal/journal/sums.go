@@ -17,8 +17,10 @@ func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), 
 // AllowSkip is for a piece that is parked for its sender's doubt. It returns nil
 // once no later mail can be dropped in place of the listed pieces that it stands for.
 func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
-	f.striking.Lock()
-	defer f.striking.Unlock()
+	if f.striking.Acquire(f.s.ctx, allStrikes) != nil {
+		return ErrEnded
+	}
+	defer f.striking.Release(allStrikes)
 	r, err := f.s.routeOf(parked)
 	if err != nil {
 		return err
