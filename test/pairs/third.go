@@ -21,10 +21,12 @@ func (p Pair) drawThird(lastID int) *third {
 	t := &third{typ: p.new.clone(), edit: pick(g, "append", "drop", "rename")}
 	f := pick(g, t.typ.fields...)
 	if p.isSealed() { // it lists the forms before its own, and reads nothing of their field
-		t.edit = "rename"
-		if p.new.form != gob || p.upgrades || f.typ.leaf != "int64" && f.typ.leaf != "string" {
+		t.typ, t.edit = p.old.clone(), "rename" // most of their new releases are refused
+		i := slices.IndexFunc(t.typ.fields, func(f *field) bool { return f.typ.leaf == "int64" || f.typ.leaf == "string" })
+		if i < 0 || p.upgrades {
 			return nil
 		}
+		f = t.typ.fields[i]
 	}
 	if p.Seed >= firstBinary || p.rollsBack || f.typ.leaf == dropped || !edits[slices.IndexFunc(edits, func(e edit) bool { return e.name == t.edit })].apply(g, t.typ, f) {
 		return nil

@@ -24,8 +24,13 @@ func ConvertVia[First, Second, Third any](first First) (Third, error) {
 func (r *Report) deployAll(p Pair) bool {
 	record := gate.Record{Swept: true}.With(p.Old.entries)
 	if err := record.Judge(p.New.entries).Err(""); err != nil {
-		return r.refuse(p.Upgrades || p.Free && !p.Sealed || p.Appends, "the gate: %v", err)
-	} else if record = record.With(p.New.entries); p.Third == nil {
+		if r.refuse(p.Upgrades || p.Free && !p.Sealed || p.Appends, "the gate: %v", err); !p.Sealed {
+			return false
+		}
+	} else {
+		record = record.With(p.New.entries)
+	}
+	if p.Third == nil {
 		return false
 	} else if err := record.Judge(p.Third.entries).Err(""); err != nil {
 		return r.refuse(!p.Sealed, "the gate, for the third: %v", err)
