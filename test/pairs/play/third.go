@@ -22,13 +22,13 @@ func ConvertVia[First, Second, Third any](first First) (Third, error) {
 
 // deployAll takes the releases through the gate in turn, and reports whether a third has been admitted.
 func (r *Report) deployAll(p Pair) bool {
-	record := gate.Record{Swept: true}.With(p.Old.entries)
+	record, admitted := gate.Record{Swept: true}.With(p.Old.entries), []Release{p.Old}
 	if err := record.Judge(p.New.entries).Err(""); err != nil {
 		if r.refuse(p.Upgrades || p.Free && !p.Sealed || p.Appends, "the gate: %v", err); !p.Sealed {
 			return false
 		}
 	} else {
-		record = record.With(p.New.entries)
+		record, admitted = record.With(p.New.entries), append(admitted, p.New)
 	}
 	if p.Third == nil {
 		return false
@@ -36,7 +36,7 @@ func (r *Report) deployAll(p Pair) bool {
 		return r.refuse(!p.Sealed, "the gate, for the third: %v", err)
 	}
 	record = record.With(p.Third.entries)
-	for _, again := range []Release{p.Old, p.New, p.Third.Release} {
+	for _, again := range append(admitted, p.Third.Release) {
 		if err := record.Judge(again.entries).Err(""); err != nil {
 			r.note(FalseRefusal, "a restart of %v: %v", again.typ, err)
 		}
