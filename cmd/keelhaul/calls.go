@@ -114,6 +114,9 @@ func writeCalls(w io.Writer, list api.CallList, failing bool) {
 	}
 }
 
+// expired reports whether a release would end a call without an attempt.
+func expired(call api.Call) bool { return call.Held && call.DeadlineMs != 0 }
+
 func stateOfCall(call api.Call) string {
 	state := "pending"
 	switch {
@@ -121,6 +124,8 @@ func stateOfCall(call api.Call) string {
 		state = "ending"
 	case call.Parked:
 		state = "parked"
+	case expired(call):
+		state = "held, EXPIRED"
 	case call.Held:
 		state = "held"
 	case call.LastError != "":
@@ -224,13 +229,18 @@ func (c *cli) askToRelease(ctx context.Context) (hold string, _ error) {
 	if err = cmp.Or(err, incomplete(list)); err != nil || !list.Held {
 		return "", err
 	}
-	unnamed := 0
+	unnamed, late := 0, 0
 	for _, call := range list.Calls {
-		if call.KeyMayDiffer {
+		if expired(call) {
+			late++
+		} else if call.KeyMayDiffer {
 			unnamed++
 		}
 	}
-	fmt.Fprintf(c.log, "%s would leave, of which %d may repeat a call under another key.\nTo go ahead, type yes: ", count(len(list.Calls), "call"), unnamed)
+	if late > 0 {
+		fmt.Fprintf(c.log, "%s expired before the hold, and would end unanswered. First `keelhaul calls answer` those that the service has carried out.\n", count(late, "call"))
+	}
+	fmt.Fprintf(c.log, "%s would leave, of which %d may repeat a call under another key.\nTo go ahead, type yes: ", count(len(list.Calls)-late, "call"), unnamed)
 	if !strings.EqualFold(c.readLine(ctx), "yes") {
 		return "", errors.New("not confirmed; calls are still held")
 	}

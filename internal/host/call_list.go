@@ -31,8 +31,8 @@ func (h *Host) Calls(ctx context.Context, failing bool, from journal.Cursor) (ca
 func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 	hold := s.Hold()
 	// A turn may stand in for a lost one if it was taken under the hold. So may one that a forced recovery has kept,
-	// since it need never have been committed. A backup has none of those.
-	mayStandIn := c.Call.GetMadeHeld() || hold.MayRepeat(c.Timer) && s.Epoch()%api.RecoveriesPerRestore != 0
+	// since it need never have been committed.
+	mayStandIn := c.Call.GetMadeHeld() || hold.MayRepeat(c.Timer) && s.MayHaveKeptTurns()
 	shown := api.Call{
 		Actor: c.Actor.String(), ID: callIDOf(c.Name, c.Timer), Service: c.Service, Key: app.KeyOf(app.ExchangeOf(c.Name)),
 		Name: c.Call.GetName(), Global: c.Call.GetGlobal(), Sequel: c.Message, MadeMs: c.Call.GetMadeMs(),
@@ -40,7 +40,7 @@ func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 		Held: hold.Held, Parked: c.Parked, Ending: c.Call.GetStop() != nil,
 		MayRepeat: hold.MayRepeat(c.Timer), KeyMayDiffer: mayStandIn && c.Call.GetName() == "",
 	}
-	if deadlineMs := hold.DeadlineMs(c.Timer); deadlineMs != journal.Never {
+	if deadlineMs := hold.ShownDeadlineMs(c.Timer); deadlineMs != journal.Never {
 		shown.DeadlineMs = deadlineMs
 	}
 	if !shown.Held && !shown.Parked && !shown.Ending {

@@ -101,6 +101,22 @@ func (h CallHold) DeadlineMs(call *pb.Timer) int64 {
 	return deadline
 }
 
+// ShownDeadlineMs is [CallHold.DeadlineMs], but under a hold it gives a deadline that had passed before that began. Such a call will not leave.
+func (h CallHold) ShownDeadlineMs(call *pb.Timer) int64 {
+	if h.Held && len(h.HoldsMs) > 0 {
+		beganMs := h.HoldsMs[len(h.HoldsMs)-1]
+		if deadline := (CallHold{HoldsMs: h.HoldsMs}).DeadlineMs(call); deadline < max(beganMs, call.Call.GetCountedMs()) {
+			return deadline
+		}
+	}
+	return h.DeadlineMs(call)
+}
+
+// MayHaveKeptTurns reports whether the shard has rows that went through a forced recovery, in this cluster or before its backup.
+func (s *Session) MayHaveKeptTurns() bool {
+	return s.desc.Epoch%api.RecoveriesPerRestore != 0 || s.scan().GetRootsAt() != 0
+}
+
 // CountTime brings a call's deadline up to date, as of a moment before it.
 func (h CallHold) CountTime(call *pb.Timer, nowMs int64) {
 	if deadline := h.DeadlineMs(call); deadline != Never {

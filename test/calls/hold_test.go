@@ -191,3 +191,34 @@ func TestDeadlinePausesUnderEachOfTwoHolds(t *testing.T) {
 		t.Errorf("a table that old nodes share has the dates %v", dates)
 	}
 }
+
+func TestHeldCallShowsADeadlineThatHasPassed(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		s.be(unreachable)
+		s.order("1", order{Name: "passed", Cents: 1, Deadline: new(2 * time.Minute)})
+		s.order("2", order{Name: "paused", Cents: 2, Deadline: new(5 * time.Minute)})
+		lose := mark(s)
+		time.Sleep(3 * time.Minute)
+		lose()
+		time.Sleep(3 * time.Minute)
+		shown := map[string]bool{}
+		for _, call := range s.Nodes[0].Calls().Calls {
+			shown[call.Name] = call.DeadlineMs != 0
+		}
+		if len(shown) != 2 || !shown["passed"] || shown["paused"] {
+			s.t.Errorf("the held calls show these deadlines: %v", shown)
+		}
+	})
+}
+
+func TestCallThatARecoveryHasKeptStaysMarkedAfterARestore(t *testing.T) {
+	inShop(t, func(s *shop) {
+		s.be(unreachable)
+		s.order("1", order{Cents: 1})
+		byRecovery(s)()
+		byRestore(s)()
+		if call := s.onlyCall(); !call.KeyMayDiffer {
+			s.t.Errorf("the list does not warn of %+v", call)
+		}
+	})
+}
