@@ -101,6 +101,12 @@ func (b browser) click(selector string) {
 	b.eval("document.querySelector(%q).click()", selector)
 }
 
+// enter fills a field in, and submits its form.
+func (b browser) enter(field, text string) {
+	b.Helper()
+	b.eval("(e => { e.value = %q; e.form.requestSubmit() })(document.querySelector(%q))", text, field)
+}
+
 // show checks that the view fits the window's width, and saves it if asked to.
 func (b browser) show(name string) {
 	b.Helper()

@@ -28,6 +28,8 @@ type Call struct {
 	Held   bool `json:"held"`
 	Parked bool `json:"parked,omitempty"`
 	Ending bool `json:"ending,omitempty"` // as soon as no attempt is under way
+	// ParkedID is its id among the parked messages, while it is parked.
+	ParkedID string `json:"parked_id,omitempty"`
 	// MayRepeat says that the service may have had this call from turns which a restore or a recovery has lost.
 	MayRepeat bool `json:"may_repeat"`
 	// KeyMayDiffer adds that it may have had another key then, since it has no name. The service cannot know it for a repeat.

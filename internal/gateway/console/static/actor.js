@@ -1,9 +1,9 @@
 // One actor, followed live.
 
 import {actorPath, call, every} from './api.js';
-import {actorLink, count, duration, empty, fill, h, json, moment, number, panel, plain, refill, table} from './dom.js';
+import {actorLink, count, duration, empty, fill, h, json, moment, number, panel, plain, refill, sender, table} from './dom.js';
 
-const pageSize = 25;
+const pageSize = 25, rereadMs = 10_000;
 
 export function actorView(actor, signal) {
   const path = actorPath(actor);
@@ -11,31 +11,45 @@ export function actorView(actor, signal) {
   const history = h('.body.history'), pager = h('span.pager'), held = h('.stack.held');
   let collections = [];
   let position = 0, pinned; // pinned is the last turn to show, unless that is the latest
-  let shown;
+  let recoveries, shown;
+
+  function pin(to) {
+    pinned = to;
+    const first = (pinned ?? position) - pageSize + 1;
+    const go = (label, where) => h('button', {'data-key': label, click: () => { pin(where()); shown = undefined; fill(history); showHistory().catch(complain); }}, label);
+    refill(pager, pinned !== undefined && [h('span.muted', `paused at turn ${number(pinned)} `), go('Latest', () => undefined)],
+      pinned + pageSize < position && go('Newer', () => pinned + pageSize), first > 1 && go('Older', () => (pinned ?? position) - pageSize));
+  }
+
+  // Old turns change too: a later one erases them, a recovery replaces them, and they expire.
+  const version = () => `${pinned} ${position} ${recoveries}`;
 
   async function showHistory() {
-    const last = pinned ?? position, first = Math.max(1, last - pageSize + 1);
-    // An open turn holds the page still, or a busy actor's could never be read.
-    if (last === shown || (pinned === undefined && history.querySelector('details[open]'))) return;
+    const last = Math.min(pinned ?? position, position), first = Math.max(1, last - pageSize + 1), reading = version();
+    if (reading === shown?.version && performance.now() < shown.until) return;
     const turns = [];
     for (let from = first; from <= last;) { // a page may be cut short for its size
       const page = (await call(`${path}/history?from=${from}&limit=${last - from + 1}`)).turns.filter(t => t.position <= last);
       turns.push(...page);
       from = (page.at(-1)?.position ?? last) + 1;
     }
-    shown = last;
-    const go = (label, to) => h('button', {click: () => { pinned = to; shown = undefined; fill(history); refresh(); }}, label);
-    fill(pager, pinned !== undefined && go('Latest'), pinned + pageSize < position && go('Newer', pinned + pageSize), first > 1 && go('Older', first - 1));
-    fill(history, turns.length
-      ? table(['#Turn', '#Token', 'Node', 'Time', 'Message', 'Source', 'Body'], turns.map((t, i) => turnRow(t, turns[i - 1])).reverse())
+    if (reading !== version()) return;
+    shown = {version: reading, until: performance.now() + rereadMs};
+    pin(pinned);
+    // To open a turn keeps to its page, or a busy actor's could never be read.
+    const stay = () => pin(pinned ?? Number(history.querySelector('td.num').textContent));
+    refill(history, turns.length
+      ? table(['#Turn', '#Token', 'Node', 'Time', 'Message', 'Source', 'Body'], turns.map((t, i) => turnRow(t, turns[i - 1], stay)).reverse())
       : empty(position ? 'These turns are older than the cluster keeps.' : 'This actor has had no turn.'));
   }
+
+  const complain = error => fill(problem, plain(error.message));
 
   async function refresh() {
     try {
       const [read, pending, place] = await Promise.all([call(path), call(`${path}/pending`), call(`${path}/placement`)]);
       const fact = (label, value) => h('span', h('span.muted', label), ' ', value);
-      position = read.position;
+      ({position, recoveries} = read);
       refill(facts, fact('turns', number(position)), fact('shard', place.shard), fact('host', place.host), fact('replicas', place.replicas.join(', ')));
       refill(state, json(read.state));
       refill(timers, drawTimers(pending));
@@ -45,7 +59,7 @@ export function actorView(actor, signal) {
       await showHistory();
       fill(problem);
     } catch (error) {
-      fill(problem, plain(error.message));
+      complain(error);
     }
   }
 
@@ -60,12 +74,12 @@ export function actorView(actor, signal) {
 }
 
 // A turn under a new token is the first after a failover, and is marked so.
-function turnRow(t, before) {
+function turnRow(t, before, opened) {
   const fenced = before && before.token !== t.token;
-  const source = t.from ? actorLink(t.from) : t.timer ? `timer ${plain(t.timer)}` : [t.sent_by && `${plain(t.sent_by)}: `, plain(t.id ?? t.exchange)];
-  const body = h('details', {toggle: () => fill(whole, json(t.body), t.result && json(t.result))}, h('summary.clip', json(t.body, 120)));
-  const whole = body.appendChild(h('div'));
-  return h(fenced ? 'tr.fenced' : 'tr',
+  const source = t.from ? sender(t.from) : t.timer ? `timer ${plain(t.timer)}` : [t.sent_by && `${plain(t.sent_by)}: `, plain(t.id ?? t.exchange)];
+  const body = h('details', {toggle: () => fill(whole, json(t.body), t.result && json(t.result))}, h('summary.clip', {click: opened}, json(t.body, 120)));
+  const whole = body.appendChild(h('.own'));
+  return h(fenced ? 'tr.fenced' : 'tr', {'data-key': `${t.position} ${t.token} ${t.erased} ${JSON.stringify([t.body, t.result]).length}`},
     h('td.num', t.position), h('td.num', h('span.token', {title: fenced ? 'A new host took over here' : ''}, t.token)), h('td', t.node), h('td.muted', moment(t.time_ms)),
     h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome)), h('td.clip.mono.muted', source),
     h('td.grow', body, t.reason && h('p.bad.clip', {title: plain(t.reason)}, plain(t.reason))));
@@ -81,7 +95,7 @@ function drawTimers({timers, more_timers}) {
   const due = ms => ms > Date.now() ? `in ${duration(ms - Date.now())}` : 'now';
   return [table(['Name', 'Message', '#Due'], timers.map(t => h('tr',
     h('td.clip.mono', t.service ? `call to ${t.service}` : t.name ? plain(t.name) : 'question'),
-    h('td', t.message, t.parked && h('span.tag', 'parked'), t.attempts > 0 && h('span.tag', count(t.attempts, 'attempt')),
+    h('td.grow.wrap', t.message, t.parked && h('span.tag', 'parked'), t.attempts > 0 && h('span.tag', count(t.attempts, 'attempt')),
       t.held && h('span.tag', 'held'), t.last_error && h('p.bad.wrap', plain(t.last_error))),
     h('td.num', {title: moment(t.due_ms)}, t.held ? 'when released' : due(t.due_ms), t.every_ms > 0 && `, every ${duration(t.every_ms)}`)))),
   more_timers && empty('There are more.')];

@@ -1,30 +1,43 @@
 // The list that leads to an actor: by the start of its key, or by its value in an index.
 
-import {call, pages} from './api.js';
-import {actorLink, count, fill, h, json, panel, plain} from './dom.js';
+import {call, every, pages} from './api.js';
+import {actorLink, clock, count, fill, h, json, panel, plain, refill} from './dom.js';
 
 const pageSize = 120;
 
-export function actorsView(type) {
+export function actorsView(type, signal) {
   const tabs = h('span.tabs'), searches = h('.searches'), results = h('div');
-  let begun;
+  let begun, showing;
 
-  // show lists what read gives, a page at a time. Each search has its own elements, so a late answer to the last one is never seen.
+  // show follows what read gives, for as many pages as were asked for. Each search has its own elements, so a late answer to the last one is never seen.
   function show(read, total) {
-    const list = h('.listing'), foot = h('p.empty'), sum = h('span.muted');
-    async function load(after) {
+    showing?.abort();
+    showing = new AbortController();
+    const list = h('.listing'), foot = h('p.empty', 'Loading…');
+    let wanted = 1, sum;
+    const more = event => { wanted++; event.target.disabled = true; };
+    async function load() {
       try {
-        fill(foot, 'Loading…');
-        const {items, next} = await read(after);
-        list.append(...items.map(a => h('div', h('span.clip', actorLink(`${type}/${a.key}`)), 'value' in a && json(a.value, 40), h('span.muted', count(a.position, 'turn')))));
-        fill(foot, next ? [sum, h('button', {click: () => load(next)}, 'More')] : `${count(list.childElementCount, 'actor')} in all.`);
-        if (next && !after) total?.().then(n => fill(sum, `${count(n, 'actor')} in all.`), error => fill(sum, plain(error.message)));
+        const actors = [];
+        let next, loaded = 0;
+        do {
+          const page = await read(next);
+          actors.push(...page.items);
+          next = page.next;
+        } while (next && ++loaded < wanted);
+        if (next && total && sum === undefined) { // once, since it reads the whole range
+          sum = '';
+          total().then(n => { sum = `${count(n, 'actor')} in all, at ${clock(Date.now())}.`; }, error => { sum = `Not counted at ${clock(Date.now())}: ${plain(error.message)}`; });
+        }
+        refill(list, actors.map(a => h('div', {'data-key': a.key}, h('span.clip', actorLink(`${type}/${a.key}`)), 'value' in a && json(a.value, 40), h('span.muted', count(a.position, 'turn')))));
+        refill(foot, next ? [h('span.muted', sum), h('button', {click: more}, 'More')] : `${count(actors.length, 'actor')} in all.`);
       } catch (error) {
-        fill(foot, h('span.bad', plain(error.message)));
+        refill(list);
+        refill(foot, h('span.bad', plain(error.message)));
       }
     }
     fill(results, list, foot);
-    load();
+    every(load, AbortSignal.any([signal, showing.signal]));
   }
 
   const byKey = query => show(after => pages(`/v1/actors/${encodeURIComponent(type)}?limit=${pageSize}&${query}`, 'actors', pageSize, after));
@@ -37,13 +50,15 @@ export function actorsView(type) {
     }, async () => (await call(`${path}&count=true`)).count);
   }
 
+  const keySearch = () => search('key', 'Key', {prefix: 'begins with'}, byKey);
+
   async function offerIndexes() {
     try {
       const {indexes} = await call(`/v1/indexes/${encodeURIComponent(type)}`);
-      searches.append(...indexes.map(x => search(x.name, {eq: 'is', ...x.kind === 'text' && {prefix: 'begins with'}, gte: 'at least', lt: 'below'},
+      refill(searches, keySearch(), indexes.map(x => search(`index ${x.name}`, x.name, {eq: 'is', ...x.kind === 'text' && {prefix: 'begins with'}, gte: 'at least', lt: 'below'},
         query => byIndex(x.name, query), x.ready ? h('span.muted', `${x.kind}, version ${x.version}`) : h('span.bad', plain(x.detail)))));
     } catch (error) {
-      searches.append(h('p.bad', plain(error.message)));
+      refill(searches, keySearch(), h('p.bad', plain(error.message)));
     }
   }
 
@@ -54,19 +69,20 @@ export function actorsView(type) {
       begun = true;
       type ||= Object.keys(types)[0];
       fill(tabs, Object.keys(types).map(t => h(t === type ? 'a.current' : 'a', {href: `#/actors/${encodeURIComponent(t)}`}, t)));
-      fill(searches, search('Key', {prefix: 'begins with'}, byKey));
+      fill(searches, keySearch());
       byKey('');
-      offerIndexes();
+      every(offerIndexes, signal);
     },
   };
 }
 
-// search is a form of conditions. Those that are left empty do not count.
-function search(title, conditions, run, note) {
+// search is a form of conditions. Those that are left empty do not count. Searches cannot be combined, so one empties the others.
+function search(key, title, conditions, run, note) {
   const submit = event => {
     event.preventDefault();
+    for (const form of event.target.parentNode.querySelectorAll('form')) if (form !== event.target) form.reset();
     run(new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value)));
   };
-  const field = ([name, words]) => h('input', {name, placeholder: words, 'aria-label': `${title} ${words}`, autocomplete: 'off', spellcheck: 'false'});
-  return h('form', {submit}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'), note);
+  const field = ([name, words]) => h('input', {name, 'data-key': name, placeholder: words, 'aria-label': `${title} ${words}`, autocomplete: 'off', spellcheck: 'false'});
+  return h('form', {submit, 'data-key': key}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'), note);
 }

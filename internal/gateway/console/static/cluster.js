@@ -60,7 +60,7 @@ function drawEvents({events}) {
 function drawHot({now: {load}}) {
   if (!load.hot) return ['', empty(load.measured ? 'No actor is taking turns.' : 'Measuring…')];
   return ['', h('.hot', table(['Actor', 'Host', '', '#Turns/s'], load.hot.map(a =>
-    h('tr', h('td.clip', actorLink(a.actor)), h('td.muted', a.node), h('td', meter(a.turns / load.hot[0].turns)), h('td.num', number(Math.round(a.turns)))))))];
+    h('tr', {'data-key': a.actor}, h('td.clip', actorLink(a.actor)), h('td.muted', a.node), h('td', meter(a.turns / load.hot[0].turns)), h('td.num', number(Math.round(a.turns)))))))];
 }
 
 function drawRepair({now: v, repair}) {

@@ -26,12 +26,41 @@ export function fill(element, ...children) {
   return element;
 }
 
-// refill is fill for what is redrawn every second. It leaves an element alone if
-// nothing has changed, or if that would take away text that somebody has selected.
+// refill is fill for what is redrawn every second. It always shows the new content, and changes only what
+// differs, so that the focus, a click that has begun, a selection and an opened row outlast it.
+//
+// An element that stays keeps its listeners. So one whose listeners depend on its data needs a data-key, on
+// itself or on its row, which changes with that data. What is in an element of the class "own" is left to them.
 export function refill(element, ...children) {
-  const next = fill(element.cloneNode(), ...children), selection = getSelection();
-  if (next.isEqualNode(element) || (!selection.isCollapsed && element.contains(selection.anchorNode))) return;
-  element.replaceChildren(...next.childNodes);
+  patchChildren(element, fill(element.cloneNode(), ...children));
+}
+
+function patchChildren(element, model) {
+  const kind = node => `${node.nodeName} ${node.dataset?.key}`;
+  const spare = Map.groupBy(element.childNodes, kind);
+  const pairs = [...model.childNodes].map(next => [spare.get(kind(next))?.shift(), next]);
+  for (const node of [...spare.values()].flat()) node.remove();
+  // To move a node would take the focus from it, so the others go round that one.
+  const nodes = pairs.map(([old, next]) => old ? patch(old, next) : next);
+  let at = element.firstChild;
+  for (const node of nodes) {
+    if (node === at || node.contains(document.activeElement)) at = node.nextSibling;
+    else element.insertBefore(node, at);
+  }
+}
+
+function patch(node, model) {
+  if (node.isEqualNode(model)) return node;
+  if (node instanceof Text) return Object.assign(node, {data: model.data});
+  if (node.classList.contains('own')) return node;
+  for (const name of new Set([...node.getAttributeNames(), ...model.getAttributeNames()])) {
+    if (name === 'open') continue;
+    if (name === 'style') node.style.cssText = model.style.cssText; // the content policy forbids the attribute
+    else if (model.hasAttribute(name)) node.setAttribute(name, model.getAttribute(name));
+    else node.removeAttribute(name);
+  }
+  patchChildren(node, model);
+  return node;
 }
 
 export const panel = (title, aside, ...body) => h('section.panel', h('.head', h('h2', title), aside), body);
@@ -56,7 +85,12 @@ export const plain = (text = '') => text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
 
 export const actorHref = actor => `#/actor/${encodeURIComponent(actor)}`;
 
-export const actorLink = actor => h('a.mono', {href: actorHref(actor), title: plain(actor)}, plain(actor));
+export const actorLink = actor => h('a.mono', {'data-key': actor, href: actorHref(actor), title: plain(actor)}, plain(actor));
+
+// Mail comes from an actor, and an answer may come from a service, which has no page.
+export const isService = from => from?.startsWith('service/');
+
+export const sender = from => isService(from) ? plain(from) : actorLink(from);
 
 const maxShown = 20_000; // characters of a document, which may have millions
 

@@ -1,11 +1,11 @@
 // The page: it follows the cluster, and shows the view that the address names.
 
-import {call, every, signIn} from './api.js';
+import {actorPath, call, every, signIn} from './api.js';
 import {actorView} from './actor.js';
 import {actorsView} from './actors.js';
 import {callsView, failingCount} from './calls.js';
 import {clusterView} from './cluster.js';
-import {actorHref, fill, h, plain, short} from './dom.js';
+import {actorHref, fill, h, plain, refill, short} from './dom.js';
 import {parkedView} from './parked.js';
 import {Timeline} from './timeline.js';
 
@@ -44,7 +44,7 @@ async function look() {
   } catch (error) {
     document.body.classList.add('stale');
     verdict('critical', error.status === 403 ? 'Not allowed' : 'No contact');
-    fill($('#source'), error.status ? error.message : 'This node does not answer. Every other node has this console too.',
+    refill($('#source'), error.status ? error.message : 'This node does not answer. Every other node has this console too.',
       error.status === 403 && h('button', {click: () => signIn('')}, 'Change token'));
     return;
   }
@@ -59,10 +59,21 @@ async function look() {
   view.update?.(timeline);
 }
 
-$('#find').addEventListener('submit', event => {
+// meant drops the spaces that come with a pasted name, unless they are part of an actor's key.
+async function meant(typed) {
+  if (typed === typed.trim()) return typed;
+  try {
+    return (await call(actorPath(typed))).position ? typed : typed.trim();
+  } catch {
+    return typed; // whose page says what is wrong
+  }
+}
+
+$('#find').addEventListener('submit', async event => {
   event.preventDefault();
-  location.hash = actorHref(event.target.actor.value);
+  const typed = event.target.actor.value.trimStart();
   event.target.reset();
+  location.hash = actorHref(await meant(typed));
 });
 addEventListener('hashchange', route);
 route();

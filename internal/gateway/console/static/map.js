@@ -62,8 +62,8 @@ export function clusterMap() {
     for (const [other, {tile}] of tiles) tile.classList.toggle('peer', peers.has(other));
     drawKeySpace();
     const fact = (label, value) => h('span', h('span.muted', label), ' ', value);
-    if (!n) return fill(detail, h('span.muted', 'Above, the shards in order of key. Point at a node for its figures, and the nodes that it shares shards with.'));
-    fill(detail, h('b', n.name), fact('on', n.machine), fact('replicas', n.replicas), n.directory && fact('keeps', 'the directory'), r ? [
+    if (!n) return refill(detail, h('span.muted', 'Above, the shards in order of key. Point at a node for its figures, and the nodes that it shares shards with.'));
+    refill(detail, h('b', n.name), fact('on', n.machine), fact('replicas', n.replicas), n.directory && fact('keeps', 'the directory'), r ? [
       fact('turns/s', number(r.load.turns)), fact('sync p99', `${number(r.load.sync_duration.p99_ms)} ms`), fact('cores', number(r.load.cores)),
       fact('memory', bytes(r.memory_bytes)), fact('disk', `${bytes(r.disk_used_bytes)}, ${bytes(r.disk_free_bytes)} free`), r.waiting,
     ] : fact('shares shards with', nodeNames([...peers].filter(p => p !== name), 8)));

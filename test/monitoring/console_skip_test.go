@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package monitoring_test
 
 import (
@@ -13,9 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// The call of an actor that was erased after a restore is parked. Skip on Calls says
-// what it ends, and the account learns that its debit has no answer. Skip on Parked does neither.
-func TestBugSkipOnParkedEndsACallUnannounced(t *testing.T) {
+// The call of an actor that was erased after a restore is parked. Skip says what it ends,
+// and the account learns that its debit has no answer.
+func TestSkipEndsACallAlikeOnBothPages(t *testing.T) {
 	chromium, program := need(t, "chromium", "google-chrome"), clustertest.Build(t, "cmd/keelhaul")
 	c := clustertest.Start(t, cluster.Config{Shards: 3, Payments: &strictBank{down: true}})
 	soon := func(t *testing.T, want, command string, args ...any) {
@@ -52,8 +50,13 @@ func TestBugSkipOnParkedEndsACallUnannounced(t *testing.T) {
 			b := browse(t, chromium, c.Nodes[0].URL)
 			b.eval("location.hash = '#/%s'", page)
 			b.sees(".parked", account)
+			b.counts(`main a[title^="service/"]`, 0)
 			b.eval("window.confirm = question => window.asked = question")
-			b.click(".skip")
+			b.click(fmt.Sprintf(`tr[data-key$=" %s"] .skip`, account))
+			if page == "parked" {
+				b.sees(".outcome", "on the Calls page")
+				return
+			}
 			b.counts(".outcome .ok", 1)
 			if asked := b.eval("window.asked"); !strings.Contains(asked, "call to payments") {
 				t.Errorf("the question does not say that a call ends: %s", asked)

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package monitoring_test
 
 import (
@@ -16,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 )
 
-// An open list must come to show what the command shows, or say that it is paused.
-func TestBugOpenListsGoStale(t *testing.T) {
+// An open list must come to show what the command shows.
+func TestOpenListsFollowTheCluster(t *testing.T) {
 	chromium, program := need(t, "chromium", "google-chrome"), clustertest.Build(t, "cmd/keelhaul")
 	follows := func(b browser, c *cluster.Cluster, text string, command ...string) {
 		eventually(b.T, func() error {
@@ -25,7 +23,7 @@ func TestBugOpenListsGoStale(t *testing.T) {
 			return says(string(out), text)
 		})
 		eventually(b.T, func() error {
-			if page := b.eval("document.body.innerText"); !strings.Contains(page, text) && !strings.Contains(strings.ToLower(page), "paused") {
+			if page := b.eval("document.body.innerText"); !strings.Contains(page, text) {
 				return fmt.Errorf("the command shows %q, and the open page does not:\n%s", text, page)
 			}
 			return nil
