@@ -57,11 +57,8 @@ func (a App) Main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			// The nodes of "dev" are none of the cluster that the environment describes.
-			if cmd.Name() == "serve" && !dev.IsChild() {
-				if err := program.Settle(cmd.Flags()); err != nil {
-					return err
-				}
+			if err := settle(cmd); err != nil {
+				return err
 			}
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			parsed = err == nil
@@ -69,6 +66,7 @@ func (a App) Main() {
 		},
 	}
 	root.AddCommand(a.devCommand(), a.serveCommand(), a.schemaCommand(), program.VersionCommand())
+	program.ReadAsTyped(root, os.Args[1:])
 	cmd, err := root.ExecuteContextC(ctx)
 	code := 0
 	if err != nil {
@@ -81,6 +79,17 @@ func (a App) Main() {
 	}
 	stderr.flush()
 	os.Exit(code)
+}
+
+// settle completes a command's flags from the environment and the file of settings.
+func settle(cmd *cobra.Command) error {
+	switch {
+	case cmd.Name() == "dev":
+		return program.NotEmpty(cmd.Flags(), "data") // without which the cluster is deleted at the end
+	case cmd.Name() == "serve" && !dev.IsChild(): // the nodes of "dev" are none of the cluster that the environment describes
+		return program.Settle(cmd.Flags())
+	}
+	return nil
 }
 
 // logFlags are how a node logs.

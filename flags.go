@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/pflag"
+
+	"github.com/keelhaul/keelhaul/internal/node/program"
 )
 
 // addOwnFlags adds the application's flags to a command's. It returns an error for one whose name
@@ -19,6 +21,7 @@ func (a App) addOwnFlags(to *pflag.FlagSet, given func(name, text string)) (clas
 			return
 		}
 		f := pflag.PFlagFromGoFlag(own)
+		f.Annotations = map[string][]string{program.Foreign: {}}
 		if given != nil {
 			f.Value = notedValue{f.Value, func(text string) { given(own.Name, text) }}
 		}

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"internal/values/clientjson", "internal/values/frozen"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},
-	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake"},
+	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake", "internal/base/setting"},
 	{"internal/base/limits"},
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -70,8 +71,8 @@ func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
 
 func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil || n < node.MinMemory || n > 1<<50 {
-		return errors.New("write a size such as 512MiB or 8GiB, and at least " + humanize.IBytes(node.MinMemory))
+	if err != nil || n < node.MinMemory || n > 1<<50 || strings.Contains(text, ",") { // it would take 1,5G for 15G
+		return errors.New("must be a size such as 512MiB or 1.5GiB, and at least " + humanize.IBytes(node.MinMemory))
 	}
 	*b = byteSize(n)
 	return nil

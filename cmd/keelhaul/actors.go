@@ -39,6 +39,20 @@ func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context,
 	return c.withClient(ctx, actor, f)
 }
 
+// checkKey refuses a key that still has the line end or the byte-order mark of the file that a script read it from,
+// unless there is such an actor. Otherwise a fee would go to a new actor, and an erasure would erase nothing.
+func checkKey(ctx context.Context, cluster *client.Client, a ident.Actor) error {
+	if !strings.HasSuffix(a.Key, "\r") && !strings.HasPrefix(a.Key, "\ufeff") {
+		return nil
+	}
+	if state, err := cluster.Read(ctx, a.Type, a.Key); err != nil {
+		return fmt.Errorf("the key %q has a file's line end or byte-order mark, and it cannot be told whether there is such an actor: %w", a.Key, err)
+	} else if state.Position == 0 {
+		return usagef("the key %q has a file's line end or byte-order mark, and there is no such actor; take that out", a.Key)
+	}
+	return nil
+}
+
 // withClient is withActor without the health check.
 func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.Context, *client.Client, ident.Actor) error) error {
 	cluster, err := c.newClient()
@@ -48,6 +62,9 @@ func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.
 	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	if err := checkKey(ctx, cluster, actor); err != nil {
+		return err
+	}
 	return f(ctx, cluster, actor)
 }
 
@@ -64,9 +81,6 @@ Standard input may be gzipped.`,
 		Example: `  keelhaul send shipment/box-1 customs_fee '{"account": "acme", "cents": 900}' --id customs/812`,
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if id == "" && cmd.Flags().Changed("id") { // as from --id "$ID", with that variable unset
-				return usagef("--id is empty; give the message's id, or leave the flag out for a random one")
-			}
 			body, err := c.readBody(cmd.Context(), args[2:])
 			if err != nil {
 				return err

@@ -33,6 +33,16 @@ const (
 	exitUnavailable = 3 // no answer in time; the same command may work later
 )
 
+// Flags by their names, in whichever command has them.
+var (
+	// These hold users' own keys, values and columns.
+	verbatim = []string{"id", "prefix", "key-prefix", "after", "cursor", "eq", "gt", "gte", "lt", "lte", "reply", "refuse",
+		"key-field", "id-field", "ignore", "rename", "as", "node-arg", "machines", "variant"}
+	// Without one of these a command acts elsewhere, on more, or under another id.
+	neverEmpty = []string{"url", "id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
+	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part"}
+)
+
 // cli is what all commands share: the global flags and the standard streams.
 type cli struct {
 	urls    []string
@@ -111,6 +121,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()))
+			err = errors.Join(err, program.NotEmpty(cmd.Flags(), neverEmpty...), program.NotTwice(cmd.Flags(), neverTwice...))
 			if cmd.Annotations[offline] == "" {
 				err = errors.Join(err, c.connect())
 			}
@@ -132,6 +143,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 		}
 		root.AddCommand(cmd)
 	}
+	program.ReadAsTyped(root, args, verbatim...)
 	root.SetArgs(args)
 	root.SetOut(c.out)
 	root.SetErr(c.log)

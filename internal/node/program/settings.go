@@ -3,13 +3,15 @@
 package program
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // configFlag names the file of settings.
@@ -20,27 +22,16 @@ func AddConfigFlag(flags *pflag.FlagSet) {
 	flags.String(configFlag, "", "a YAML `file` of these flags by name; $"+variable("flag-name")+" outranks it, and the flag itself both")
 }
 
-// variable is the environment variable of a flag.
-func variable(flag string) string {
-	return "KEELHAUL_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
-}
-
 // Settle gives each flag that the command line left out its value from the
 // environment or, failing that, from the file. So a setting has one name, one
 // parser and one help text, wherever it is written.
-func Settle(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		if value := os.Getenv(variable(f.Name)); value != "" && !f.Changed {
-			if bad := flags.Set(f.Name, value); bad != nil {
-				err = errors.Join(err, fmt.Errorf("$%s: %w", variable(f.Name), bad))
-			}
-		}
-	})
+func Settle(flags *pflag.FlagSet) error {
+	err := FromEnvironment(flags, namesOf(flags)...)
 	path := flags.Lookup(configFlag).Value.String()
 	if err != nil || path == "" {
 		return err
 	}
-	text, err := os.ReadFile(path)
+	text, err := setting.ReadFile(path)
 	if err == nil {
 		err = settleFrom(flags, text)
 	}
@@ -53,30 +44,64 @@ func Settle(flags *pflag.FlagSet) (err error) {
 // settleFrom hands the flags their values as they are written. Were YAML to
 // interpret them, a node named 007 would become 7.
 func settleFrom(flags *pflag.FlagSet, text []byte) error {
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &settings); err != nil {
+	var documents []yaml.Node
+	if err := yaml.Load(text, &documents, yaml.WithAllDocuments()); err != nil {
 		return err
 	}
-	for name, node := range settings {
-		f := flags.Lookup(name)
-		if f == nil || name == configFlag {
-			return fmt.Errorf("line %d: there is no setting %q; --help lists them", node.Line, name)
+	documents = slices.DeleteFunc(documents, func(d yaml.Node) bool { return len(d.Content) == 0 || isNull(d.Content[0]) })
+	if len(documents) == 0 {
+		return nil
+	} else if len(documents) > 1 {
+		return fmt.Errorf("line %d: a second document begins; take out the ---", documents[1].Line)
+	}
+	root := documents[0].Content[0]
+	if root.Kind != yaml.MappingNode {
+		return fmt.Errorf("line %d: write each setting like \"name: value\", with a space after the colon", root.Line)
+	}
+	lines := map[string]int{}
+	for pair := range slices.Chunk(root.Content, 2) {
+		name, line := pair[0].Value, pair[0].Line
+		if first, ok := lines[name]; ok {
+			return fmt.Errorf("line %d: %s is already set, on line %d", line, name, first)
+		} else if err := set(flags, name, pair[1]); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
 		}
-		if f.Changed {
-			continue
+		lines[name] = line
+	}
+	return nil
+}
+
+func set(flags *pflag.FlagSet, name string, node *yaml.Node) error {
+	f := flags.Lookup(name)
+	if f == nil || name == configFlag {
+		if like := strings.ReplaceAll(strings.ToLower(strings.TrimLeft(name, "-")), "_", "-"); like != name && flags.Lookup(like) != nil {
+			return fmt.Errorf("there is no setting %q; write %s", name, like)
 		}
-		values := []*yaml.Node{&node}
-		if _, many := f.Value.(pflag.SliceValue); many && node.Kind == yaml.SequenceNode {
-			values = node.Content
+		return fmt.Errorf("there is no setting %q; --help lists them", name)
+	} else if f.Changed {
+		return nil
+	}
+	values := []*yaml.Node{cmp.Or(node.Alias, node)}
+	if _, many := f.Value.(pflag.SliceValue); (many || f.Value.Type() == "stringSlice") && values[0].Kind == yaml.SequenceNode {
+		if values = values[0].Content; len(values) == 0 {
+			return reworded(flags.Set(name, ""))
 		}
-		for _, value := range values {
-			if value.Kind != yaml.ScalarNode {
-				return fmt.Errorf("line %d: %s takes a plain value", value.Line, name)
-			}
-			if err := flags.Set(name, value.Value); err != nil {
-				return fmt.Errorf("line %d: %w", value.Line, err)
-			}
+	}
+	for _, value := range values {
+		if value = cmp.Or(value.Alias, value); value.Kind != yaml.ScalarNode {
+			return fmt.Errorf("%s takes a plain value", name)
+		} else if !strings.HasPrefix(value.ShortTag(), "!!") {
+			return fmt.Errorf("%s has the tag %s, which nothing here fills in; write the value itself", name, value.Tag)
+		}
+		text := value.Value
+		if isNull(value) {
+			text = ""
+		}
+		if err := flags.Set(name, text); err != nil {
+			return reworded(err)
 		}
 	}
 	return nil
 }
+
+func isNull(n *yaml.Node) bool { return n.ShortTag() == "!!null" }

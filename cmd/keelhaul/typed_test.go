@@ -1,0 +1,40 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+)
+
+func TestWhatAScriptGetsWrongIsRefused(t *testing.T) {
+	for line, pattern := range map[string]string{
+		"send-all shipment payment --id --dry-run":               "would take the next flag",
+		"export shipment --output --json":                        "would take the next flag",
+		"send-all shipment payment --id a --prefix A --prefix B": "--prefix takes one value",
+		"find shipment status --eq held --eq lost":               "--eq takes one value",
+		"calls release --yes --hold=":                            "--hold is empty",
+		"erase shipment/a --yes --url=":                          "--url is empty",
+		"status --timeout 30":                                    `--timeout "30" must be a time with its unit`,
+		"init --nodes 3 --disks-never-restored no":               "write --disks-never-restored=no",
+		"status --ca=~/ca.crt":                                   "write the whole path",
+	} {
+		expect(t, line+" --url 127.0.0.1:1", exitUsage, pattern)
+	}
+}
+
+func TestAKeyWithAFilesLineEndIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Shards: 3})
+	for _, line := range []string{"erase KEY --yes", "send KEY payment {}", "get KEY", "history KEY", "pending KEY"} {
+		for _, key := range []string{"shipment/a\r", "shipment/\ufeffa"} {
+			var log strings.Builder
+			command := &cli{out: &log, log: &log}
+			args := strings.Split(strings.Replace(line, "KEY", key, 1)+" --timeout 1m --url "+c.Nodes[0].URL, " ")
+			if code := command.run(t.Context(), args); code != exitUsage || !strings.Contains(log.String(), "line end") {
+				t.Errorf("%q exited %d: %s", args, code, &log)
+			}
+		}
+	}
+}
