@@ -86,6 +86,9 @@ type Node struct {
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration
+	// StopDelay is how long a stopping node, having handed its actors over, fails /readyz and still
+	// passes requests on. Set it a little above the time that a load balancer takes to drop a node.
+	StopDelay time.Duration
 	// ClusterVersion keeps the cluster from rising above that version, and so from
 	// writing what an earlier release of Keelhaul could not read. Zero lets it rise.
 	ClusterVersion uint32
@@ -186,6 +189,6 @@ func (n Node) Run(ctx context.Context) error {
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
 		OTLP: n.OTLP, TraceSample: n.TraceSample, Version: program.ThisBuild().Version,
 		Memory: n.Memory, Resting: n.resting,
-		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, ClusterVersion: n.ClusterVersion,
+		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, StopDelay: n.StopDelay, ClusterVersion: n.ClusterVersion,
 	})
 }

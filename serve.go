@@ -72,6 +72,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.Var((*byteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
 	flags.DurationVar(&n.RepairAfter, "repair-after", directory.DefaultRepairAfter, "how long a node stays dead before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&n.TurnTimeout, "turn-timeout", 0, "how long a handler may run (default 2s)")
+	flags.DurationVar(&n.StopDelay, "stop-delay", 0, "how long a stopping node fails /readyz and still serves, so that a load balancer drops it first")
 	flags.Uint32Var(&n.ClusterVersion, "cluster-version", 0, "hold the cluster at this `version`, so that an upgrade can be rolled back")
 	flags.StringVar(&n.Profiler, "pprof", "", "`IP:PORT` for Go's profiler, at /debug/pprof/profile, /heap and so on; with --keys, for admins only")
 	flags.StringVar(&n.OTLP, "otlp-url", "", "the `URL` of an OpenTelemetry collector for traces, such as http://localhost:4318")

@@ -14,7 +14,7 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/bin/parcelwise /src/bin/keelhaul /usr/local/bin/
 COPY --from=build --chown=65532:65532 /empty /data
 USER 65532:65532
-ENV KEELHAUL_DATA=/data KEELHAUL_HTTP=0.0.0.0:7700
+ENV KEELHAUL_DATA=/data KEELHAUL_HTTP=0.0.0.0:7700 KEELHAUL_STOP_DELAY=5s
 VOLUME /data
 EXPOSE 7400/tcp 7400/udp 7401/tcp 7700/tcp
 ENTRYPOINT ["/usr/local/bin/parcelwise"]

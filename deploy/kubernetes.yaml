@@ -46,7 +46,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 45
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -74,7 +74,7 @@ spec:
             - --keys=/keys
             - --listen=[$(POD_IP)]:7400
             - --join=parcelwise-peers:7400
-            - --api-hosts=parcelwise,parcelwise.$(NAMESPACE).svc
+            - --api-hosts=parcelwise,parcelwise.$(NAMESPACE),parcelwise.$(NAMESPACE).svc,parcelwise.$(NAMESPACE).svc.cluster.local
             - --log-json
           env:
             - name: POD_IP
@@ -96,6 +96,8 @@ spec:
             httpGet: {scheme: HTTPS, path: /healthz, port: https}
             timeoutSeconds: 5
             failureThreshold: 6
+          lifecycle: # the Service hears of a stop after the pod does
+            preStop: {sleep: {seconds: 5}}
           readinessProbe: # an update and the disruption budget go by this, so it waits for the pod's replicas too
             httpGet: {scheme: HTTPS, path: "/readyz?caught_up=true", port: https}
             periodSeconds: 2

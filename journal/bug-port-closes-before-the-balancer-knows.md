@@ -1,23 +1,15 @@
-# Port closes before the balancer knows
+# A stopping node closed its port before its balancer knew
 
-`port_closes_before_the_balancer_knows`. Open; no fix has been tried. [Its script](../test/bugs/real/port_closes_before_the_balancer_knows/run.py) shows it.
+`port_closes_before_the_balancer_knows`. Fixed.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: in each rolling update, plain HTTP callers behind a Service or balancer get refused connections. Nothing is lost, and a retry would work.
+**How it showed.** Behind a model of a Service that hears 1 s late, 67 of 1,368 plain sends got no answer in a rolling restart.
 
-Needs: a balancer that learns of a stop late, as all do; callers that do not retry.
+**Cause.** The port closed as soon as the shards were handed over, 41 to 85 ms after SIGTERM.
 
-Promise: none in words. But `/readyz` is the balancer's signal, and it says 503 for only some 60 ms.
+**Fix.** For `--stop-delay` a stopping node fails `/readyz` and passes requests on. In the last second each answer closes its connection. The image and the unit's settings have 5 s, and the manifest also sleeps 5 s before SIGTERM. The bare program has no delay: only the operator knows whether there is a balancer, and its time.
 
-Trigger: three nodes are restarted in turn. A model of a Service drops each 1 s after its SIGTERM; that lag is an assumption.
+**Test.** `TestAStoppingNodeServesUntilItsBalancerKnows`. It has not been tried on Kubernetes.
 
-Seen: 2 runs of 2: 67 of 1,368 and 78 of 1,687 sends had no answer. The ports closed 41 to 85 ms after SIGTERM. Control (a pause of 2 s first): 0 of 1,521.
-
-Cause (proved by the control): the node closes its port once its shards are handed over. No flag delays that, and deploy/kubernetes.yaml has no `preStop`.
-
-Kind: a planned stop outruns those who must hear of it.
-
-Right result: no send fails in a planned restart.
-
-Fix to try: go on forwarding for a few seconds while not ready, with a flag; or a `preStop` sleep in the manifest, which the script honours.
+**Cost.** A stop takes 5 s longer, and 10 s on Kubernetes, which must be 1.30 or later.

@@ -64,6 +64,8 @@ type Config struct {
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration
+	// StopDelay is how long the node passes requests on after it has handed its shards over.
+	StopDelay time.Duration
 	// ClusterVersion is the newest that the node says it speaks; [journal.Version] if zero.
 	ClusterVersion uint32
 
@@ -114,8 +116,8 @@ func (c *Config) complete() error {
 		return errors.New("--data must name a folder")
 	case c.Memory < MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", MinMemory>>20)
-	case c.RepairAfter < 0 || c.TurnTimeout < 0:
-		return errors.New("--repair-after and --turn-timeout cannot be negative")
+	case c.RepairAfter < 0 || c.TurnTimeout < 0 || c.StopDelay < 0:
+		return errors.New("--stop-delay, --repair-after and --turn-timeout cannot be negative")
 	case !(c.TraceSample >= 0 && c.TraceSample <= 1):
 		return errors.New("--trace-sample must be from 0 to 1")
 	case c.OTLP != "" && !isURL(c.OTLP):

@@ -21,6 +21,7 @@ const drainTimeout = 1500 * time.Millisecond
 
 // front is an HTTP server, with TLS if the node has keys.
 type front struct {
+	lingerer
 	server  *http.Server
 	lane    *express.Lane
 	serving sync.WaitGroup
@@ -32,10 +33,10 @@ func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handle
 	if err != nil {
 		return nil, err
 	}
-	f := new(front)
+	f := &front{lingerer: lingerer{next: handler}}
 	// The gateway sets the deadlines of bodies and responses, request by request.
 	f.server = &http.Server{
-		Handler:           handler,
+		Handler:           &f.lingerer,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute, // longer than clients keep theirs, so that they hang up first
 		MaxHeaderBytes:    16 << 10,

@@ -78,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 			handler.Set(nil)
 		}
 		if failure == nil {
+			front.linger(cfg.StopDelay, l.disk.Failed())
 			front.drain(drainTimeout)
 		}
 		if err := l.end(); err != nil || !again {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -32,8 +31,8 @@ func openBucket(location string) (Store, error) {
 	name, prefix, _ := strings.Cut(location, "/")
 	raw := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(raw)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, not %q", raw)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, without a path, not %q", raw)
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
@@ -51,15 +50,15 @@ func openBucket(location string) (Store, error) {
 	return bucket{minio.Core{Client: client}, name, prefix}, nil
 }
 
+func denied(err error) bool { return minio.ToErrorResponse(err).Code == minio.AccessDenied }
+
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})
 }
 
 // Create makes a conditional write. It also looks first, since some stores ignore the condition, or refuse it.
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
-	if _, err := get(ctx, b, name, 0); err == nil {
-		return fs.ErrExist
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := vacant(ctx, b, name); err != nil {
 		return err
 	}
 	var ifAbsent minio.PutObjectOptions
@@ -87,11 +86,16 @@ func (b bucket) put(ctx context.Context, name string, data []byte, options minio
 	// would leave them behind, unseen and paid for.
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	stored, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
-	if err != nil {
+	if denied(err) {
+		return fmt.Errorf("that needs the right s3:PutObject: %w", err)
+	} else if err != nil {
 		return err
 	}
 	// The library takes any 200 for the store's, although a proxy may have sent a page of its own.
 	found, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if denied(err) {
+		err = errHidden
+	}
 	if err != nil {
 		return fmt.Errorf("%s was sent, but the store does not show it: %w", name, err)
 	}
@@ -105,6 +109,8 @@ func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	object, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
+	} else if denied(err) {
+		return nil, fmt.Errorf("%w; the store says: %w", errHidden, err)
 	}
 	return object, err
 }

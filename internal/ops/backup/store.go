@@ -17,7 +17,7 @@ type Store interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Create is Put, but never replaces a file: it fails with [fs.ErrExist] if another has that name.
 	Create(ctx context.Context, name string, data []byte) error
-	// Open fails with [fs.ErrNotExist] if there is no such file.
+	// Open fails with [fs.ErrNotExist] if there is no such file, or with errHidden.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
@@ -30,6 +30,20 @@ func OpenStore(location string) (Store, error) {
 		return nil, fmt.Errorf("a backup's place is a folder or s3://BUCKET/PREFIX, not %q", location)
 	}
 	return folder(location), nil
+}
+
+var errHidden = errors.New("access is denied: either the file is missing, which S3 admits only to those with s3:ListBucket, or the right s3:GetObject is")
+
+// vacant fails with [fs.ErrExist] if it sees a file of that name. One that is hidden is left to [Store.Create].
+func vacant(ctx context.Context, store Store, name string) error {
+	_, err := get(ctx, store, name, 0)
+	switch {
+	case err == nil:
+		return fs.ErrExist
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errHidden):
+		return nil
+	}
+	return err
 }
 
 // get reads a file, or as much of it as limit allows.

@@ -21,9 +21,9 @@ import (
 // Take backs a running cluster up. It carries on while any replica that took a
 // shard's cut is in reach. If it fails, it has written no manifest.
 func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, error) {
-	if _, err := get(ctx, store, manifestName, 0); err == nil {
+	if err := vacant(ctx, store, manifestName); errors.Is(err, fs.ErrExist) {
 		return nil, errors.New("there is a backup in that place already; give each a place of its own")
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil {
 		return nil, err
 	}
 	m := &Manifest{Began: time.Now().UTC()}
