@@ -1,19 +1,15 @@
-# Drain waits for ever after a resume
+# A drain waited for ever after a resume
 
-`drain_waits_for_ever_after_a_resume`. Open; no fix has been tried. [Its script](../test/bugs/real/drain_waits_for_ever_after_a_resume/run.py) shows it.
+`drain_waits_for_ever_after_a_resume`. Fixed.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: hang. `keelhaul node drain` never ends, and does not say why, once its drain has been undone. The cluster is unharmed.
+**How it showed.** `node drain` had not ended 45 s after a `node resume` from another terminal.
 
-Needs: an operator's command: `node resume` from another terminal while a drain shows its progress.
+**Cause.** It could not tell a view from after the resume from one that had yet to hear of the drain.
 
-Promise: "`keelhaul node resume n7`: undoes the drain" (docs/cluster.md). The command exits 1 when "the cluster said no" (docs/cli.md).
+**Fix.** It exits 1 once a node that has shown the drain shows it no more. If the resume comes before any view has shown the drain, it still waits, and says that the node is not draining.
 
-Trigger: four nodes with 40 MB. `node drain n4`, and a second later `node resume n4`.
+**Test.** `TestAnOrderAboutANodeEndsAsItTrulyDid`.
 
-Seen, in 2 of 2 runs: n4 is alive and no longer draining, and the first command had not ended after 45 s. Control (no resume; 1 run): it exits 0.
-
-Cause (by reading): cmd/keelhaul/node.go, `undrained`, notices a node that was removed meanwhile, but never looks at its state. `follow` has no time limit.
-
-Fix to try: fail once a view that is no older than the order shows the node as `alive`.
+**Cost.** None.

@@ -99,13 +99,16 @@ that every node has the last step's files. Tokens are not affected.`,
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folder := keys.Folder(args[0])
-			if !unchecked {
+			step, err := folder.RotateIf(func() error {
+				if unchecked {
+					return nil
+				}
 				nodes, err := c.surveyKeys(cmd.Context(), folder)
 				if err = errors.Join(err, nodes.err()); err != nil {
 					return fmt.Errorf("nothing was changed (--unchecked would go ahead): %w", err)
 				}
-			}
-			step, err := folder.Rotate()
+				return nil
+			})
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -43,8 +44,7 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			change := api.NodeChange{Name: args[0], Action: action}
-			var cluster api.Cluster
-			err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/nodes", change, &cluster)
+			cluster, err := c.changeNode(cmd.Context(), change)
 			message := fmt.Sprintf(done, change.Name)
 			if detach {
 				message = "Begun. `keelhaul status` shows the progress."
@@ -63,9 +63,45 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 	return cmd
 }
 
+// changeNode gives an order until it is answered.
+func (c *cli) changeNode(ctx context.Context, change api.NodeChange) (cluster api.Cluster, err error) {
+	var wasMember, repeated bool
+	if change.Action == api.Remove { // to tell a removal that has worked unanswered from a mistyped name
+		before, _ := c.view(ctx)
+		wasMember = !slices.Contains([]string{"", api.NodeJoining}, stateOfNode(before, change.Name))
+	}
+	err = c.insist(ctx, func(time.Time) error {
+		err := c.call(ctx, http.MethodPost, "/v1/cluster/nodes", change, &cluster)
+		if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound && wasMember && repeated {
+			if cluster, err = c.view(ctx); err == nil && stateOfNode(cluster, change.Name) != "" && cluster.Node != change.Name {
+				return api.Errorf(api.CodeUnavailable, "%s is removed, but %s has not heard of that yet", change.Name, cluster.Node)
+			}
+		}
+		repeated = true
+		return err
+	})
+	return cluster, err
+}
+
+// stateOfNode is empty for a node that is not listed.
+func stateOfNode(cluster api.Cluster, name string) string {
+	if i := slices.IndexFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == name }); i >= 0 {
+		return cluster.Nodes[i].State
+	}
+	return ""
+}
+
 // follow polls until nothing remains, and says what does whenever that changes.
 func (c *cli) follow(ctx context.Context, cluster api.Cluster, change api.NodeChange, remaining progress) (api.Cluster, error) {
+	knewOfDrain := map[string]bool{} // by whose view it is: another may be behind, but none goes back
 	for said := ""; ; {
+		switch state := stateOfNode(cluster, change.Name); {
+		case change.Action != api.Drain:
+		case state == api.NodeDraining:
+			knewOfDrain[cluster.Node] = true
+		case state == api.NodeAlive && knewOfDrain[cluster.Node]:
+			return cluster, fmt.Errorf("%s is no longer draining: it was resumed or replaced meanwhile", change.Name)
+		}
 		left, err := remaining(cluster, change.Name)
 		if left == "" || err != nil {
 			return cluster, err

@@ -55,17 +55,20 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 // get reads a document that the shards must give, and asks again for up to --timeout while nodes say that they cannot.
 // If none has answered this command at all it fails at once, since the address is most likely wrong.
 func (c *cli) get(ctx context.Context, path string, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
+	return c.insist(ctx, func(giveUp time.Time) error { return c.readBy(ctx, giveUp, path, out, headStart) })
+}
+
+// insist is the patience of [cli.get], for any request that may be made twice.
+func (c *cli) insist(ctx context.Context, try func(giveUp time.Time) error) error {
 	var said error
-	for {
-		err := c.read(ctx, path, out, headStart)
+	for giveUp := time.Now().Add(c.timeout); ; {
+		err := try(giveUp)
 		if _, fromNode := err.(*api.Error); err == nil || !transient(err) || !fromNode && said == nil && !c.heard.any() {
 			return err
 		} else if fromNode || said == nil {
 			said = err
 		}
-		if wake.After(ctx, askAgainAfter); ctx.Err() != nil {
+		if !wake.After(ctx, min(askAgainAfter, time.Until(giveUp))) || !time.Now().Before(giveUp) {
 			return said
 		}
 	}
@@ -74,8 +77,14 @@ func (c *cli) get(ctx context.Context, path string, out any) error {
 // read gets a document from the first --url node that has it. It turns to the next when one fails in a way
 // that another might not, or has been silent for its head start. The silent one may still be the first.
 func (c *cli) read(ctx context.Context, path string, out any, headStart time.Duration) error {
+	return c.readBy(ctx, time.Time{}, path, out, headStart)
+}
+
+// readBy is [cli.read] with a time by which an answer must have begun.
+func (c *cli) readBy(ctx context.Context, giveUp time.Time, path string, out any, headStart time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	arriving := make(chan struct{}, 1)
 	type answer struct {
 		document reflect.Value // its own, since attempts overlap
 		err      error
@@ -89,19 +98,30 @@ func (c *cli) read(ctx context.Context, path string, out any, headStart time.Dur
 			a.document = reflect.New(reflect.TypeOf(out).Elem())
 			into = a.document.Interface()
 		}
-		a.err = c.callNode(ctx, http.MethodGet, base, path, nil, into)
+		a.err = c.callWatched(ctx, arrival{giveUp, arriving}, http.MethodGet, base, path, nil, into)
 		answers <- a
 	}
 
 	var failure error
-	for asked, answered := 0, 0; answered < len(urls); {
-		var next <-chan time.Time
+	var askedAt time.Time
+	var next <-chan time.Time
+	asked := 0
+	askNext := func() {
 		if asked < len(urls) {
 			go ask(urls[asked])
-			asked, next = asked+1, time.After(headStart)
+			asked, askedAt, next = asked+1, time.Now(), time.After(headStart)
 		}
+	}
+	askNext()
+	for answered := 0; answered < len(urls); {
 		select {
+		case <-arriving:
+			// A second copy would share a narrow link with the first. But the link may be that node's own, so not for ever.
+			if _, hurried := ctx.Deadline(); !hurried && time.Since(askedAt) < c.timeout {
+				next = time.After(headStart)
+			}
 		case <-next:
+			askNext()
 		case a := <-answers:
 			answered++
 			if a.err == nil && out != nil {
@@ -112,17 +132,19 @@ func (c *cli) read(ctx context.Context, path string, out any, headStart time.Dur
 			} else if fromNode || failure == nil { // what a node says is worth more than silence
 				failure = a.err
 			}
+			askNext()
 		}
 	}
 	return failure
 }
 
 func (c *cli) callNode(ctx context.Context, method, base, path string, body []byte, out any) error {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.timeout)
-		defer cancel()
-	}
+	return c.callWatched(ctx, arrival{}, method, base, path, body, out)
+}
+
+func (c *cli) callWatched(ctx context.Context, watch arrival, method, base, path string, body []byte, out any) error {
+	ctx, arrived, stop := watch.limit(ctx, c.timeout)
+	defer stop()
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -136,6 +158,9 @@ func (c *cli) callNode(ctx context.Context, method, base, path string, body []by
 		return noAnswer(base, err)
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		resp.Body = watchedBody{resp.Body, arrived}
+	}
 	err = readAnswer(base, req, resp, out)
 	if errors.Is(err, errUnreachable) {
 		c.http.CloseIdleConnections() // the true answer may still be on its way

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,10 @@ acknowledged messages may be lost. Set it to false before you put one back.`,
 				return usagef("disks-never-restored is true or false, not %q", args[0])
 			}
 			var cluster api.Cluster
-			if err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", api.Settings{DisksNeverRestored: &never}, &cluster); err != nil {
+			set := func(time.Time) error {
+				return c.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", api.Settings{DisksNeverRestored: &never}, &cluster)
+			}
+			if err := c.insist(cmd.Context(), set); err != nil {
 				return err
 			}
 			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "disks-never-restored is %v.\n", cluster.DisksNeverRestored) })

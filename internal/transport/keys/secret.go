@@ -67,12 +67,18 @@ const (
 )
 
 // Rotate takes the next step towards new keys, and returns it.
-func (f Folder) Rotate() (Step, error) {
+func (f Folder) Rotate() (Step, error) { return f.RotateIf(func() error { return nil }) }
+
+// RotateIf is [Folder.Rotate] after a check, from whose start nobody else can change the folder.
+func (f Folder) RotateIf(check func() error) (Step, error) {
 	unlock, err := f.lock()
 	if err != nil {
 		return 0, err
 	}
 	defer unlock()
+	if err := check(); err != nil {
+		return 0, err
+	}
 	text, err := os.ReadFile(f.Path(ClusterFile))
 	if err != nil {
 		return 0, err
