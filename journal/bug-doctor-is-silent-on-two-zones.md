@@ -1,21 +1,15 @@
-# Doctor is silent on two zones
+# The doctor was silent on two zones
 
-`doctor_is_silent_on_two_zones`. Open; no fix has been tried. [Its script](../test/bugs/real/doctor_is_silent_on_two_zones/run.py) shows it.
+`doctor_is_silent_on_two_zones`. Fixed.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: promise. On two zones, `doctor` says "Nothing is wrong", although the loss of either stops the cluster. On two machines, `status --check` passes. That such a loss stops it is known; the warning for it is missing.
+**How it showed.** Four nodes in two zones were healthy, although the loss of either zone stops them.
 
-Needs: plain use: four nodes, two in each of two zones (or, with `--machines`, on each of two machines).
+**Cause.** An indispensable place was looked for only among three or more.
 
-Promise: "The others carry on without a machine or zone that has fewer than half of the nodes, but not without one that has half or more. `doctor` names such a one, and for a machine `status --check` fails" (docs/cluster.md).
+**Fix.** It is looked for among two or more. The larger is named, or the first by name.
 
-Trigger: found the cluster, ask, and kill both nodes of a.
+**Test.** `TestOnlyAMachineWithHalfOfTheNodesIsIndispensable`, which had demanded the silence.
 
-Seen, in 2 of 2 runs for zones and 1 of 1 for machines: exit 0, and then no send is served. For machines, `doctor` has a note in its code; for zones it has nothing.
-
-Control (the places a, a, b and c; 1 run of each): the doctor names zone a, and the check fails for machine a.
-
-Cause (by reading): internal/cluster/placement/exposure.go, `indispensable`, returns nothing for fewer than three places. So the less safe layout gets the better verdict.
-
-Fix to try: name such a place whenever there are two or more, as the status does for two nodes.
+**Cost.** `status --check` fails on two machines, as the manual says.

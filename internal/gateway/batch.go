@@ -14,7 +14,9 @@ import (
 )
 
 // batch serves POST /v1/batch.
-func (g *Gateway) batch(x *exchange) error {
+func (g *Gateway) batch(x *exchange) (refusal error) {
+	size, length := int(x.r.ContentLength), 0 // in bytes and in sends, as far as they are known
+	defer func() { g.metrics.countBatch(size, length, refusal) }()
 	if err := x.memory.growBulk(requestCost); err != nil {
 		return err
 	}
@@ -22,7 +24,7 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	x.caller.Batch = true
+	size, x.caller.Batch = len(body), true
 	if err := g.admit(x, len(body)); err != nil {
 		return err
 	}
@@ -34,6 +36,7 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	length = len(sends)
 	held := requestCost
 	for i, s := range sends {
 		if results[i].Err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
@@ -176,6 +177,18 @@ func TestHistoryPages(t *testing.T) {
 		if got := [2]ident.Position{turns[0].Position, turns[len(turns)-1].Position}; got != want || len(turns) != int(want[1]-want[0])+1 {
 			t.Errorf("%q gave %d turns, %v; want %v", query, len(turns), got, want)
 		}
+	}
+}
+
+func TestABatchThatIsTurnedAwayCountsAsItsSends(t *testing.T) {
+	c := config(t, new(fake))
+	c.Queue = admission.NewQueue(admission.Config{Env: c.Env, Memory: admission.NewBudget(1 << 20), Debt: func() int { return 0 }})
+	h, batch := gateway.New(c), batchOf(entry("box", "a"), entry("box", "b"), entry("box", "c"))
+	call(h, "POST /v1/batch", batch)
+	c.Queue.Close()
+	call(h, "POST /v1/batch", batch)
+	if want := `keelhaul_http_sends_total{outcome="unavailable"} 3`; !strings.Contains(call(h, "GET /metrics", "").Body.String(), want) {
+		t.Errorf("missing %s", want)
 	}
 }
 

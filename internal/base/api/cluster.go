@@ -32,7 +32,7 @@ type Cluster struct {
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
-	// IndispensableMachine is one of three or more machines that has so many of the nodes
+	// IndispensableMachine is one of several machines that has so many of the nodes
 	// that its loss would stop the cluster. IndispensableZone is such a zone.
 	IndispensableMachine string `json:"indispensable_machine,omitempty"`
 	IndispensableZone    string `json:"indispensable_zone,omitempty"`
@@ -53,6 +53,8 @@ type Cluster struct {
 	SetAside []string `json:"set_aside,omitempty"`
 	// Namesakes names, with their addresses, the nodes that wait for a seat whose holder runs elsewhere.
 	Namesakes []string `json:"namesakes,omitempty"`
+	// Removed names the nodes that were removed, and run on their old folders all the same. This one may be among them.
+	Removed []string `json:"removed,omitempty"`
 	// Backup is the id of the backup that the cluster began as, if any. While
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`

@@ -40,7 +40,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.CallsHeld = t.Hold()
-	status.Nodes, status.Namesakes = nodeStatuses(t, view), namesakes(t, view)
+	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
 	// As for the directory's group: zero would say that the next node may go down. A majority of two is both.
 	if status.ThinRoster = thinRoster(t, view); status.ThinRoster || len(t.Members) == 2 {
@@ -114,6 +114,16 @@ func namesakes(t *placement.Table, view *membership.View) (found []string) {
 		}
 		if holder := t.Named(m.Name); holder != nil && holder.Addr != m.Addr && view.Alive(holder.ID) {
 			found = append(found, m.Name+" at "+m.Addr)
+		}
+	}
+	return found
+}
+
+// stillRunning lists the removed nodes that are alive. One whose name another disk has taken is not among them: it starts afresh by itself.
+func stillRunning(t *placement.Table, view *membership.View) (found []string) {
+	for _, m := range t.Retired {
+		if view.Alive(m.ID) && t.Named(m.Name) == nil {
+			found = append(found, m.Name)
 		}
 	}
 	return found

@@ -2,13 +2,14 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Exposure tells what the loss of one machine or zone would stop. It is for clusters that are
-// meant to survive that: those with three or more of them, and more than one replica.
+// meant to survive that: those with several of them, and more than one replica.
 type Exposure struct {
 	table  *Table
 	active map[string]int // living members that take replicas, by machine
@@ -93,13 +94,12 @@ func (e Exposure) Zone() string { return e.indispensable((*Member).zone) }
 func (e Exposure) indispensable(domain func(*Member) string) string {
 	t := e.table
 	sizes := t.domains(domain)
-	if len(sizes) < 3 || t.Replicas == 1 {
+	if len(sizes) < 2 || t.Replicas == 1 {
 		return ""
 	}
-	for name, size := range sizes {
-		if 2*size >= len(t.Members) { // of three, only one can
-			return cmp.Or(name, "(unnamed)")
-		}
+	largest := slices.MaxFunc(slices.Sorted(maps.Keys(sizes)), func(a, b string) int { return sizes[a] - sizes[b] })
+	if 2*sizes[largest] < len(t.Members) {
+		return ""
 	}
-	return ""
+	return cmp.Or(largest, "(unnamed)")
 }

@@ -71,7 +71,9 @@ func TestOnlyAMachineWithHalfOfTheNodesIsIndispensable(t *testing.T) {
 			}
 		}
 		for machine, size := range sizes {
-			if want := len(sizes) >= 3 && 2*size >= len(table.Members); want != (exposure.Machine() == machine) {
+			named := exposure.Machine()
+			tied := named != "" && named < machine && sizes[named] == size // of two halves, the first is named
+			if want := len(sizes) >= 2 && 2*size >= len(table.Members) && !tied; want != (named == machine) {
 				t.Fatalf("of %v, %q is called indispensable", sizes, exposure.Machine())
 			}
 			if len(sizes) < 3 || exposure.Machine() != "" {

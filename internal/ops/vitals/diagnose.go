@@ -14,8 +14,9 @@ import (
 
 // Thresholds. Those for disks are also in deploy/monitoring/alerts.yaml.
 const (
-	minDiskFree  = 0.1 // of its size
-	maxSyncMs    = 100 // at the median
+	minDiskFree  = 0.1  // of its size
+	maxSyncMs    = 100  // at the median
+	maxShed      = 0.05 // of all sends
 	maxClockSkew = time.Second
 )
 
@@ -26,6 +27,8 @@ func Diagnose(v *api.Vitals) []api.Finding {
 	switch c := v.Cluster; {
 	case len(c.MetHistories) > 0: // whatever else it sees follows from that
 		d.add("two_histories", api.Critical, nil, fmt.Sprintf("Node %s has met another history of the cluster, and does not serve.", c.Node), "It says: "+c.Waiting+".")
+	case slices.Contains(c.Removed, c.Node): // likewise
+		d.add("removed", api.Critical, []string{c.Node}, fmt.Sprintf("Node %s was removed from the cluster, and does not serve.", c.Node), "It says: "+c.Waiting+".")
 	case c.Initialized:
 		d.reboots()
 		d.shards()
@@ -192,6 +195,8 @@ func (d *diagnosis) nodes() {
 		"Most syncs take over 100 ms on %s.", "Every turn waits for a sync. Look for other users of the disk, or a cap on its operations; or `keelhaul node drain NAME`.")
 	d.about("clock", api.Warning, d.reporting(func(r *api.Report) bool { return max(r.ClockMs, -r.ClockMs) > maxClockSkew.Milliseconds() }),
 		"The clock is over a second from "+d.Cluster.Node+"'s on %s.", "Run NTP. No data is at risk, but timers fire by their host's clock.")
+	d.about("removed", api.Warning, d.Cluster.Removed, "Running, although removed from the cluster: %s.",
+		"Stop each. To add one again, start it with an empty data folder: on Kubernetes, delete its volume claim and its pod. After a forced recovery, first read what its /readyz says.")
 	d.about("joining", api.Note, in(api.NodeJoining),
 		"Not admitted yet: %s.", "That takes seconds. If it lasts, the node's /readyz says why.")
 	d.about("draining", api.Note, in(api.NodeDraining),
@@ -215,6 +220,13 @@ func (d *diagnosis) work() {
 	if overloaded := d.reporting(func(r *api.Report) bool { return r.Overload != nil }); len(overloaded) > 0 {
 		d.add("overloaded", api.Warning, overloaded, fmt.Sprintf("Overloaded: %s. %s is %v.", list(overloaded), overloaded[0], d.Reports[overloaded[0]].Overload),
 			"Callers are slowed or get 429, and nothing is lost. If one actor takes most turns, spread its work over more keys. Otherwise add nodes, or what these are short of.")
+	} else if load := d.Load; load.Shed > maxShed*load.Sends {
+		problem := fmt.Sprintf("%.0f%% of sends get 429, though no node is overloaded as a whole.", 100*load.Shed/max(load.Sends, load.Shed))
+		if len(load.Hot) > 0 {
+			problem += fmt.Sprintf(" The busiest actor is %q, on %s.", load.Hot[0].Actor, load.Hot[0].Node)
+		}
+		d.add("shedding", api.Warning, nil, problem,
+			"Mend any other finding first. Otherwise an actor is sent more than it can take in time: spread its work over more keys, or make its handler faster.")
 	}
 	d.about("handlers", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Failures > 0 }),
 		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
@@ -284,7 +296,7 @@ func (d *diagnosis) setup() {
 	for _, heavy := range [][2]string{{"machine", d.Cluster.IndispensableMachine}, {"zone", d.Cluster.IndispensableZone}} {
 		if kind, name := heavy[0], heavy[1]; name != "" {
 			d.add("lopsided", api.Warning, nil, fmt.Sprintf("So many of the nodes are in %s %s that its loss would stop the cluster.", kind, name),
-				"Add nodes elsewhere, or drain and remove some of its own, until it has fewer than half.")
+				"Add nodes elsewhere, or drain and remove some of its own, until each has fewer than half. That takes three of them.")
 		}
 	}
 	if self.Keys == "" {

@@ -53,6 +53,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"parked mail_stuck": func(_ *api.Vitals, r n3) { r.Parked, r.StuckRoutes = 1, 1 },
 		"mail_backlog":      func(_ *api.Vitals, r n3) { r.MailBacklogs = []api.MailBacklog{{ForMs: 15_000}, {Type: "brief"}} },
 		"overloaded":        func(_ *api.Vitals, r n3) { r.Overload = &api.Overload{ShortOf: []string{"memory"}} },
+		"shedding":          func(v *api.Vitals, _ n3) { v.Load.Sends, v.Load.Shed = 130, 100 },
 		"handlers":          func(_ *api.Vitals, r n3) { r.Load.Failures = 1 },
 		"calls":             func(_ *api.Vitals, r n3) { r.FailingCalls = &api.FailingCalls{Count: 1} },
 		"calls_held":        func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },

@@ -123,9 +123,9 @@ func (m *Monitor) askAll() map[string]*answer {
 		askedMs, arrivedMs int64
 	}
 	nodes := m.Alive()
-	if t := m.Table(); t != nil { // a node that is no member may have a member's name
+	if t := m.Table(); t != nil { // a node that is no member may have a member's name, or have been removed
 		for id, name := range nodes {
-			if member := t.Named(name); member != nil && member.ID != id {
+			if member := t.Named(name); member != nil && member.ID != id || member == nil && t.Member(id) != nil {
 				delete(nodes, id)
 			}
 		}
