@@ -40,6 +40,9 @@ func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 		Held: hold.Held, Parked: c.Parked, Ending: c.Call.GetStop() != nil,
 		MayRepeat: hold.MayRepeat(c.Timer), KeyMayDiffer: mayStandIn && c.Call.GetName() == "",
 	}
+	if c.Parked {
+		shown.ParkedID = journal.ParkedID("", c.Name, c.SetAt)
+	}
 	if deadlineMs := hold.ShownDeadlineMs(c.Timer); deadlineMs != journal.Never {
 		shown.DeadlineMs = deadlineMs
 	}

@@ -53,10 +53,6 @@ func TestSkipEndsACallAlikeOnBothPages(t *testing.T) {
 			b.counts(`main a[title^="service/"]`, 0)
 			b.eval("window.confirm = question => window.asked = question")
 			b.click(fmt.Sprintf(`tr[data-key$=" %s"] .skip`, account))
-			if page == "parked" {
-				b.sees(".outcome", "on the Calls page")
-				return
-			}
 			b.counts(".outcome .ok", 1)
 			if asked := b.eval("window.asked"); !strings.Contains(asked, "call to payments") {
 				t.Errorf("the question does not say that a call ends: %s", asked)
