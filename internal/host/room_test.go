@@ -213,8 +213,10 @@ func TestAFullNodeResumesOnceActorsAreEndedOrErased(t *testing.T) {
 		options        []actor.Part[attic]
 	}{
 		{"state", "clear", time.Hour, nil},
+		{"item", "clear", time.Hour, nil},
 		{"reply", "clear", 7 * time.Second, []actor.Part[attic]{actor.KeepIDsAfterEnd[attic](7 * time.Second)}},
 		{"state", "$erase", time.Hour, nil},
+		{"timer", "$erase", time.Hour, nil},
 		{"reply", "$erase", time.Hour, nil},
 		{"history", "$erase", time.Hour, nil},
 	} {

@@ -22,6 +22,8 @@ import (
 const (
 	// mostRewritten bounds a step, for which a flush may have to wait.
 	mostRewritten = 8 << 20
+	// stepsInRoom is how many times a step must fit on the disk.
+	stepsInRoom = 3
 	// A span is rewritten if one of so many parts of it is dead. With the second it soon frees more than it has written.
 	// Any other must be sure to reach its end, or it would use up the room of the turns that delete.
 	worthRewriting, soonAhead = 64, 6
@@ -29,6 +31,7 @@ const (
 
 // rewriteLoop is apart from [Disk.reclaimLoop], whose compactions may wait for good behind one that does not fit.
 func (d *Disk) rewriteLoop(ctx context.Context) {
+	var scales scales
 	for {
 		select {
 		case <-d.pressed:
@@ -36,9 +39,11 @@ func (d *Disk) rewriteLoop(ctx context.Context) {
 			return
 		}
 		levels, err := d.db.SSTables()
+		scales.nextRound()
 		for _, pile := range pilesOf(slices.Concat(levels...)) { // across the levels, so that no table stays cut
 			if err == nil {
-				err = d.rewrite(ctx, pile.widen(spanOf(pile[0])), levels)
+				s := pile.widen(spanOf(pile[0]))
+				err = d.rewrite(ctx, s, estimate(s, levels), &scales)
 			}
 		}
 		if ctx.Err() == nil {
@@ -47,35 +52,29 @@ func (d *Disk) rewriteLoop(ctx context.Context) {
 	}
 }
 
-// weighRewrite gives the size of a span, Pebble's estimate of how much of that is deleted, and the most that a rewrite has on the disk twice.
-func weighRewrite(s Span, levels [][]pebble.SSTableInfo) (size, dead, twice uint64) {
-	for i, level := range levels {
-		met, largest := tables(level).overlapping(s), uint64(0)
-		for _, t := range met {
-			dead, largest = dead+t.TableStats.PointDeletionsBytesEstimate+t.TableStats.RangeDeletionsBytesEstimate, max(largest, t.Size)
-		}
-		if i == 0 {
-			largest = met.size()
-		}
-		size, twice = size+met.size(), twice+largest
-	}
-	return size, dead, twice
+func (d *Disk) rewriteStep() uint64 { return min(d.buffer/4, mostRewritten) }
+
+func (d *Disk) mayRewrite(w weight) bool {
+	usage, err := d.spare()
+	return err == nil && w.dead >= max(w.size/worthRewriting, d.buffer/8) &&
+		(w.dead >= w.size/soonAhead || usage.AvailBytes >= w.twice+stepsInRoom*d.rewriteStep())
 }
 
-// rewrite stops early if the room runs out, or a snapshot stays open. The next try begins anew, so it then rests.
-func (d *Disk) rewrite(ctx context.Context, s Span, levels [][]pebble.SSTableInfo) error {
-	size, dead, twice := weighRewrite(s, levels)
-	step, began := min(d.buffer/4, mostRewritten), time.Now()
-	needed := 3 * step
-	if dead < max(size/worthRewriting, d.buffer/8) {
-		return nil
-	} else if usage, err := d.spare(); err != nil || dead < size/soonAhead && usage.AvailBytes < twice+needed {
-		return nil
+// rewrite stops early if the room stays short, or a snapshot stays open. The next try begins anew, so it then rests.
+func (d *Disk) rewrite(ctx context.Context, s Span, w weight, scales *scales) (err error) {
+	if !d.mayRewrite(w) {
+		if w, err = scales.correct(ctx, d, s, w); err != nil || !d.mayRewrite(w) {
+			return err
+		}
 	}
+	step, began := d.rewriteStep(), time.Now()
 	for advanced := began; s.Start != nil && ctx.Err() == nil; {
-		if usage, err := d.spare(); err != nil || usage.AvailBytes < needed || time.Since(advanced) > reclaimEvery {
+		if usage, err := d.spare(); err != nil || time.Since(advanced) > reclaimEvery {
 			wake.After(ctx, 2*advanced.Sub(began))
 			break
+		} else if usage.AvailBytes < stepsInRoom*step { // a merge or a compaction may have it for a moment
+			wake.After(ctx, measureEvery)
+			continue
 		}
 		next, err := d.DB.tree.rewriteSome(s, step)
 		if err != nil {
@@ -124,22 +123,32 @@ func (t *tree) rewriteSome(s Span, size uint64) (next []byte, err error) {
 
 // copyRows fills a table with about so many bytes of Pebble's rows, and returns the key of the first that it leaves out.
 func (t *tree) copyRows(table *Table, s Span, size uint64) (next []byte, err error) {
+	next, err = t.someRows(s, size, func(key, value []byte) error {
+		if err := table.beginRest(); err != nil {
+			return err
+		}
+		return table.rest.Set(key, value)
+	})
+	return next, errors.Join(err, table.Close())
+}
+
+func (t *tree) someRows(s Span, size uint64, take func(key, value []byte) error) (next []byte, err error) {
 	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, it.Close(), table.Close()) }()
-	for ok, copied := it.First(), uint64(0); ok; ok = it.Next() {
-		if copied >= size {
+	defer func() { err = errors.Join(err, it.Close()) }()
+	for ok, taken := it.First(), uint64(0); ok; ok = it.Next() {
+		if taken >= size {
 			return bytes.Clone(it.Key()), nil
 		}
 		value, err := it.ValueAndErr()
-		if err := errors.Join(err, table.beginRest()); err != nil {
+		if err != nil {
 			return nil, err
-		} else if err := table.rest.Set(it.Key(), value); err != nil {
+		} else if err := take(it.Key(), value); err != nil {
 			return nil, err
 		}
-		copied += uint64(len(it.Key()) + len(value))
+		taken += uint64(len(it.Key()) + len(value))
 	}
 	return nil, nil
 }

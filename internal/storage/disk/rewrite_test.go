@@ -139,3 +139,29 @@ func TestReadersMissNoRowDuringARewrite(t *testing.T) {
 		must(t, err)
 	}
 }
+
+// Pebble takes the deleted rows for small ones.
+func TestFullDiskFreesAFewLargeRowsAmongManySmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const large, smallForEach = 300, 200
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		for i := range large * smallForEach {
+			value := []byte{1}
+			if i%smallForEach == 0 {
+				value = freshNoise(64 << 10)
+				time.Sleep(10 * time.Millisecond)
+			}
+			must(t, put(d, string(rowOf(kindInPebble, i)), value))
+		}
+		writeOut(t, d, func(*Batch) {})
+		must(t, d.compact(t.Context(), memtable.KindSpan(kindInPebble)))
+		files.Resize(files.Used() + 2<<20)
+		writeOut(t, d, func(b *Batch) {
+			for i := 0; i < large; i += 2 {
+				b.Delete(rowOf(kindInPebble, i*smallForEach))
+			}
+		})
+		awaitUsed(t, files, 15*time.Second, 16<<20)
+	})
+}

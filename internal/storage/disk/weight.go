@@ -1,0 +1,92 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// restAfterWeighing is how many times as long as a round of weighing took the next must wait.
+const restAfterWeighing = 4
+
+// weight is what a rewrite of a span would gain and need.
+type weight struct {
+	size, dead uint64
+	twice      uint64 // the most that it has on the disk twice
+}
+
+// estimate reads no row. Pebble takes each deleted one to be of the average size, so far more may be dead.
+func estimate(s Span, levels [][]pebble.SSTableInfo) (w weight) {
+	for i, level := range levels {
+		met, largest := tables(level).overlapping(s), uint64(0)
+		for _, t := range met {
+			w.dead += t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate
+			largest = max(largest, t.Size)
+		}
+		if i == 0 {
+			largest = met.size()
+		}
+		w.size, w.twice = w.size+met.size(), w.twice+largest
+	}
+	return w
+}
+
+// scales find how much of a span is really dead. That takes a read of it all, so they remember the result while its estimate stays the same.
+type scales struct {
+	earlier, found map[weight]weight
+	resting        bool // in this round
+	took           time.Duration
+	rested         time.Time
+}
+
+func (c *scales) nextRound() {
+	if c.took > 0 {
+		c.rested, c.took = time.Now().Add(restAfterWeighing*c.took), 0
+	}
+	c.earlier, c.found, c.resting = c.found, map[weight]weight{}, time.Now().Before(c.rested)
+}
+
+// correct replaces an estimate, if the span has deletions and the disk holds turns back.
+func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (weight, error) {
+	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 || estimate.size < d.buffer/8 {
+		return estimate, nil
+	}
+	w, known := c.earlier[estimate]
+	if !known && c.resting {
+		return estimate, nil
+	} else if !known {
+		began := time.Now()
+		live, err := d.DB.tree.liveSize(ctx, s)
+		if err != nil {
+			return estimate, err
+		}
+		w, c.took = weight{estimate.size, estimate.size - min(estimate.size, live), estimate.twice}, c.took+time.Since(began)
+	}
+	c.found[estimate] = w
+	return w, nil
+}
+
+// liveSize makes tables of a span's rows, and only counts their bytes. It holds on to no file for long.
+func (t *tree) liveSize(ctx context.Context, s Span) (_ uint64, err error) {
+	var size byteCounter
+	for s.Start != nil && err == nil {
+		table := sstable.NewWriter(&size, t.scratch.options)
+		s.Start, err = t.someRows(s, mostRewritten, table.Set)
+		err = errors.Join(err, table.Close(), ctx.Err())
+	}
+	return uint64(size), err
+}
+
+// byteCounter is a table's file that keeps nothing.
+type byteCounter uint64
+
+func (c *byteCounter) Write(p []byte) error {
+	*c += byteCounter(len(p))
+	return nil
+}
+
+func (*byteCounter) Finish() error { return nil }
+func (*byteCounter) Abort()        {}
