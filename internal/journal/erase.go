@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -87,12 +88,10 @@ func (d *Draft) dropPending(fired string) (all bool, err error) {
 		kind kind
 		drop func(name string) (wrote int, err error)
 	}{{kindParked, d.dropParked}, {kindTimer, d.dropTimer}} {
-		names, err := d.actor.namesOf(rows.kind)
-		if err != nil {
-			return false, err
-		}
-		for _, name := range names {
-			if rows.kind == kindTimer && name == fired {
+		for name, err := range d.actor.namesOf(rows.kind) {
+			if err != nil {
+				return false, err
+			} else if rows.kind == kindTimer && name == fired {
 				continue
 			} else if budget < 0 {
 				return false, nil
@@ -106,18 +105,38 @@ func (d *Draft) dropPending(fired string) (all bool, err error) {
 	return true, nil
 }
 
-// namesOf lists the rows of a kind that the actor may have.
-func (a *Actor) namesOf(k kind) ([]string, error) {
-	rows := a.all(k)
-	names := a.unsaved.names(k) // first, since they leave it only for the disk
-	err := a.s.walk(rows, func(it *disk.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			names = append(names, string(it.Key()[len(rows.Start):]))
+// namesOf yields, in order, the rows of a kind that the actor may have. It reads only a few at a time.
+func (a *Actor) namesOf(k kind) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		unsaved := a.unsaved.names(k) // first, since they leave it only for the disk
+		slices.Sort(unsaved)
+		rest := a.all(k)
+		for prefix := len(rest.Start); rest.Start != nil; {
+			var names []string
+			among := len(unsaved)
+			if err := a.s.checked(a.s.walk(rest, func(it *disk.Iterator) error {
+				ok := it.First()
+				for ; ok && len(names) < eraseRows; ok = it.Next() {
+					names = append(names, string(it.Key()[prefix:]))
+				}
+				if rest.Start = nil; ok {
+					rest.Start = slices.Clone(it.Key())
+					among, _ = slices.BinarySearch(unsaved, string(rest.Start[prefix:]))
+				}
+				return nil
+			})); err != nil {
+				yield("", err)
+				return
+			}
+			names, unsaved = append(names, unsaved[:among]...), unsaved[among:]
+			slices.Sort(names)
+			for _, name := range slices.Compact(names) {
+				if !yield(name, nil) {
+					return
+				}
+			}
 		}
-		return nil
-	})
-	slices.Sort(names)
-	return slices.Compact(names), a.s.checked(err)
+	}
 }
 
 // dropParked consumes parked mail, so that its sender does not deliver it again. Of a timer it empties only the copy.

@@ -176,11 +176,7 @@ func (r *feedRead) readDisk(s *Session) error {
 	// The order matters. The iterator has every turn that meta counts. An erasure that is
 	// no longer listed is finished in it. And it has lost no era that is still kept after.
 	meta, span := s.meta.Load(), r.From.Range
-	erasures, err := s.erasures(span)
-	if err != nil {
-		return err
-	}
-	return walk(s.DB, historySpan(span), func(it *disk.Iterator) error {
+	return s.walkErased(historySpan(span), func(it *disk.Iterator, pending *erasures) error {
 		eras := keptEras(meta, s.proposedEras().oldest)
 		after := slices.IndexFunc(eras, func(f *pb.FeedEra) bool { return f.First > r.next })
 		if r.expired = after == 0; r.expired {
@@ -192,6 +188,15 @@ func (r *feedRead) readDisk(s *Session) error {
 		rows, err := r.rows(it, partition, end)
 		if err != nil {
 			return err
+		}
+		erased := map[uint64]bool{}
+		for _, turn := range rows {
+			r.pace()
+			if is, err := pending.cover(turn.Actor, uint64(turn.Position)); err != nil {
+				return err
+			} else if is {
+				erased[turn.Number] = true
+			}
 		}
 		slices.SortFunc(rows, func(a, b Fed) int { return cmp.Compare(a.Number, b.Number) })
 		for _, turn := range rows {
@@ -207,7 +212,7 @@ func (r *feedRead) readDisk(s *Session) error {
 			if err := current(it, turn.Record); err != nil {
 				return err
 			}
-			if turn.Position <= erasures[o.address] {
+			if erased[turn.Number] {
 				redactRecord(turn.Record)
 			}
 			r.add(turn)

@@ -37,14 +37,10 @@ func (s *Session) ReadList(ctx context.Context, l List, from Cursor, limit int) 
 func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	actorAt := sliceKeyLen
-	var erased map[string]ident.Position
 	if l == RefusedList {
 		actorAt += 4 // the era
-		if erased, err = s.erasures(s.desc.Range); err != nil {
-			return nil, nil, s.checked(err)
-		}
 	}
-	err = walk(s.DB, span(kind(l), s.desc.Range), func(it *disk.Iterator) error {
+	read := func(it *disk.Iterator, pending *erasures) error {
 		for ok := it.SeekGE(append([]byte{byte(l)}, from...)); ok; ok = it.Next() {
 			if len(page) == limit {
 				next = bytes.Clone(it.Key()[1:])
@@ -56,14 +52,23 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 				return err
 			} else if !whole || item.Record == nil {
 				return malformed(it.Key())
-			} else if upTo, is := erased[actor.String()]; is && item.Number <= uint64(upTo) {
-				continue
+			} else if pending != nil {
+				if erased, err := pending.cover(actor, item.Number); err != nil {
+					return err
+				} else if erased {
+					continue
+				}
 			}
 			item.Record.Body, item.Record.Result, item.Crash = nil, nil, ""
 			page = append(page, item)
 		}
 		return nil
-	})
+	}
+	if rows := span(kind(l), s.desc.Range); l == RefusedList {
+		err = s.walkErased(rows, read)
+	} else {
+		err = walk(s.DB, rows, func(it *disk.Iterator) error { return read(it, nil) })
+	}
 	return page, next, s.checked(err)
 }
 

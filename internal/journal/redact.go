@@ -3,7 +3,6 @@ package journal
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -32,15 +31,23 @@ func (a *Actor) erasedUpTo() (uint64, error) {
 	return a.erased.Position, nil
 }
 
-// erasures lists the unfinished ones in some slices, by address.
-func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
-	found := map[string]ident.Position{}
-	return found, walk(s.DB, span(kindErasure, r), func(it *disk.Iterator) error {
+// An unfinished erasure awaits its second stage.
+type unfinished struct {
+	owner
+	upTo uint64
+}
+
+// someErasures lists the first few in a span, and says where the others begin, if there are any.
+func (s *Session) someErasures(rows disk.Span) (found []unfinished, next []byte, err error) {
+	err = walk(s.DB, rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
 			if ends := append(appendSlice(nil, kindErasure, sliceOf(it.Key())), endsMark); bytes.HasPrefix(it.Key(), ends) {
 				ends[sliceKeyLen]++
 				ok = it.SeekGE(ends)
 				continue
+			} else if len(found) == eraseRows {
+				next = bytes.Clone(it.Key())
+				break
 			}
 			var e pb.Erasure
 			if err := current(it, &e); err != nil {
@@ -50,11 +57,51 @@ func (s *Session) erasures(r ident.Range) (map[string]ident.Position, error) {
 			if !whole {
 				return malformed(it.Key())
 			}
-			found[actor.String()] = ident.Position(e.Position)
+			found = append(found, unfinished{ownerOf(actor), e.Position})
 			ok = it.Next()
 		}
 		return nil
 	})
+	return found, next, err
+}
+
+// erasures are those that were unfinished at one moment. They may be too many for memory.
+type erasures struct {
+	it *disk.Iterator
+	// empty is the last gap that a seek has found. It may be full of deleted rows, so ask in the order of slices.
+	empty disk.Span
+}
+
+// walkErased is [walk] for a reader of turns. An erasure that it is not given is finished in its rows, or is later than the read.
+func (s *Session) walkErased(rows disk.Span, read func(*disk.Iterator, *erasures) error) error {
+	all := span(kindErasure, s.desc.Range)
+	return walk(s.DB, all, func(it *disk.Iterator) error {
+		e := &erasures{it: it}
+		if err := e.seek(all.Start); err != nil {
+			return err
+		}
+		return walk(s.DB, rows, func(it *disk.Iterator) error { return read(it, e) })
+	})
+}
+
+func (e *erasures) seek(key []byte) error {
+	if e.empty = (disk.Span{Start: key, End: []byte{byte(kindErasure) + 1}}); e.it.SeekGE(key) {
+		e.empty.End = bytes.Clone(e.it.Key())
+	}
+	return e.it.Error()
+}
+
+// cover reports whether an actor's turn is erased.
+func (e *erasures) cover(actor ident.Actor, position uint64) (bool, error) {
+	key := ownerOf(actor).key(kindErasure, nil, nil)
+	if e.empty.Contains(key) {
+		return false, nil
+	} else if err := e.seek(key); err != nil || e.empty.Contains(key) {
+		return false, err
+	}
+	var erased pb.Erasure
+	err := current(e.it, &erased)
+	return position <= erased.Position, err
 }
 
 // redactRecord takes out of a turn what its actor was told, and what it said.
@@ -88,15 +135,17 @@ func (s *Session) finishErasures() error {
 	if err := s.checked(nil); err != nil {
 		return err
 	}
-	pending, err := s.erasures(s.desc.Range)
-	if err := s.checked(err); err != nil {
-		return err
-	}
-	for _, address := range slices.Sorted(maps.Keys(pending)) {
-		actor, _ := ident.ParseActor(address)
-		if err := s.finishErasure(ownerOf(actor), uint64(pending[address])); err != nil {
+	for rest := span(kindErasure, s.desc.Range); rest.Start != nil; {
+		some, next, err := s.someErasures(rest)
+		if err := s.checked(err); err != nil {
 			return err
 		}
+		for _, e := range some {
+			if err := s.finishErasure(e.owner, e.upTo); err != nil {
+				return err
+			}
+		}
+		rest.Start = next
 	}
 	return nil
 }
