@@ -1,21 +1,15 @@
-# Backlog of erasures outgrows memory
+# A backlog of erasures outgrew a node's memory
 
-`backlog_of_erasures_outgrows_memory`. Open; no fix has been tried. [Its script](../test/bugs/real/backlog_of_erasures_outgrows_memory/run.py) shows it.
+`backlog_of_erasures_outgrows_memory`. Fixed.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: crash
+**How it showed.** A client erased 800,000 actors with long keys, faster than their rows were rewritten. A node of 256 MiB then took over 400 at every start.
 
-Needs: plain use: erasures in bulk, and then a restart. By the code a failover does the same to the next host
+**The cause.** Each shard loaded all its unfinished erasures into a map to finish them. So did each page of the feed, and of the list of refusals.
 
-Promise: "what does not fit waits, or gets 429. That keeps its resident memory within the flag" (docs/nodes.md), and "Durable work is pulled" (docs/overload.md)
+**The fix.** The second stage takes 256 at a time, in the order of their rows. Readers go through `walkErased`, which opens an iterator on the erasures before the one on their rows, and looks up only the page's actors.
 
-Trigger: a client erases 800,000 actors with keys of 250 bytes, as fast as the node takes them. That is several times as fast as their rows are rewritten, and nothing slows it. The node is stopped by SIGTERM, and started.
+**Test.** `TestNobodyLoadsABacklogOfErasures`, for all three.
 
-Seen: with no client, the node of 256 MiB peaks at over 400 MiB after each of two starts, and at 480 with 939,000 erasures. So in a container of that size it would be killed at every start. 2 of 2 runs. The control sends payments, and starts with 56 MiB: 0 of 1.
-
-Cause: by reading. internal/journal/redact.go `finishErasures` has `erasures` load every unfinished erasure of the shard into a map, and sorts a copy of its keys. No budget counts that, and all shards do it at once.
-
-`feedRead.readDisk` loads the same map for each page of the feed.
-
-Fix to try: walk the rows of `kindErasure` a few at a time, and have the feed look up only its page's actors. Refuse erasures with 429 while their backlog is long.
+**Cost.** A page that is read from the disk takes up to one more seek for each turn, while the shard has unfinished erasures or notes of ends. A newer erasure may be finished before an older one.

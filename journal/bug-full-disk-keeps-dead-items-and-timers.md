@@ -1,15 +1,17 @@
-# A full disk does not always free dead items and timers
+# A full disk did not always free dead items and timers
 
-`full_disk_keeps_dead_items_and_timers`. Open.
+`full_disk_keeps_dead_items_and_timers`. Fixed.
 
 **Who found it.** A test.
 
 **How it showed.** `TestAFullNodeResumesOnceActorsAreEndedOrErased` failed under the race detector. On Go's own scheduler, its case of items failed 1 run of 73, and that of timers 8 of 73.
 
-**The cause.** Not traced. In the one log that was read, the last 3 MiB went while a compaction that did not fit was put off.
+**The cause.** A disk with next to no room rewrites a span only if a sixth of it is dead, and it took Pebble's word for that. Pebble counts each deletion as one row of the average size, and small rows lie among the large.
+In the three failures that were traced, half of 45 MiB of timers had been deleted, and the estimate was under 8. No compaction fitted either, so nothing ever changed.
 
-**The fix.** None has been tried. It is what the fix of `ended_states_give_room_back_late` leaves.
+**The fix.** If a disk holds turns back and the estimate speaks against a rewrite, it measures: it makes tables of the span's live rows, and only counts their bytes. It does so again only once the estimate has changed.
+A rewrite also waits up to 5 s for room that a merge has borrowed, where it used to give up and begin anew.
 
-**Test.** `TestBugFullDiskKeepsDeadItemsAndTimers` has those two cases, unchanged, as an expected failure.
+**Test.** `TestFullDiskFreesAFewLargeRowsAmongManySmall`, in which the estimate is always wrong. The two cases are back in the test that found them.
 
-**Cost.** None.
+**Cost.** Within its reserve, a node may spend a fifth of one processor on reading spans that have deletions.
