@@ -39,12 +39,21 @@ var (
 
 // Room is what a shard's disks can take.
 type Room struct {
-	Level ident.Room
-	Disk  *disk.Disk // this node's; nil sets no limit
+	Level    ident.Room
+	Replicas int
+	Disk     *disk.Disk // this node's; nil sets no limit
 }
 
 func (r Room) spend(bytes int, background bool) bool {
-	return r.Disk == nil || r.Disk.Spend(r.Level, bytes, background)
+	return r.Disk == nil || r.Disk.Spend(r.Level, max(r.Replicas, 1), bytes, background)
+}
+
+// Uncommitted is how many bytes its shards have yet to save.
+func (h *Host) Uncommitted() (bytes int64) {
+	for _, sh := range *h.shards.Load() {
+		bytes += sh.session.Uncommitted()
+	}
+	return bytes
 }
 
 func (sh *shard) disks() Room { return sh.RoomFor(sh.session.Shard()) }

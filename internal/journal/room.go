@@ -25,6 +25,9 @@ func (s *Session) awaitRoom(bytes int) error {
 	return nil
 }
 
+// Uncommitted is how many bytes have been appended, and are not yet saved.
+func (s *Session) Uncommitted() int64 { return s.backlog.Load() }
+
 // FreedByEnd is about how many saved bytes, beside its state, the actor's end or erasure would free. It stops counting at enough.
 func (a *Actor) FreedByEnd(erases bool, enough int) (freed int, err error) {
 	const mostRows = 4096 // of one kind

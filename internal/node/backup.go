@@ -112,6 +112,9 @@ func (b *backups) Load(ctx context.Context, l api.Cargo) (api.Loaded, error) {
 		if !r.Contains(l.Slice) || lead.Over() {
 			continue
 		}
+		if err := b.roomToLoad(lead.Descriptor().Shard, len(l.Rows)); err != nil {
+			return api.Loaded{}, err
+		}
 		switch err := journal.Load(ctx, lead, l); {
 		case err == nil:
 			return api.Loaded{End: r.End}, nil

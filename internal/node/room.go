@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host"
 )
@@ -10,6 +11,7 @@ import (
 // watchRoom gossips how short of space the disk is, until ctx ends.
 func (l *life) watchRoom(ctx context.Context) {
 	l.disk.WatchRoom(ctx, func(room ident.Room) {
+		l.disk.NoteUnsaved(l.host.Uncommitted())
 		if l.directory.Table() != nil {
 			l.members.SetRoom(room)
 		}
@@ -17,7 +19,20 @@ func (l *life) watchRoom(ctx context.Context) {
 }
 
 func (l *life) roomFor(id ident.Shard) host.Room {
-	return host.Room{Level: l.levelOf(id), Disk: l.disk}
+	room := host.Room{Level: l.levelOf(id), Replicas: 1, Disk: l.disk}
+	if s := l.directory.Table().Shard(id); s != nil {
+		room.Replicas = len(s.Replicas)
+	}
+	return room
+}
+
+// roomToLoad says why a shard's disks cannot take so many bytes of a backup now. They
+// may use most of the reserve, since the cluster that was backed up may have done so too.
+func (l *life) roomToLoad(id ident.Shard, bytes int) error {
+	if room := l.roomFor(id); bytes == 0 || room.Level < ident.RoomGone && !l.disk.AlmostFull() && l.disk.Spend(room.Level, room.Replicas, bytes, false) {
+		return nil
+	}
+	return api.Errorf(api.CodeOverloaded, "the disks of node %s or its peers have no room for more of the backup now; if this lasts, enlarge them and run the restore again", l.cfg.Name)
 }
 
 // levelOf is how short of space a shard is.

@@ -132,6 +132,9 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}
 	// take appends a piece, and reports whether that has brought the log on.
 	take := func() (advanced bool) {
+		if !s.Disk.SpendOnBacklog(int(ask.Bytes)) && g.atLeisure.Load() { // to stay behind is better than to fill the disk
+			return false
+		}
 		if w := s.call(ctx, leader, &ask); w != nil {
 			locked(func() { advanced = g.takePiece(leader, w) })
 		}

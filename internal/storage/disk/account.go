@@ -13,15 +13,19 @@ import (
 //   - The log and the flushes cannot wait, since Raft would. Their sizes follow the disk's (see [space.memoryForWrites]), so that
 //     the reserve holds them. What the memtable has is owed to the next flush, and nobody else may have it.
 //   - Whatever a host proposes must get past [space.Spend], which slows it as the room shrinks, and stops it at the floor.
+//     So must the rows of a restore.
+//   - A replica that catches up may be far faster than its hosts were, and so must get past [space.SpendOnBacklog].
 //   - Merges, compactions and copies of shards take a part of what [space.spare] leaves, and are put off if that is too little.
 //     Only the first two may go below the floor, since they are what gives room back.
 
 const (
 	// buffersInFloor leaves a merge the room for a file, and the log for its next segment.
 	buffersInFloor = 1
-	// A host may spend one of so many parts of the room in a second. Each disk takes the writes of several hosts,
-	// which hear of its level only after a second or so.
-	spendingParts = 8
+	// copiesOnDisk is how often a proposal can be on a disk at once: its entry and its rows, each in the log and in the tree.
+	copiesOnDisk = 4
+	// The hosts that write to a disk may together spend one of so many parts of its room in a second.
+	// They hear of its level only after about that long.
+	spendingParts = 2 * copiesOnDisk
 )
 
 // withKnownSize takes a file system that reports no size for one that cannot say how full it is.
@@ -65,6 +69,8 @@ func (s *space) memoryForWrites(memory int64) int64 {
 type spending struct {
 	measured atomic.Pointer[vfs.DiskUsage] // by [space.spare]; nil if the disk cannot say
 	recent   atomic.Int64
+	unsaved  atomic.Int64 // see [space.NoteUnsaved]
+	fetched  atomic.Int64 // like recent, by replicas that catch up
 }
 
 // renew comes every [measureEvery], so that recent is about a second's worth.
@@ -73,25 +79,49 @@ func (s *spending) renew(usage vfs.DiskUsage, err error) {
 		s.measured.Store(&usage)
 	}
 	s.recent.Add(-(s.recent.Load() + 3) / 4)
+	s.fetched.Add(-(s.fetched.Load() + 3) / 4)
 }
 
+// NoteUnsaved says how much of what this node's hosts have proposed is not yet committed. That stays spent, however old it is.
+func (s *space) NoteUnsaved(bytes int64) { s.spending.unsaved.Store(bytes) }
+
 // Spend reports whether a host may now propose so many bytes to a shard with that room, and if so counts them.
+// A disk takes the writes of as many hosts as a shard has replicas, so each gets that share.
 // Background work gets half of the allowance, so that it keeps no turn out.
-func (s *space) Spend(room ident.Room, bytes int, background bool) bool {
+func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) bool {
 	usage := s.spending.measured.Load()
 	if usage == nil {
 		return true
 	}
 	// This disk holds nothing back if the shard can do without it.
 	free := max(usage.AvailBytes, leastFree(room, reserveOf(*usage, s.buffer)))
+	if uint64(replicas*copiesOnDisk*bytes) > free { // since each host's last proposal may overdraw its allowance
+		return false
+	}
 	free -= min(free, buffersInFloor*s.buffer)
-	allowance := int64(free / spendingParts)
+	allowance := int64(free/spendingParts) / int64(replicas)
 	if background {
 		allowance /= 2
 	}
-	if uint64(bytes) > free/2 || s.spending.recent.Load() >= allowance {
+	if uint64(bytes) > free/2 || max(s.spending.recent.Load(), s.spending.unsaved.Load()) >= allowance {
 		return false
 	}
 	s.spending.recent.Add(int64(bytes))
 	return true
+}
+
+// SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
+func (s *space) SpendOnBacklog(bytes int) bool {
+	usage := s.spending.measured.Load()
+	if usage == nil {
+		return true
+	}
+	for {
+		fetched := s.spending.fetched.Load()
+		if copiesOnDisk*uint64(fetched+int64(bytes))+buffersInFloor*s.buffer > usage.AvailBytes {
+			return false
+		} else if s.spending.fetched.CompareAndSwap(fetched, fetched+int64(bytes)) {
+			return true
+		}
+	}
 }

@@ -189,11 +189,30 @@ func TestSpendingFollowsTheRoom(t *testing.T) {
 	} {
 		s, spent := space{buffer: mib}, 0
 		s.spending.renew(vfs.DiskUsage{AvailBytes: uint64(c.free), TotalBytes: tightDisk}, nil)
-		for s.Spend(c.shard, 1<<10, c.background) {
+		for s.Spend(c.shard, 1, 1<<10, c.background) {
 			spent += 1 << 10
 		}
 		if spent != c.want {
 			t.Errorf("%+v: it allows %d at once", c, spent)
+		}
+	}
+}
+
+// No commit ends meanwhile, so the disk seems as empty as before.
+func TestAllThatHostsMaySpendFitsOnEachDisk(t *testing.T) {
+	const free, copies = 34 << 20, 4
+	for _, replicas := range []int{1, 3, 5} {
+		for _, bytes := range []int{1 << 10, 630 << 10, 8 << 20} {
+			s, spent := space{buffer: 1 << 20}, 0
+			for range 10 * time.Second / measureEvery {
+				s.spending.renew(vfs.DiskUsage{AvailBytes: free, TotalBytes: 2 * tightDisk}, nil)
+				for s.NoteUnsaved(int64(spent)); s.Spend(ident.RoomAmple, replicas, bytes, false); {
+					spent += bytes
+				}
+			}
+			if spent*replicas*copies > free || spent == 0 && bytes*replicas*copies <= free {
+				t.Errorf("each of %d hosts may propose %d KiB, in turns of %d", replicas, spent>>10, bytes>>10)
+			}
 		}
 	}
 }
