@@ -231,8 +231,10 @@ func (c *Cluster) atHost(ctx context.Context, slice ident.Slice, request func(ur
 			if name == "" || i > 0 && name == route.Host {
 				continue
 			}
-			if err = request(routes.URLs[name], route); err == nil || final(err) {
-				return err
+			if answer := request(routes.URLs[name], route); answer == nil || final(answer) {
+				return answer
+			} else if !api.HasCode(err, api.CodeOverloaded) { // which says more than that another replica does not lead
+				err = answer
 			}
 		}
 		return errors.Join(fmt.Errorf("no host for shard %d: %w", route.Shard, err), c.relearnRoutes(ctx))
