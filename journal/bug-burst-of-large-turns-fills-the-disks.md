@@ -1,27 +1,18 @@
-# Burst of large turns fills the disks
+# A burst of large turns filled small disks
 
-`burst_of_large_turns_fills_the_disks`. Open; no fix has been tried. [Its script](../test/bugs/real/burst_of_large_turns_fills_the_disks/run.py) shows it.
+`burst_of_large_turns_fills_the_disks`. Fixed.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-Harm: crash
+**How it showed.** 24 clients sent turns of 630 kB to three empty disks of 128 or 300 MiB. In about one run of three, a node exited for a full disk.
 
-Needs: plain use: a burst of large turns on small disks
+**The cause.** Each host could spend an eighth of the free room at once. But a disk takes the writes of three hosts, and holds each up to four times: in a trace, 12 MiB of turns took 32 MiB within a second.
+What was spent was also forgotten by the clock, even if it had not been committed. And a compaction or a shard's copy could meanwhile take all but an eighth of the reserve.
 
-Promise: "A shard holds turns back unless a majority of its replicas are alive and have more than that free." Only "a disk that fills well before the others" ends its node (docs/nodes.md,
+**The fix.** The hosts share that eighth, a turn must fit in all its copies, and what is not committed stays spent. Compactions, copies and catching up leave the room that another second of the present writes would take, up to half of the reserve.
 
-Trigger: three equal, empty disks of 128 MiB. 24 clients send batches of 40 turns, each of which puts 14 items of 45 kB.
+**A failed attempt.** With the hosts' part alone, a node that lagged still died in 1 run of 8. With both, none did in 12 runs on 128 MiB, four clusters at a time on four cores. It was a race, so that is evidence and no proof.
 
-Cause: guessed. `space.Spend` (internal/storage/disk/account.go) gives each host an eighth of the free room a second, and counts a turn once. Each disk takes three hosts' turns, and writes each
+**Test.** `TestAllThatHostsMaySpendFitsOnEachDisk` and `TestWhatCanWaitLeavesRoomForABurstOfWrites`.
 
-about three times (entry, rows in the log, flush), so 9/8 of its room. `recent` also decays by the clock, whether or not the bytes have reached the disk.
-
-Fix to try: charge a turn for its copies and for the number of hosts, and keep it on the account until it is flushed.
-
-Regression: no. The same load ended a node of 79a1140c too (1 of 1).
-
-Seen: a race; see the counts below. One pass proves little.
-
-With 300 MiB, the script's default, nodes exited in 2 of 5 runs while five clusters shared four cores, and 0 of 2 while two did. With 128 MiB, 1 of 4 (two nodes of three, within 13 s). Controls: 2 of 2 held.
-
-In one of the two runs that restarted the dead node, it was down again 8 s later, with 299 of 300 MiB used.
+**Cost.** With three replicas a node takes turns at a 24th of its free space a second, and a turn needs twelve times its size free. Near the reserve, a compaction or a copy is put off sooner under heavy writes.

@@ -15,14 +15,14 @@ import (
 //   - Whatever a host proposes must get past [space.Spend], which slows it as the room shrinks, and stops it at the floor.
 //     So must the rows of a restore.
 //   - A replica that catches up may be far faster than its hosts were, and so must get past [space.SpendOnBacklog].
-//   - Merges, compactions and copies of shards take a part of what [space.spare] leaves, and are put off if that is too little.
+//   - Merges, compactions and copies of shards take a part of what [space.spare] or [space.idle] leaves, and are put off if that is too little.
 //     Only the first two may go below the floor, since they are what gives room back.
 
 const (
 	// buffersInFloor leaves a merge the room for a file, and the log for its next segment.
 	buffersInFloor = 1
 	// copiesOnDisk is how often a proposal can be on a disk at once: its entry and its rows, each in the log and in the tree.
-	copiesOnDisk = 4
+	copiesOnDisk, copiesInLog = 4, 2
 	// The hosts that write to a disk may together spend one of so many parts of its room in a second.
 	// They hear of its level only after about that long.
 	spendingParts = 2 * copiesOnDisk
@@ -51,6 +51,18 @@ func (s *space) spare() (vfs.DiskUsage, error) {
 	return usage, err
 }
 
+// idle is [space.spare], less what the next second's writes will take if they go on as they have. Those cannot wait, and
+// their hosts may not hear of this disk at all, so whatever can wait takes only of this.
+func (s *space) idle() (vfs.DiskUsage, error) {
+	usage, err := s.spare()
+	usage.AvailBytes -= min(usage.AvailBytes, s.expected(usage))
+	return usage, err
+}
+
+func (s *space) expected(usage vfs.DiskUsage) uint64 {
+	return min(uint64(s.spending.logged.Load())*copiesOnDisk/copiesInLog, reserveOf(usage, s.buffer)/2)
+}
+
 func (s *space) owed() uint64 {
 	_, total := s.unflushed.Sizes()
 	return uint64(total)
@@ -71,6 +83,7 @@ type spending struct {
 	recent   atomic.Int64
 	unsaved  atomic.Int64 // see [space.NoteUnsaved]
 	fetched  atomic.Int64 // like recent, by replicas that catch up
+	logged   atomic.Int64 // likewise, by whoever has written to the log
 }
 
 // renew comes every [measureEvery], so that recent is about a second's worth.
@@ -78,8 +91,9 @@ func (s *spending) renew(usage vfs.DiskUsage, err error) {
 	if err == nil {
 		s.measured.Store(&usage)
 	}
-	s.recent.Add(-(s.recent.Load() + 3) / 4)
-	s.fetched.Add(-(s.fetched.Load() + 3) / 4)
+	for _, bytes := range []*atomic.Int64{&s.recent, &s.fetched, &s.logged} {
+		bytes.Add(-(bytes.Load() + 3) / 4)
+	}
 }
 
 // NoteUnsaved says how much of what this node's hosts have proposed is not yet committed. That stays spent, however old it is.
@@ -118,7 +132,7 @@ func (s *space) SpendOnBacklog(bytes int) bool {
 	}
 	for {
 		fetched := s.spending.fetched.Load()
-		if copiesOnDisk*uint64(fetched+int64(bytes))+buffersInFloor*s.buffer > usage.AvailBytes {
+		if copiesOnDisk*uint64(fetched+int64(bytes))+buffersInFloor*s.buffer+s.expected(*usage) > usage.AvailBytes {
 			return false
 		} else if s.spending.fetched.CompareAndSwap(fetched, fetched+int64(bytes)) {
 			return true

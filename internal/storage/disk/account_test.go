@@ -216,3 +216,26 @@ func TestAllThatHostsMaySpendFitsOnEachDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatCanWaitLeavesRoomForABurstOfWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		for i := range 200 {
+			must(t, put(d, string(rowOf(kindInPebble, i)), freshNoise(64<<10)))
+			time.Sleep(5 * time.Millisecond)
+		}
+		for _, quiet := range []time.Duration{measureEvery, 10 * time.Second} {
+			time.Sleep(quiet)
+			synctest.Wait()
+			files.Resize(files.Used() + 7<<20)
+			d.spending.renew(d.spare())
+			_, err := d.guard.headroom.Load().allow(4 << 10)
+			for who, goesOn := range map[string]bool{"a copy": !d.Brimming(), "a compaction": err == nil, "a replica's catching up": d.SpendOnBacklog(4 << 10)} {
+				if goesOn != (quiet > time.Second) {
+					t.Errorf("%v after the burst, %s goes on: %v", quiet, who, goesOn)
+				}
+			}
+		}
+	})
+}

@@ -42,7 +42,7 @@ func (h *headroom) kept(usage vfs.DiskUsage) uint64 {
 
 // allow says how much a compaction may write before it asks again, which is at least what it wants.
 func (h *headroom) allow(wanted int) (bytes int, _ error) {
-	usage, err := h.space.spare()
+	usage, err := h.space.idle()
 	if err != nil {
 		return max(wanted, smallTable), nil
 	}

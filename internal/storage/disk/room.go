@@ -68,7 +68,7 @@ func (s *space) AlmostFull() bool {
 // Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
 // That is for the log and for a flush or two, without which the node stops.
 func (s *space) Brimming() bool {
-	usage, err := s.spare()
+	usage, err := s.idle()
 	return s.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, s.buffer)/8)
 }
 
@@ -130,8 +130,11 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 	defer s.spending.measured.Store(nil)
 	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
 	var logged uint64 // by then
-	for s.failure.Err() == nil {
+	for counted := d.DB.log.Written(); s.failure.Err() == nil; {
 		s.spending.renew(s.spare())
+		written := d.DB.log.Written()
+		s.spending.logged.Add(int64(written - counted))
+		counted = written
 		usage, err := s.measure()
 		if errors.Is(err, vfs.ErrUnsupported) {
 			return
