@@ -10,8 +10,9 @@
 In the three failures that were traced, half of 45 MiB of timers had been deleted, and the estimate was under 8. No compaction fitted either, so nothing ever changed.
 
 **The fix.** If a disk holds turns back and the estimate speaks against a rewrite, it measures: it makes tables of the span's live rows, and only counts their bytes. It does so again only once the estimate has changed.
+That also finds rows that were replaced, as by a restore that is resumed, which Pebble does not count at all.
 A rewrite also waits up to 5 s for room that a merge has borrowed, where it used to give up and begin anew.
 
 **Test.** `TestFullDiskFreesAFewLargeRowsAmongManySmall`, in which the estimate is always wrong. The two cases are back in the test that found them.
 
-**Cost.** Within its reserve, a node may spend a fifth of one processor on reading spans that have deletions.
+**Cost.** Within its reserve, a node may spend a fifth of one processor on reading spans that have changed.

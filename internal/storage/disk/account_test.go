@@ -221,14 +221,14 @@ func TestWhatCanWaitLeavesRoomForABurstOfWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := onSmallDisk(vfs.NewMem())
 		d := openWatched(t, files, 8<<20)
-		for i := range 200 {
+		for i := range 640 {
 			must(t, put(d, string(rowOf(kindInPebble, i)), freshNoise(64<<10)))
 			time.Sleep(5 * time.Millisecond)
 		}
 		for _, quiet := range []time.Duration{measureEvery, 10 * time.Second} {
 			time.Sleep(quiet)
 			synctest.Wait()
-			files.Resize(files.Used() + 7<<20)
+			files.Resize(files.Used() + 5<<20)
 			d.spending.renew(d.spare())
 			_, err := d.guard.headroom.Load().allow(4 << 10)
 			for who, goesOn := range map[string]bool{"a copy": !d.Brimming(), "a compaction": err == nil, "a replica's catching up": d.SpendOnBacklog(4 << 10)} {

@@ -16,9 +16,10 @@ const restAfterWeighing = 4
 type weight struct {
 	size, dead uint64
 	twice      uint64 // the most that it has on the disk twice
+	tables     int
 }
 
-// estimate reads no row. Pebble takes each deleted one to be of the average size, so far more may be dead.
+// estimate reads no row. Pebble takes each deleted one to be of the average size, and counts none that was replaced, so far more may be dead.
 func estimate(s Span, levels [][]pebble.SSTableInfo) (w weight) {
 	for i, level := range levels {
 		met, largest := tables(level).overlapping(s), uint64(0)
@@ -29,7 +30,7 @@ func estimate(s Span, levels [][]pebble.SSTableInfo) (w weight) {
 		if i == 0 {
 			largest = met.size()
 		}
-		w.size, w.twice = w.size+met.size(), w.twice+largest
+		w.size, w.twice, w.tables = w.size+met.size(), w.twice+largest, w.tables+len(met)
 	}
 	return w
 }
@@ -49,9 +50,9 @@ func (c *scales) nextRound() {
 	c.earlier, c.found, c.resting = c.found, map[weight]weight{}, time.Now().Before(c.rested)
 }
 
-// correct replaces an estimate, if the span has deletions and the disk holds turns back.
+// correct replaces an estimate, if the span can have dead rows and the disk holds turns back.
 func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (weight, error) {
-	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 || estimate.size < d.buffer/8 {
+	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 || estimate.size < d.buffer/8 {
 		return estimate, nil
 	}
 	w, known := c.earlier[estimate]
@@ -59,22 +60,23 @@ func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) 
 		return estimate, nil
 	} else if !known {
 		began := time.Now()
-		live, err := d.DB.tree.liveSize(ctx, s)
+		live, err := d.DB.tree.liveSize(ctx, s, d.rewriteStep())
 		if err != nil {
 			return estimate, err
 		}
-		w, c.took = weight{estimate.size, estimate.size - min(estimate.size, live), estimate.twice}, c.took+time.Since(began)
+		w, c.took = estimate, c.took+time.Since(began)
+		w.dead = w.size - min(w.size, live)
 	}
 	c.found[estimate] = w
 	return w, nil
 }
 
-// liveSize makes tables of a span's rows, and only counts their bytes. It holds on to no file for long.
-func (t *tree) liveSize(ctx context.Context, s Span) (_ uint64, err error) {
+// liveSize makes the tables that a rewrite would, and only counts their bytes. It holds on to no file for long.
+func (t *tree) liveSize(ctx context.Context, s Span, step uint64) (_ uint64, err error) {
 	var size byteCounter
 	for s.Start != nil && err == nil {
 		table := sstable.NewWriter(&size, t.scratch.options)
-		s.Start, err = t.someRows(s, mostRewritten, table.Set)
+		s.Start, err = t.someRows(s, step, table.Set)
 		err = errors.Join(err, table.Close(), ctx.Err())
 	}
 	return uint64(size), err
