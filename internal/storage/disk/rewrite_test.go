@@ -156,6 +156,7 @@ func TestFullDiskFreesAFewLargeRowsAmongManySmall(t *testing.T) {
 		}
 		writeOut(t, d, func(*Batch) {})
 		must(t, d.compact(t.Context(), memtable.KindSpan(kindInPebble)))
+		time.Sleep(time.Minute) // until the old tables are deleted
 		files.Resize(files.Used() + 2<<20)
 		writeOut(t, d, func(b *Batch) {
 			for i := 0; i < large; i += 2 {
