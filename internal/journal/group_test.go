@@ -131,11 +131,12 @@ func TestColdHeadIsReadOnlyIfItMayHaveChanged(t *testing.T) {
 	}
 }
 
-// salvaged applies entries as the keeper of a recovery would whose disk has lost every row.
+// salvaged applies entries as the keeper of a recovery would whose disk has lost every row, or none if it is sound.
 type salvaged struct {
 	journal.Machine
 	disk.Reader
-	lost *atomic.Bool
+	lost  *atomic.Bool
+	sound bool
 }
 
 func (m salvaged) Apply(tx *replication.Tx, command []byte) (any, error) {
@@ -148,7 +149,12 @@ func (m salvaged) Apply(tx *replication.Tx, command []byte) (any, error) {
 	return m.Machine.Apply(tx, command)
 }
 
-func (salvaged) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, disk.ErrNotFound }
+func (m salvaged) Get(key []byte) ([]byte, io.Closer, error) {
+	if m.sound {
+		return m.Reader.Get(key)
+	}
+	return nil, nil, disk.ErrNotFound
+}
 
 func TestRecoveredLogRevivesNoActorWhoseRowsAreLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

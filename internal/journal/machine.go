@@ -163,7 +163,7 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 		if t.Headless {
 			v.Meta.Headless = e.Headless + 1
 		}
-		rejection, err := a.turn(t)
+		rejection, err := a.turn(e, t)
 		if err != nil {
 			return err
 		}
@@ -195,10 +195,6 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	return nil
 }
 
-// recovering reports whether a replica may be applying the log that a forced recovery has kept. It is its group's
-// only one until it has done so, and may lack rows that the entries' host had.
-func recovering(d *replication.Descriptor) bool { return d.Epoch > 0 && len(d.Replicas) == 1 }
-
 // owner parses the address of an actor of this shard.
 func (a *appender) owner(address string) (owner, bool) {
 	actor, ok := ident.ParseActor(address)
@@ -209,7 +205,7 @@ func (a *appender) owner(address string) (owner, bool) {
 // turn is compare-and-set. A position alone could match by accident: if a
 // pipelined turn is lost and another activation's takes its place, the turn
 // after it would build on a state that it never saw.
-func (a *appender) turn(t *pb.Turn) (rejection, err error) {
+func (a *appender) turn(e *pb.Entry, t *pb.Turn) (rejection, err error) {
 	o, ok := a.owner(t.Actor)
 	if !ok {
 		return ErrMoved, nil
@@ -234,6 +230,15 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	if t.Position != last.position || t.Follows != last.activation {
 		return ErrPosition, nil
+	}
+	if a.inKeptLog() {
+		state := stored.GetState()
+		if changed {
+			state = a.heads[at].State
+		}
+		if lacks, err := a.lacksSchema(e, o.slice, t, state); lacks || err != nil {
+			return ErrPosition, err
+		}
 	}
 
 	a.tips.put(key, tip{t.Position, t.Activation})

@@ -24,6 +24,7 @@ import (
 //   - It is never deleted, and never changes.
 //   - It lies in the value's own slice. A split, a snapshot, a backup, a salvage and a recovery each take
 //     all kinds of row of a slice, as of one entry, or none. A restore has no host until it has every row.
+//     The log that a salvage has kept may count on a row that it has left out: see [appender.lacksSchema].
 //   - A parted value is only ever copied within its actor's rows.
 //
 // So no read asks another shard. If the row is missing all the same, the value stays parted, and no decoder takes it.

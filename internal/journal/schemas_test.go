@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -258,4 +259,41 @@ func TestCensusIsExactForARareSchemaAndCloseForACommonOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The host has saved a schema in a slice, and so does not carry it again. Then a salvage leaves the slice out.
+func TestRecoveredLogKeepsNoValueWithoutItsSchema(t *testing.T) {
+	saved, unsaved := valueOf("saved", "x"), valueOf("unsaved", "x")
+	for name, c := range map[string]struct {
+		app.Output
+		want error
+	}{
+		"state":               {app.Output{State: app.State{Version: 1, Data: saved}}, journal.ErrPosition},
+		"mail":                {app.Output{Sends: []app.Send{{To: acme, Message: "charge", Body: saved}}}, journal.ErrPosition},
+		"timer":               {app.Output{Timers: []app.Timer{{Name: "t", DueMs: 1, Message: "unpaid", Body: saved}}}, journal.ErrPosition},
+		"item":                {app.Output{Rows: []*app.Row{{Name: "c/1", Value: saved}}}, journal.ErrPosition},
+		"schema in its entry": {app.Output{State: app.State{Version: 1, Data: unsaved}}, nil},
+		"schema in its value": {app.Output{State: app.State{Version: 1, Data: valueOf("saved", strings.Repeat("x", 17<<10))}}, nil},
+	} {
+		for _, damaged := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", damaged ", damaged), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					var lost atomic.Bool
+					w := world{rig.New(t, rig.Config{Nodes: 1, Replicas: 1, Machine: salvaged{lost: &lost, sound: !damaged}}), t}
+					neighbour := ident.Actor{Type: box.Type, Key: "0"}
+					for i := 1; neighbour.Slice() != box.Slice(); i++ {
+						neighbour.Key = fmt.Sprint(i)
+					}
+					s, _ := w.host(w.Nodes[0], week)
+					w.Must(<-w.begin(w.activate(s, neighbour), storing("first", "saved")))
+					fresh := w.activate(s, box)
+					lost.Store(true)
+					err := <-w.begin(fresh, &journal.Turn{Record: &pb.Record{Timer: "none"}, Output: c.Output})
+					if damaged && !errors.Is(err, c.want) || !damaged && err != nil {
+						t.Errorf("a new actor's first turn got %v", err)
+					}
+				})
+			})
+		}
+	}
 }
