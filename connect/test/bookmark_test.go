@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -156,4 +158,33 @@ func TestSourceAndSinksGoOnWhereTheLastReleaseStopped(t *testing.T) {
 	}
 	restore(c)
 	w.wantState("shipment/a", "paid_cents", 4)
+}
+
+// A partition that has just been added has no owner, like one that is between two in a rebalance.
+func TestLastConnectorToStopWarnsOfAPartitionWithoutAnOwner(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn)
+	c := w.run()
+	w.produce(payment("a", 1))
+	w.wantCommitted(1)
+	must.Get(w.kafka.admin.CreatePartitions(t.Context(), 1, w.topic("in")))
+	eventually(t, partitions+1, func() any {
+		ends, _ := w.kafka.admin.ListEndOffsets(t.Context(), w.topic("in"))
+		w.kafka.client.PurgeTopicsFromClient(w.topic("in"))
+		return len(ends[w.topic("in")])
+	})
+	c.stop()
+	latest := map[string]bool{}
+	ledger := w.followTopic(w.group() + ".bookmarks")
+	ends := must.Get(w.kafka.admin.ListEndOffsets(t.Context(), w.group()+".bookmarks"))
+	eventually(t, ends[w.group()+".bookmarks"][0].Offset, func() any {
+		next := int64(0)
+		for _, r := range ledger() {
+			latest[string(r.Key)], next = strings.Contains(string(r.Value), "unsent"), r.Offset+1
+		}
+		return next
+	})
+	if log := string(must.Get(os.ReadFile(c.file + ".log"))); !latest[fmt.Sprint(w.topic("in"), "/", partitions)] && !strings.Contains(log, "not clean") {
+		t.Errorf("the ledger has no stop of the new partition, and the log no warning:\n%s", log)
+	}
 }

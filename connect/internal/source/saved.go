@@ -19,6 +19,7 @@ type saved struct {
 
 	rules    rules // zero if the ledger has none that go with the bookmark
 	unsent   int64 // no record from here on can have been applied
+	stopped  bool  // its last owner has said so, or else unsent is just the end
 	inGroup  bool  // committed is the group's offset
 	inLedger bool
 	moved    bool // by Kafka's own tools, which is the operator's word for where to go on, and for nothing else
@@ -57,7 +58,7 @@ func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
 		}
 		if p.inLedger && copied.Rule == p.Rule {
 			if p.rules = copied.Rules; copied.Unsent != nil && copied.Offset == p.committed {
-				p.unsent = min(*copied.Unsent, end)
+				p.unsent, p.stopped = min(*copied.Unsent, end), true
 			}
 		}
 		if len(p.Trail) == 0 {
@@ -119,4 +120,25 @@ func (e *ends) begin(ctx context.Context) error {
 		}
 	}
 	return e.writeLedger(ctx, e.kafka, entries)
+}
+
+// leftClean has the last member to leave answer for all partitions. One that a rebalance had given to nobody has no owner to do that.
+func (e ends) leftClean() (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if e.kafka, err = e.brokers.Client(); err != nil { // the run's own is closed
+		return err
+	}
+	defer e.kafka.Close()
+	groups, err := kadm.NewClient(e.kafka).DescribeGroups(ctx, e.Name.Group())
+	if err != nil || len(groups[e.Name.Group()].Members) > 0 {
+		return err
+	}
+	partitions, err := e.partitions(ctx)
+	for number, p := range partitions {
+		if !p.stopped || p.unsent > p.committed {
+			return fmt.Errorf("records of partition %d may be applied beyond its committed offset, as after a stop during a rebalance", number)
+		}
+	}
+	return err
 }

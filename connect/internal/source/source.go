@@ -96,10 +96,13 @@ func Run(ctx context.Context, f *config.File, s *config.Source, status *job.Stat
 	e.keelhaul.Fail(nil)
 	helpers.Wait()
 	defer time.AfterFunc(patience, leave).Reset(0)
-	if err := c.offsets.stop(member, c.group); err != nil && ctx.Err() != nil {
+	err = c.offsets.stop(member, c.group)
+	if c.group.Close(); err == nil && ctx.Err() != nil {
+		err = e.leftClean()
+	}
+	if err != nil && ctx.Err() != nil {
 		status.Log.Warn("the stop was not clean; that loses nothing, but do not change how records get their keys or ids before one that is", "error", err)
 	}
-	c.group.Close()
 	return context.Cause(working)
 }
 
