@@ -126,6 +126,43 @@ func TestErasedRowGoesThoughTheNextStateIsRefused(t *testing.T) {
 	w.wantRows(paid, "[[a 21]]")
 }
 
+func TestRowsThatSwapUniqueValuesAreWritten(t *testing.T) {
+	w := newWorld(t)
+	sign := func(key, text string) { w.keelhaul("send", "gate/"+key, "open", `{"sign": "`+text+`"}`) }
+	const signs = "SELECT key, state->>'sign' FROM keelhaul.gate ORDER BY key"
+	for _, key := range []string{"a", "b", "c", "d"} {
+		sign(key, key)
+	}
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows(signs, "[[a a] [b b] [c c] [d d]]")
+	c.stop()
+	w.wantRows("CREATE UNIQUE INDEX ON keelhaul.gate ((state->>'sign'))", "[]")
+	sign("a", "b")
+	sign("b", "a")
+	sign("c", "d") // a true clash
+	c.start()
+	w.wantRows(signs, "[[a b] [b a] [c c] [d d]]")
+	w.wantRows("SELECT key, reason LIKE 'duplicate key%' FROM keelhaul._refused", "[[c true]]")
+}
+
+// At several round trips for each refused row, the page would outlast its minute.
+func TestManyRefusedRowsGetThroughADistantLink(t *testing.T) {
+	w := newWorld(t)
+	lines := "box,cents\n"
+	for key := range 1000 {
+		lines += fmt.Sprintf("%d,%d\n", key, 1+key%2)
+	}
+	must.Do(t, os.WriteFile(w.dir+"/fees.csv", []byte(lines), 0o600))
+	w.configureThrough(30 * time.Millisecond)
+	c := w.run()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int = 1)", "[]")
+	c.stop()
+	w.keelhaul("import", "shipment", "payment", w.dir+"/fees.csv", "--key-field=box", "--id=fee")
+	c.start()
+	w.wantRows("SELECT (SELECT count(*) FROM keelhaul.shipment), count(*) FROM keelhaul._refused", "[[500 500]]")
+}
+
 func TestConnectorOutlivesTheReaderOfItsLog(t *testing.T) {
 	w := newWorld(t)
 	w.configure(servers + "sinks:\n" + toPostgres)
@@ -217,23 +254,28 @@ func TestRowsThatTheLastReleaseDeletesAreNotLost(t *testing.T) {
 
 func TestPageGetsThroughANarrowLink(t *testing.T) {
 	w := newWorld(t)
-	link := must.Get(net.Listen("tcp", newAddress()))
-	defer link.Close()
-	go func() {
-		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
-			go trickle(near, must.Get(net.Dial("tcp", sharedPostgres())))
-		}
-	}()
 	for key := range 30 {
 		w.keelhaul("send", fmt.Sprint("gate/", key), "open", `{"sign": "`+strings.Repeat("x", 120_000)+`"}`)
 	}
-	w.configure(servers + "sinks:\n" + strings.Replace(toPostgres, "$DATABASE", databaseURL(link.Addr().String(), w.name), 1))
+	w.configureThrough(0)
 	w.run()
 	w.wantRows("SELECT count(*) FROM keelhaul.gate", "[[30]]")
 }
 
+// configureThrough has a sink reach PostgreSQL by a narrow link.
+func (w *world) configureThrough(delay time.Duration) {
+	link := must.Get(net.Listen("tcp", newAddress()))
+	w.Cleanup(func() { link.Close() })
+	go func() {
+		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
+			go trickle(near, must.Get(net.Dial("tcp", sharedPostgres())), delay)
+		}
+	}()
+	w.configure(servers + "sinks:\n" + strings.Replace(toPostgres, "$DATABASE", databaseURL(link.Addr().String(), w.name), 1))
+}
+
 // trickle joins two connections, and lets at most 256 KB a second through to the far one.
-func trickle(near, far net.Conn) {
+func trickle(near, far net.Conn, delay time.Duration) {
 	defer far.Close()
 	go func() {
 		defer near.Close()
@@ -244,6 +286,7 @@ func trickle(near, far net.Conn) {
 		if err != nil {
 			return
 		}
+		time.Sleep(delay)
 		_, _ = far.Write(chunk[:n])
 		time.Sleep(time.Duration(n) * time.Second / 256_000)
 	}

@@ -233,19 +233,25 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 
 // put writes the rows of some actors of one type, or deletes them if all have ended.
 func (t *tables) put(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
-	keys, positions, states := make([]string, len(actors)), make([]int64, len(actors)), make([][]byte, len(actors))
-	for i, a := range actors {
-		keys[i], positions[i], states[i] = storableKey(a.Key), int64(a.StatePosition), a.State
-	}
+	keys, positions, states := columns(actors)
 	if name := actors[0].Type; actors[0].Ended {
 		var batch pgx.Batch
 		batch.Queue(`DELETE FROM `+t.table(name)+` WHERE key = ANY ($1)`, keys)
 		batch.Queue(`DELETE FROM `+t.table(samplesTable)+` WHERE type = $1 AND key = ANY ($2)`, name, keys)
 		return tx.SendBatch(ctx, &batch).Close()
 	}
-	_, err := tx.Exec(ctx, `INSERT INTO `+t.table(actors[0].Type)+` AS saved (key, position, state) SELECT * FROM unnest($1::text[], $2::bigint[], $3::jsonb[])
-		ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state WHERE saved.position < excluded.position`, keys, positions, states)
+	_, err := tx.Exec(ctx, `INSERT INTO `+t.table(actors[0].Type)+` AS saved (key, position, state) SELECT * FROM unnest($1::text[], $2::bigint[], $3::jsonb[]) `+ifNewer, keys, positions, states)
 	return err
+}
+
+const ifNewer = `ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state WHERE saved.position < excluded.position`
+
+func columns(actors []*api.FeedActor) ([]string, []int64, [][]byte) {
+	keys, positions, states := make([]string, len(actors)), make([]int64, len(actors)), make([][]byte, len(actors))
+	for i, a := range actors {
+		keys[i], positions[i], states[i] = storableKey(a.Key), int64(a.StatePosition), a.State
+	}
+	return keys, positions, states
 }
 
 // latest has each of a page's actors once, with its latest state, in the order of the index.

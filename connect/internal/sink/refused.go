@@ -2,9 +2,11 @@ package sink
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -67,7 +69,10 @@ func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPa
 	return nil
 }
 
-// sift halves what is refused until it has found the rows at fault.
+//go:embed sift.sql
+var siftProgram string
+
+// sift has the server find the rows at fault. From here that would take round trips for each, and a page could outlast its time.
 func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) error {
 	if _, err := tx.Exec(ctx, `SAVEPOINT try`); err != nil {
 		return err
@@ -81,17 +86,22 @@ func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) e
 	}
 	if err != nil || refused == nil {
 		return err
-	} else if half := len(actors) / 2; half > 0 {
-		if err := t.sift(ctx, tx, actors[:half]); err != nil {
-			return err
-		}
-		return t.sift(ctx, tx, actors[half:])
 	}
-	a := actors[0]
 	t.anyRefused = true
-	_, err = tx.Exec(ctx, `INSERT INTO `+t.table(refusedTable)+` VALUES ($1, $2, $3, $4, $5, $6, now())`,
-		a.Type, storableKey(a.Key), t.part, int64(a.StatePosition), []byte(a.State), refused.Message)
+	name := actors[0].Type
+	keys, positions, states := columns(actors)
+	if _, err := tx.Exec(ctx, `INSERT INTO `+t.table(refusedTable)+` (key, position, state, type, part, reason, tried)
+		SELECT *, $4::text, $5::text, '', now() FROM unnest($1::text[], $2::bigint[], $3::bytea[])`, keys, positions, states, name, t.part); err != nil {
+		return err
+	}
+	_, err = tx.Exec(ctx, `DO `+literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name)), "{type}", literal(name),
+		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer).Replace(siftProgram)))
 	return err
+}
+
+// literal is for DO, which takes no arguments.
+func literal(text string) string {
+	return `E'` + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(text) + `'`
 }
 
 // retryRefused writes those that were tried longest ago, as a page that leaves the cursor where it is.

@@ -1,0 +1,51 @@
+-- Takes the rows of {refused} that have no reason yet to their table, one by one, and gives the rest their reasons.
+--
+-- Rows that swap the values of a unique index each clash with another's old state. So later passes blank the rows that
+-- have clashed, and write them again. Such a pass is undone unless all get through, and the next goes without those that did not.
+#variable_conflict use_variable
+DECLARE
+	keys text[] := ARRAY(SELECT key FROM {refused} WHERE type = {type} AND reason = '');
+	failed text[];
+	clashed text[];
+	one record;
+BEGIN
+	FOR pass IN 0..4 LOOP
+		failed := '{}';
+		clashed := '{}';
+		BEGIN
+			IF pass > 0 THEN
+				UPDATE {table} SET state = '{}' WHERE key = ANY (keys);
+			END IF;
+			FOR one IN SELECT key, position, state FROM {refused} WHERE type = {type} AND key = ANY (keys) ORDER BY key LOOP
+				BEGIN
+					IF one.state = '' THEN
+						DELETE FROM {table} WHERE key = one.key;
+						DELETE FROM {samples} WHERE type = {type} AND key = one.key;
+					ELSE
+						INSERT INTO {table} AS saved (key, position, state) VALUES (one.key, one.position, convert_from(one.state, 'UTF8')::jsonb) {ifNewer};
+					END IF;
+					DELETE FROM {refused} WHERE type = {type} AND key = one.key;
+				EXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN
+					UPDATE {refused} SET reason = SQLERRM WHERE type = {type} AND key = one.key;
+					failed := array_append(failed, one.key);
+					IF SQLSTATE IN ('23505', '23P01') THEN
+						clashed := array_append(clashed, one.key);
+					END IF;
+				END;
+			END LOOP;
+			IF pass > 0 AND failed <> '{}' THEN
+				RAISE unique_violation;
+			END IF;
+			keys := clashed;
+		EXCEPTION WHEN OTHERS THEN
+			IF pass = 0 THEN
+				RAISE;
+			END IF;
+			EXIT WHEN failed = '{}'; -- the table takes no blank state
+			keys := ARRAY(SELECT unnest(keys) EXCEPT SELECT unnest(failed));
+		END;
+		-- A foreign key that follows updates would carry the blanks into another table.
+		EXIT WHEN keys = '{}' OR EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+			WHERE confrelid = {name}::regclass AND confupdtype NOT IN ('a', 'r') AND attname <> 'key');
+	END LOOP;
+END
