@@ -59,7 +59,7 @@ func TestNobodyLoadsABacklogOfErasures(t *testing.T) {
 			}},
 			{"the first step of the second stage", sync.OnceFunc(func() {
 				log.slow.Store(true)
-				go s.Maintain()
+				go s.FinishErasures()
 				time.Sleep(100 * time.Millisecond)
 			})},
 		}
@@ -81,25 +81,29 @@ func TestNobodyLoadsABacklogOfErasures(t *testing.T) {
 }
 
 func TestErasureReadsOnlyTheTimersThatItDrops(t *testing.T) {
-	const inStep = 30_000 // a few more than one step drops
+	const timers, dropped = 60_000, 1000
 	inWorld(t, 1, func(t *testing.T, w world) {
 		s, _ := w.host(w.Nodes[0], week)
-		a, count := w.activate(s, box), 0
-		stepWith := func(timers int) uint64 {
-			for count < timers {
-				turn := &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(count)}}
-				for ; len(turn.Output.Timers) < 5000; count++ {
-					turn.Output.Timers = append(turn.Output.Timers, app.Timer{Name: fmt.Sprintf("%0250d", count), DueMs: 1, Message: "late"})
-				}
-				w.Must(<-w.begin(a, turn))
+		a := w.activate(s, box)
+		for count := 0; count < timers; {
+			turn := &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(count)}}
+			for ; len(turn.Output.Timers) < 5000; count++ {
+				turn.Output.Timers = append(turn.Output.Timers, app.Timer{Name: fmt.Sprintf("%06d", count), DueMs: 1, Message: "late"})
 			}
-			return allocations(func() {
-				_, err := a.PrepareAside(journal.DropSomePending)
-				w.Must(err)
-			})
+			w.Must(<-w.begin(a, turn))
 		}
-		if few, many := stepWith(inStep), stepWith(2*inStep); many > few+inStep/2 {
-			t.Errorf("a step takes %d allocations, and %d with twice the timers", few, many)
+		read := 0
+		if n := allocations(func() {
+			for name, err := range a.TimersToDrop() {
+				if w.Must(err); name != fmt.Sprintf("%06d", read) {
+					t.Errorf("name %d is %q", read, name)
+				}
+				if read++; read == dropped {
+					break
+				}
+			}
+		}); n > timers/2 || read != dropped {
+			t.Errorf("%d names take %d allocations", read, n)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"iter"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -12,6 +13,9 @@ const KindReceipt, KindSent, KindErasure = byte(kindReceipt), byte(kindSent), by
 func (s *Session) GrowOlder(by time.Duration) { s.bornAge += by }
 
 func (s *Session) Padding() pb.Padding { return s.meta.Load().Padding }
+
+// FinishErasures is that part of [Session.Maintain] alone.
+func (s *Session) FinishErasures() { _ = s.finishErasures() }
 
 // PutInherited writes a row as an earlier cluster version did for mail: a stub, or else a tally.
 func PutInherited(name string, value []byte) Aside {
@@ -40,3 +44,6 @@ func ParkInherited(p *pb.Stuck, last uint64) Aside {
 		return d.putParked(IDOf(p), p)
 	}
 }
+
+// TimersToDrop is what an erasure goes through.
+func (a *Actor) TimersToDrop() iter.Seq2[string, error] { return a.namesOf(kindTimer) }
