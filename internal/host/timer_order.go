@@ -13,6 +13,8 @@ import (
 //
 // A timer lets all go first that are due earlier, of those that its actor has when it first comes to its turn. Any that are set
 // after that were set when it was due already, and a chain of those must not keep it waiting. Nor must a timer whose handler fails.
+//
+// It lets only a few go at a time, and then queues again at the mailbox's end. So a backlog of timers shuts out no send and no mail.
 
 // timerLine is a timer's job, and those that it has let go first. It belongs to their actor's worker.
 type timerLine struct {
@@ -47,15 +49,27 @@ func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
 	if a.shard.over.Load() { // and so the mailbox may have been drained
 		return false, ErrNotHost
 	}
+	earlier = earlier[:a.mailbox.shareOfLap(len(earlier))]
 	var jobs jobList
 	for _, e := range earlier { // If one fails, the scan comes to it by itself.
 		jobs.push(&job{kind: timerJob, timer: e.Name, setAt: e.SetAt, line: line, done: func(api.Ack, error) {}})
 		a.takeOn(jobs.last, nil)
 	}
 	j.line, line.last = line, earlier[len(earlier)-1]
-	jobs.push(j)
 	a.mailbox.cutIn(jobs)
+	a.mailbox.add(listOf(j))
 	return false, nil
+}
+
+// shareOfLap divides so many earlier timers between a line and those that wait in the mailbox. Each gets at least one.
+func (m *mailbox) shareOfLap(timers int) int {
+	lines := 1
+	for j := m.first; j != nil && lines < timers; j = j.next {
+		if j.line != nil {
+			lines++
+		}
+	}
+	return timers / lines
 }
 
 // turnedAway takes why one of the line's jobs has got no turn. The line may be nil.

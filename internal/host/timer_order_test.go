@@ -110,3 +110,29 @@ func TestParkedTimersAreRetriedInTheOrderOfTheirTimes(t *testing.T) {
 		w.wantLines("a", append(make([]string, len(names)), names...)...)
 	})
 }
+
+// The later timers reach the mailbox while the backlog is not yet saved, and so before it.
+func TestTimersBehindABacklogShutOutNoSend(t *testing.T) {
+	for _, later := range []int{1, 200} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				const backlog = 600
+				w.run("a", "set", errand{Timers: later, Request: "later", Within: 400 * time.Millisecond, Query: note{Line: "later"}})
+				for _, n := range w.Nodes {
+					n.DelaySyncs(600 * time.Millisecond)
+				}
+				w.begin("a", "backlog", "", note{Line: "set", Errand: &errand{Timers: backlog, Query: note{Hang: 10 * time.Millisecond}}})
+				time.Sleep(500 * time.Millisecond)
+				for _, n := range w.Nodes {
+					n.DelaySyncs(0)
+				}
+				began := time.Now()
+				if a := <-w.begin("a", "send", "", note{}); a.err != nil || time.Since(began) > 3*time.Second {
+					t.Errorf("a send took %v, and got %v", time.Since(began), a.err)
+				}
+				time.Sleep(10 * time.Second)
+				w.wantLines("a", slices.Concat([]string{"set", "set"}, make([]string, backlog+1), slices.Repeat([]string{"later"}, later))...)
+			})
+		})
+	}
+}

@@ -23,7 +23,7 @@ type errand struct {
 	Call    actor.Service[string, string] // calls it with Request
 	Request string
 	Every   time.Duration // repeats Query
-	Timers  int           // sets so many for Query, all due now, whose names begin with Request
+	Timers  int           // sets so many for Query, all due after Within, whose names begin with Request
 	Sequel  sequel
 
 	Timer    string `json:",omitzero"` // sets it for Query, after Within
@@ -46,7 +46,7 @@ func (e errand) run(t *actor.Turn[diary]) {
 		t.SetTimer(e.Timer, e.Within, e.Query)
 	case e.Timers > 0:
 		for i := range e.Timers {
-			t.SetTimer(fmt.Sprint(e.Request, i), 0, e.Query)
+			t.SetTimer(fmt.Sprint(e.Request, i), e.Within, e.Query)
 		}
 	default:
 		t.RepeatTimer("later", t.Now().Add(e.Every), e.Every, e.Query)
