@@ -8,4 +8,4 @@
 
 **Test.** `TestSendAllPassesOverAnActorThatHasGoneSinceItWasListed`.
 
-**Cost.** One header, and one field between nodes. A node of an earlier release passes over both, and applies the message as it always did.
+**Cost.** One header, and one field between nodes. A node of an earlier release passes over both, so [they wait for cluster version 12](bug-old-host-ignores-if-state.md).

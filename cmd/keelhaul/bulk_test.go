@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/early"
@@ -188,4 +191,14 @@ func TestSendAllPassesOverAnActorThatHasGoneSinceItWasListed(t *testing.T) {
 	if out := wantSaid(t, "export crate"+at, "", exitOK); strings.Contains(out, "gone") {
 		t.Errorf("it has a state again:\n%s", out)
 	}
+}
+
+func TestSendAllRefusesAClusterThatWouldReviveActors(t *testing.T) {
+	t.Parallel()
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(api.Cluster{Initialized: true, Version: 11, Nodes: []api.Node{}})
+	}))
+	defer old.Close()
+	wantSaid(t, "send-all crate seal {} --id 1 --url "+old.URL, "", exitFailed, "cluster version 12")
 }

@@ -45,6 +45,14 @@ with the same --id: no actor takes it twice, but those that are new by then get 
 		} else if err := c.get(ctx, api.WebhookPath(args[0], args[1]), nil); err != nil { // once, rather than for every actor
 			return err
 		}
+		var cluster api.Cluster
+		if err := c.get(ctx, "/v1/cluster", &cluster); err != nil {
+			return err
+		} else if cluster.Version == 0 {
+			return api.Errorf(api.CodeUnavailable, "the node does not know its cluster's version yet")
+		} else if cluster.Version < api.IfStateVersion {
+			return fmt.Errorf("send-all needs cluster version %d, or it could give erased actors a state again, and this cluster has %d: finish its upgrade first", api.IfStateVersion, cluster.Version)
+		}
 		return j.send(ctx, j.toEach(ctx, prefix, client.Message{Type: args[0], Name: args[1], ID: id, Body: body}))
 	}
 	return cmd

@@ -59,6 +59,9 @@ const HeaderSeenHistory = "Keelhaul-Seen-History"
 // HeaderIfState, if "true", has a request's sends applied only to actors that have state. Others get [CodeNotFound].
 const HeaderIfState = "Keelhaul-If-State"
 
+// IfStateVersion is the first cluster version in which every host heeds [HeaderIfState].
+const IfStateVersion = 12
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {

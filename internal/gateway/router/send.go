@@ -21,6 +21,9 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	for i, s := range sends {
 		if s == nil {
 			continue
+		} else if s.IfState && !r.heedsIfState() {
+			done(i, api.Result{Err: cmp.Or(r.Ready(), errIfStateTooEarly)})
+			continue
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
 		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
@@ -35,6 +38,14 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	if len(local) > 0 {
 		r.intake.admit(r.Self, local, deadline)
 	}
+}
+
+var errIfStateTooEarly = api.Errorf(api.CodeUnavailable, "%s needs cluster version %d, so the message is not applied; finish the upgrade, and retry", api.HeaderIfState, api.IfStateVersion)
+
+// heedsIfState reports whether every host does. An older one would apply the message to any actor.
+func (r *Router) heedsIfState() bool {
+	table := r.Table()
+	return table != nil && table.ClusterVersion >= api.IfStateVersion
 }
 
 // sendRequest is one call of [Router.Send].
