@@ -76,7 +76,7 @@ var _ = guard([]safeguard{
 	{
 		name: "erasure shown in the feed at once",
 		file: "internal/journal",
-		find: `if turn.Position <=`, put: `if !BROKEN && turn.Position <=`,
+		find: `if erased[turn.Number] {`, put: `if !BROKEN && erased[turn.Number] {`,
 		test: "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
 		seed: 9,
 	},
