@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -35,9 +36,18 @@ func TestBugWatchStaysOnAFullNode(t *testing.T) {
 				if !watch(t, c, c.Nodes[0], "", "").Close {
 					t.Error("a second later, the node still keeps the connection")
 				}
+				if !watchAgainOnItsConnection(t, c).Close {
+					t.Error("a watch that is refused twice keeps its connection, since others have just lost theirs")
+				}
 				return
 			}
 		}
 		t.Fatal("there is no limit")
 	})
+}
+
+func watchAgainOnItsConnection(t *testing.T, c *nodes) *http.Response {
+	_, _ = io.Copy(io.Discard, watch(t, c, c.Nodes[0], "", "").Body)
+	time.Sleep(time.Millisecond)
+	return watch(t, c, c.Nodes[0], "", "").Response
 }
