@@ -12,4 +12,4 @@
 
 **Test.** `TestSettle`, `TestWhatAScriptGetsWrongIsRefused`, `TestAKeyWithAFilesLineEndIsRefused`, and those of `internal/base/setting`.
 
-**Cost.** A node with such a setting does not start until that is corrected. The connector's file has its own parser, which is unchanged.
+**Cost.** A node with such a setting does not start until that is corrected. The connector reads its file's values by the same rules: `TestValuesAndSecretsAreReadAsTyped`.

@@ -54,8 +54,9 @@ func TestMistakesAreRefusedWithTheirLineAndCause(t *testing.T) {
 		{"127.0.0.1/freight", "u:12/hunter2@127.0.0.1/freight", "%2F"},
 		{"http://", "http://u:hunter2@", "give a token"},
 		{"[127.0.0.1:9092]", "['u:hunter2@127.0.0.1:9092']", "under sasl"},
-		{url, url + "      password: !ENV hunter2\n", "password begins with a tag"},
 		{url, url + "---\nhttp: :80\n", "document"},
+		{url, url + "      password: !ENV hunter2\n", "password begins with a tag"},
+		{brokers, brokers + "  tls: {ca: ~/ca.crt}\n", "ca has a ~"},
 		{example, "# nothing\n", "c.yaml"},
 	} {
 		_, err := load(t, strings.Replace(example, c.from, c.to, 1))
@@ -72,6 +73,25 @@ func TestOtherSpellingsMeanTheSame(t *testing.T) {
 	} {
 		if got, err := load(t, text); !reflect.DeepEqual(got, want) {
 			t.Errorf("%q gives %+v, %v", text, got, err)
+		}
+	}
+}
+
+func TestValuesAndSecretsAreReadAsTyped(t *testing.T) {
+	text := strings.NewReplacer("account]\n", "account]\n    parts: 010\n", "fees.dead\n", "fees.dead\n    not_yet_for: 2d\n").Replace(example)
+	if f := must.Get(load(t, text)); f.Sinks[0].Parts != 10 || f.Sources[0].NotYetFor.Hours() != 48 {
+		t.Errorf("got %d parts, and %v", f.Sinks[0].Parts, f.Sources[0].NotYetFor)
+	}
+	t.Setenv("PASSWORD", "p \n")
+	secrets := []Secret{{Env: "PASSWORD"}}
+	for _, saved := range []string{"\ufeffp \r\n", "\xff\xfep\x00 \x00\r\x00\n\x00"} {
+		path := filepath.Join(t.TempDir(), "password")
+		must.Do(t, os.WriteFile(path, []byte(saved), 0o600))
+		secrets = append(secrets, Secret{File: Path(path)})
+	}
+	for _, s := range secrets {
+		if got, err := s.Read(); got != "p " {
+			t.Errorf("%+v gives %q, %v", s, got, err)
 		}
 	}
 }

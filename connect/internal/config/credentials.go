@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // Secret is a password or a token. No error shows it.
@@ -38,13 +41,13 @@ func (s *Secret) check() error {
 // Read returns the secret as it now is, or nothing if it was not set.
 func (s Secret) Read() (string, error) {
 	switch {
-	case s.Env != "" && os.Getenv(s.Env) == "":
+	case s.Env != "" && withoutLineEnd(os.Getenv(s.Env)) == "":
 		return "", fmt.Errorf("$%s is not set", s.Env)
 	case s.Env != "":
-		return os.Getenv(s.Env), nil
+		return withoutLineEnd(os.Getenv(s.Env)), nil
 	case s.File != "":
-		data, err := os.ReadFile(string(s.File))
-		text := strings.TrimRight(string(data), "\r\n")
+		data, err := setting.ReadFile(string(s.File))
+		text := withoutLineEnd(string(data))
 		if err == nil && text == "" {
 			err = fmt.Errorf("%s is empty", s.File)
 		}
@@ -52,6 +55,9 @@ func (s Secret) Read() (string, error) {
 	}
 	return s.text, nil
 }
+
+// withoutLineEnd keeps spaces, which a password may have.
+func withoutLineEnd(text string) string { return strings.TrimRight(text, "\r\n") }
 
 // TLS is a client's settings. "tls: true" trusts the system's authorities.
 type TLS struct {
@@ -62,8 +68,8 @@ type TLS struct {
 }
 
 func (t *TLS) short(value *yaml.Node) error {
-	var on bool
-	if value.Decode(&on) != nil {
+	on, err := setting.Bool(value.Value)
+	if err != nil {
 		return errors.New("must be true or false, or have the settings ca, cert and key")
 	}
 	t.off = !on
@@ -87,7 +93,7 @@ func (t *TLS) Config() (*tls.Config, error) {
 	}
 	c := new(tls.Config)
 	if t.CA != "" {
-		pem, err := os.ReadFile(string(t.CA))
+		pem, err := setting.ReadFile(string(t.CA))
 		if c.RootCAs = x509.NewCertPool(); err != nil {
 			return nil, err
 		} else if !c.RootCAs.AppendCertsFromPEM(pem) {
@@ -98,8 +104,10 @@ func (t *TLS) Config() (*tls.Config, error) {
 		return c, nil
 	}
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { // each time, since it gets renewed
-		pair, err := tls.LoadX509KeyPair(string(t.Cert), string(t.Key))
-		return &pair, err
+		cert, noCert := setting.ReadFile(string(t.Cert))
+		key, noKey := setting.ReadFile(string(t.Key))
+		pair, err := tls.X509KeyPair(cert, key)
+		return &pair, cmp.Or(noCert, noKey, err)
 	}
 	_, err := c.GetClientCertificate(nil)
 	return c, err

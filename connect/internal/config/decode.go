@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // decoder fills settings from YAML. The library's own decoding would take a setting with nothing after
@@ -131,20 +134,27 @@ func (d decoder) list(n *yaml.Node, name string, into reflect.Value) error {
 	return nil
 }
 
-func (d decoder) scalar(n *yaml.Node, name string, into reflect.Value) error {
-	fits, want := n.Kind == yaml.ScalarNode && n.Decode(into.Addr().Interface()) == nil, "one value"
-	switch value := into.Interface().(type) {
-	case time.Duration:
-		fits, want = fits && value >= 0, "a time with its unit, such as 90s or 5m"
-	case int:
-		fits, want = fits && n.ShortTag() == "!!int" && value > 0, "a whole number above 0"
-	case Path:
-		if !filepath.IsAbs(string(value)) {
-			into.SetString(filepath.Join(filepath.Dir(d.file), string(value)))
-		}
+func (d decoder) scalar(n *yaml.Node, name string, into reflect.Value) (err error) {
+	if n.Kind != yaml.ScalarNode {
+		return d.errorf(n, "%s must be one value", name)
 	}
-	if !fits {
-		return d.errorf(n, "%s must be %s", name, want)
+	switch to := into.Addr().Interface().(type) {
+	case *time.Duration:
+		*to, err = setting.Duration(n.Value)
+	case *int:
+		number, _ := setting.Int(n.Value)
+		if *to = int(number); number < 1 {
+			err = errors.New("must be a whole number above 0")
+		}
+	case *Path:
+		if *to, err = Path(n.Value), setting.CheckLiteral(n.Value); !filepath.IsAbs(n.Value) {
+			*to = Path(filepath.Join(filepath.Dir(d.file), n.Value))
+		}
+	default:
+		into.SetString(n.Value)
+	}
+	if err != nil {
+		return d.errorf(n, "%s %w", name, err)
 	}
 	return nil
 }
