@@ -147,6 +147,8 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
 	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
 		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through"},
+	pb.Doubt_LOST_AT_BOTH: {api.Lost, "this actor has lost messages of that sender, which has since lost the turns that sent them, so this may be one of them again; " +
+		"skip it if you have made up for it, or will since `keelhaul mail` lists it, and retry it if it is news; `keelhaul mail release` lets all such mail through"},
 	pb.Doubt_ERASED_ANSWER: {api.ErasedAnswer, "this actor was erased after a restore or a recovery, so it cannot know whether a lost call has done what this one asks; " +
 		"compare it, in `keelhaul calls list`, with the service's books, and `keelhaul calls answer` it if that is done, or else retry it, which also lets the calls that the actor makes afterwards through"},
 }

@@ -16,9 +16,17 @@ type drawnBooks struct {
 	*rand.Rand
 	fees, amends int
 	receivers    []replica // that the ledger may go back to
+	released     int       // how many of those are from before the last release of a loss
+	senders      []pastShop
 }
 
-// A repeat may say something else than the lost turn did, and is then skipped. The cluster may begin before the upgrade, and be restored after any round.
+// pastShop is a replica of the shop, and how many fees there had been by then.
+type pastShop struct {
+	replica
+	fees int
+}
+
+// Either end may lose several rounds. A repeat may say something else than the lost turn did, and is then skipped. The cluster may begin before the upgrade, and be restored after any round.
 func TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades(t *testing.T) {
 	for seed := range uint64(*recoveryRuns) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -34,7 +42,7 @@ func TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades(t *testing.T) {
 				for range 4 {
 					if b.draws("a restore", 3) {
 						b.restore()
-						b.receivers = nil
+						b.receivers, b.senders, b.released = nil, nil, 0
 					}
 					b.round()
 				}
@@ -52,7 +60,12 @@ func (b *drawnBooks) draws(what string, oneIn int) bool {
 }
 
 func (b *drawnBooks) round() {
-	sender, before := b.copyOf(shop), b.fees
+	if b.senders = append(b.senders, pastShop{b.copyOf(shop), b.fees}); b.draws("an older copy of the shop", 2) {
+		b.senders = b.senders[:1+b.IntN(len(b.senders))]
+		b.receivers, b.released = b.receivers[b.released:], 0 // TestBugBothEndsForgetAListedLoss has the rest
+	}
+	past := b.senders[len(b.senders)-1]
+	sender, before := past.replica, past.fees
 	b.charge()
 	for again := 0; again < 3 && !b.draws("no more recoveries of the shop", 3); again++ {
 		b.recover(sender)
@@ -86,6 +99,7 @@ func (b *drawnBooks) charge() {
 
 func (b *drawnBooks) recoverLedger() {
 	b.receivers = b.receivers[:1+b.IntN(len(b.receivers))]
+	b.released = min(b.released, len(b.receivers))
 	b.recover(b.receivers[len(b.receivers)-1])
 }
 
@@ -97,6 +111,7 @@ func (b *drawnBooks) settle() {
 		return err
 	})
 	for _, lost := range list.Forgotten {
+		b.released = len(b.receivers)
 		for range int(lost.Pieces) - int(lost.Judged) {
 			b.amends++
 			b.Must(<-b.post(b.at("1"), "task", fmt.Sprint(b.amends), task{b.t.Name(), "amends"}))

@@ -345,3 +345,48 @@ func TestRepeatOfErasedMailBringsNothingBack(t *testing.T) {
 		})
 	}
 }
+
+// The ledger loses x, and then the shop loses the turn that sent it.
+func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
+	for steps, want := range map[string]struct{ parked, lost int }{
+		"forget a":                           {1, 1},
+		"release forget a":                   {1, 0},
+		"forget forget a":                    {1, 1},
+		"forget restore a":                   {1, 1},
+		"forget rescan":                      {0, 1},
+		"release forget release lose":        {0, 1},
+		"forget release lose":                {0, 1},
+		"forget release lose release rescan": {0, 0},
+		"forget release lose release forget release lose": {0, 1},
+	} {
+		t.Run(steps, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x; b: y")
+				sender, next := s.copyOf(shop), "a"
+				for step := range strings.FieldsSeq("lose " + steps) {
+					switch step {
+					case "lose":
+						receiver := s.copyOf(ledger)
+						s.play(next)
+						s.recover(receiver)
+						next = "b"
+					case "forget":
+						s.recover(sender)
+					case "rescan":
+						s.recover(s.copyOf(ledger))
+					case "release":
+						s.forgotten(pb.ScanQuestion_RELEASE)
+					case "restore":
+						s.restore()
+					default:
+						s.play(step)
+					}
+					s.forgotten(pb.ScanQuestion_LIST) // which waits for the scans
+				}
+				s.want("in the end", "")
+				s.wantForgotten("in the end", 0, 0, want.lost)
+				s.wantParked(want.parked)
+			})
+		})
+	}
+}

@@ -40,6 +40,7 @@ const (
 	tagPiece   = 'p' // root, likeness, number → Forgotten
 	tagDecided = 'd' // root: an operator has judged a piece with that root, or skipped one like its, which may stand for any on the list
 	tagAlike   = 'a' // a digest of route and name, one of the body, number → the root of a traced piece, until a release
+	tagBlind   = 'b' // a digest of the route: see losses_at_both.go; until a release
 	tagNumbers = 'n' // a digest of the route, and a note: see losses.go
 	// In the receiver's.
 	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
@@ -80,6 +81,7 @@ type Forgotten struct {
 	s      *Session
 	peers  Peers
 	series map[ident.Slice]uint64
+	blind  bool        // it had rows of tagBlind when the session began
 	empty  atomic.Bool // and so it stays
 
 	striking *semaphore.Weighted // of which a strike takes one, and whoever keeps them out allStrikes
@@ -169,6 +171,8 @@ func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
 	key, err := f.s.firstKey(alikeRows(r, m))
 	if key != nil {
 		m.Doubt = pb.Doubt_LISTED_ALIKE
+	} else if err == nil && f.blind {
+		return f.doubtBlind(r, m)
 	}
 	return err
 }
@@ -241,7 +245,7 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 	for {
 		key, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot, root)))
 		if key == nil {
-			if other, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot))); other == nil && err == nil {
+			if other, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot))); other == nil && err == nil && (!f.blind || f.s.released()) {
 				f.empty.Store(true)
 			}
 			return false, err

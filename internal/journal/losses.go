@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -16,7 +17,7 @@ import (
 //   - The sender knows how far it has delivered. For each of its recoveries it knows which numbers the receiver had beyond
 //     that, and it knows which of the numbers since were repeats of those, or were left to an operator.
 //   - The receiver knows its last number, the one that is parked, those that it has gone past, and
-//     how many losses an operator has made up for.
+//     up to which number its losses have been listed or released. What was counted once is not counted again, since the sender may forget it.
 
 // What a row of tagNumbers says, after the pair's digest.
 const (
@@ -158,16 +159,21 @@ func piecesUpTo(pair *pb.Pair, number uint64) (pieces, judged uint64) {
 	return remembered - countUpTo(pair.Dropped, remembered) + countUpTo(pair.Abandoned, number), countUpTo(pair.Judged, remembered)
 }
 
-// lostOf is all that a receiver has ever lost of a pair's mail. pair.Number is the last that is known to be delivered, with its series.
-func lostOf(pair *pb.Pair, count *pb.Count) (pieces, judged uint64) {
+// lostOf is what a receiver has lost of a pair's mail above a number, or with 0 ever. pair.Number is the last that is known to be delivered, with its series.
+func lostOf(pair *pb.Pair, count *pb.Count, above uint64) (pieces, judged uint64) {
 	lacked, last := slices.Clone(count.Passed), count.Last
 	if count.Parked { // its copy can still have its turn
 		last = max(count.ParkedNumber, count.Last+1)
 		lacked = append(lacked, &pb.Numbers{After: count.Last, Last: last - 1})
 	}
-	pieces = count.Lost
+	if above == 0 {
+		pieces = count.Lost
+	}
 	for _, r := range append(lacked, &pb.Numbers{After: last, Last: pair.Number}) {
-		before, judgedBefore := piecesUpTo(pair, r.After)
+		if r.Last <= above {
+			continue
+		}
+		before, judgedBefore := piecesUpTo(pair, max(r.After, above))
 		with, judgedWith := piecesUpTo(pair, r.Last)
 		pieces, judged = pieces+excess(with, before), judged+excess(judgedWith, judgedBefore)
 	}
@@ -183,20 +189,33 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
 			return s.checked(err)
 		}
-		pieces, judged := lostOf(pair, &count)
-		if pieces == 0 {
+		if pieces, _ := lostOf(pair, &count, 0); pieces == 0 {
 			continue
 		}
-		var settled pb.Forgotten
-		digest := pairDigest(pair.From, pair.To)
-		if _, err := s.get(forgottenKey(to.Slice(), tagSettled, digest), &settled); err != nil {
-			return s.checked(err)
-		} else if pieces > settled.Pieces {
-			row := &pb.Forgotten{From: pair.From, To: pair.To, Kind: pb.Forgotten_LOST, Pieces: pieces - settled.Pieces, Judged: excess(judged, settled.Judged)}
+		digest, listed, settled := pairDigest(pair.From, pair.To), new(pb.Forgotten), new(pb.Forgotten)
+		_, noList := s.get(forgottenKey(to.Slice(), tagLost, digest), listed)
+		_, noSum := s.get(forgottenKey(to.Slice(), tagSettled, digest), settled)
+		if err := s.checked(cmp.Or(noList, noSum)); err != nil {
+			return err
+		} else if row := unsettled(pair, &count, listed, settled); row.Pieces > 0 {
+			if s.notesNumbers() {
+				row.Number = max(pair.Number, listed.Number, settled.Number)
+			}
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(row)})
 		}
 	}
 	return nil
+}
+
+// unsettled is a pair's row on the list. Rows that have no number were counted from the pair's beginning.
+func unsettled(pair *pb.Pair, count *pb.Count, listed, settled *pb.Forgotten) *pb.Forgotten {
+	pieces, judged := lostOf(pair, count, max(listed.Number, settled.Number))
+	if listed.Number > 0 {
+		pieces, judged = pieces+listed.Pieces, judged+listed.Judged
+	} else if settled.Number == 0 {
+		pieces, judged = excess(pieces, settled.Pieces), excess(judged, settled.Judged)
+	}
+	return &pb.Forgotten{From: pair.From, To: pair.To, Kind: pb.Forgotten_LOST, Pieces: pieces, Judged: judged}
 }
 
 // settleLoss gives the row, if any, that records the release of a listed loss. It reads by the iterator
@@ -215,6 +234,7 @@ func (s *Session) settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, 
 		return nil, err
 	}
 	it.SeekGE(at)
+	sum.From, sum.To, sum.Number = lost.From, lost.To, lost.Number
 	sum.Pieces, sum.Judged = sum.Pieces+lost.Pieces, sum.Judged+lost.Judged
 	return []*pb.Row{{Key: key, Value: codec.Encode(sum)}}, it.Error()
 }

@@ -74,8 +74,11 @@ func (s *Session) settleUnlisted(pairs []*pb.Pair) error {
 		_, noList := s.get(forgottenKey(to.Slice(), tagLost, digest), listed)
 		if err := s.checked(cmp.Or(noCount, noList)); err != nil {
 			return err
-		} else if pieces, judged := lostOf(pair, count); pieces > listed.Pieces {
-			settled := &pb.Forgotten{Pieces: pieces - listed.Pieces, Judged: excess(judged, listed.Judged)}
+		} else if pieces, judged := lostOf(pair, count, 0); pieces > listed.Pieces {
+			settled := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: pieces - listed.Pieces, Judged: excess(judged, listed.Judged)}
+			if listed.Pieces == 0 {
+				settled.Number = pair.Number
+			}
 			rows = append(rows, &pb.Row{Key: forgottenKey(to.Slice(), tagSettled, digest), Value: codec.Encode(settled)})
 		}
 	}

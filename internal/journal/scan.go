@@ -63,6 +63,9 @@ func (sc Scanner) List() (*Forgotten, error) {
 		}
 	}
 	series, err := s.readSeries()
+	if err == nil && s.scan().Stage == pb.Scan_PIECES && s.scan().Cursor == nil {
+		err = sc.learnOfLosses(series)
+	}
 	if err == nil && s.scan().Stage == pb.Scan_PIECES {
 		if err = sc.stage(pb.Scan_PIECES, pb.ScanQuestion_RECEIVED, func(a *pb.ScanAnswer, step *pb.ScanStep) error { return sc.pieces(a, step, series) }); err == nil {
 			series, err = s.readSeries()
@@ -76,7 +79,11 @@ func (sc Scanner) List() (*Forgotten, error) {
 			return nil, err
 		}
 	}
-	return &Forgotten{s: s, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
+	blind, err := s.hasBlindRoutes()
+	if err != nil {
+		return nil, err
+	}
+	return &Forgotten{s: s, blind: blind, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
 }
 
 // ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.

@@ -29,6 +29,8 @@ func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAns
 	}
 	a = new(pb.ScanAnswer)
 	switch {
+	case q.For == pb.ScanQuestion_RECEIVED && q.Losses:
+		err = s.countedLosses(q, a)
 	case q.For == pb.ScanQuestion_RECEIVED:
 		err = s.received(q, a)
 	case q.For == pb.ScanQuestion_TRACES:
@@ -251,12 +253,12 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		if err := s.needRecordedReleases(); err != nil {
 			return err
 		}
-		tags = []byte{tagAlike, tagDecided, tagLost, tagPiece, tagRoot}
+		tags = []byte{tagAlike, tagBlind, tagDecided, tagLost, tagPiece, tagRoot}
 	}
 	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {
 		key := it.Key()
 		tag := key[sliceKeyLen]
-		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
+		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && tag != tagBlind && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
 			return key[:sliceKeyLen+1], nil // anyRoot sorts first
 		}
 		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag != tagLost && tag != tagPiece {

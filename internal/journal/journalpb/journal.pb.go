@@ -131,6 +131,7 @@ const (
 	Doubt_LISTED_SUM    Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
 	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
 	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail of another root is like it; from cluster version 12
+	Doubt_LOST_AT_BOTH  Doubt = 7 // both ends have forgotten mail of its route; likewise
 )
 
 // Enum value maps for Doubt.
@@ -143,6 +144,7 @@ var (
 		4: "LISTED_SUM",
 		5: "ERASED_ANSWER",
 		6: "LISTED_ALIKE",
+		7: "LOST_AT_BOTH",
 	}
 	Doubt_value = map[string]int32{
 		"NO_DOUBT":      0,
@@ -152,6 +154,7 @@ var (
 		"LISTED_SUM":    4,
 		"ERASED_ANSWER": 5,
 		"LISTED_ALIKE":  6,
+		"LOST_AT_BOTH":  7,
 	}
 )
 
@@ -3591,9 +3594,9 @@ type Forgotten struct {
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
 	Pieces  uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
 	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
-	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it
+	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
+	Number  uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"` // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
 	// In an answer.
-	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
 	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root
@@ -3883,7 +3886,9 @@ type ScanQuestion struct {
 	Epoch uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Pairs []*Pair `protobuf:"bytes,6,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// For a release: the history in which the operator saw the list.
-	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	// For RECEIVED: give the pairs with losses instead, each with the number up to which those were counted. From cluster version 12.
+	Losses        bool `protobuf:"varint,8,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3965,6 +3970,13 @@ func (x *ScanQuestion) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *ScanQuestion) GetLosses() bool {
+	if x != nil {
+		return x.Losses
+	}
+	return false
 }
 
 type ScanAnswer struct {
@@ -4510,7 +4522,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\"3\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xde\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf6\x02\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -4518,7 +4530,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\rR\x03end\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"z\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x16\n" +
+	"\x06losses\x18\b \x01(\bR\x06losses\"z\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -4545,7 +4558,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*y\n" +
+	"\aSKIPPED\x10\x02*\x8b\x01\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -4555,7 +4568,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"LISTED_SUM\x10\x04\x12\x11\n" +
 	"\rERASED_ANSWER\x10\x05\x12\x10\n" +
-	"\fLISTED_ALIKE\x10\x06B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\fLISTED_ALIKE\x10\x06\x12\x10\n" +
+	"\fLOST_AT_BOTH\x10\aB9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once

@@ -1,0 +1,78 @@
+package journal
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// A sender may be recovered to before mail that its receiver has lost. All that is left of that mail is then the receiver's count of
+// losses, for which an operator makes up. Nothing could know a repeat, so the route is blind: all its mail is parked until a release.
+
+// countedLosses gives a page of the pairs of the asker's senders that have listed or released losses.
+func (s *Session) countedLosses(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
+	a.Next, err = s.eachTagged(q.Cursor, []byte{tagLost, tagSettled}, scanItems, func(it *disk.Iterator) ([]byte, error) {
+		var lost pb.Forgotten
+		err := current(it, &lost)
+		if from, ok := ident.ParseActor(lost.From); ok && asker.Contains(from.Slice()) {
+			a.Pairs = append(a.Pairs, &pb.Pair{From: lost.From, To: lost.To, Above: lost.Number})
+		}
+		return nil, err
+	})
+	return err
+}
+
+// learnOfLosses begins a scan. It finds the blind routes, and keeps the new series above all numbers whose losses have been counted.
+func (sc Scanner) learnOfLosses(series map[ident.Slice]uint64) error {
+	s := sc.Session
+	for at := CursorAt(0); s.notesNumbers() && at.Slice() < ident.Slices; {
+		page, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_RECEIVED, Losses: true, Cursor: at})
+		if err != nil {
+			return err
+		} else if err := s.markBlind(page.Pairs, series); err != nil {
+			return err
+		}
+		at = page.Next
+	}
+	return nil
+}
+
+func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) error {
+	step := &pb.ScanStep{Scan: proto.CloneOf(s.scan())}
+	for _, pair := range pairs {
+		from, _ := ident.ParseActor(pair.From)
+		delivered, err := s.delivered(ownerOf(from), pair.To)
+		if err != nil {
+			return err
+		} else if pair.Above > delivered+series[from.Slice()] {
+			step.Scan.Series = max(step.Scan.Series, uint32(pair.Above/seriesNumbers)+1)
+			step.Rows = append(step.Rows, s.noteReturn(pair, delivered, pair.Above)...)
+			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(from.Slice(), tagBlind, pairDigest(pair.From, pair.To)), Value: []byte{}})
+		}
+	}
+	if len(step.Rows) == 0 {
+		return nil
+	}
+	return s.commitScan(step)
+}
+
+func (s *Session) hasBlindRoutes() (found bool, err error) {
+	_, err = s.eachTagged(CursorAt(s.desc.Range.Start), []byte{tagBlind}, math.MaxInt, func(it *disk.Iterator) ([]byte, error) {
+		found = true
+		return it.Key()[:sliceKeyLen+1], nil
+	})
+	return found, err
+}
+
+func (f *Forgotten) doubtBlind(r Route, m *pb.Mail) error {
+	key, err := f.s.firstKey(prefixed(forgottenKey(r.From.Slice(), tagBlind, pairDigest(r.From.String(), r.To.String()))))
+	if key != nil {
+		m.Doubt = pb.Doubt_LOST_AT_BOTH
+	}
+	return err
+}
