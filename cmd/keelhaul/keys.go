@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -67,7 +68,7 @@ func (c *cli) checkKeysCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			nodes, err := c.surveyKeys(cmd.Context(), keys.Folder(args[0]))
+			nodes, _, err := c.surveyKeys(cmd.Context(), keys.Folder(args[0]))
 			if nodes == nil {
 				return err
 			}
@@ -89,12 +90,16 @@ var afterStep = map[keys.Step]string{
 
 func (c *cli) rotateKeysCommand() *cobra.Command {
 	var unchecked bool
+	var gone []string
 	cmd := &cobra.Command{
 		Use:   "rotate DIR",
 		Short: "Take the next of three steps to new keys",
 		Long: `Rotate replaces the cluster's keys in three steps: accept the new, use the new,
 drop the old. Nodes that are two steps apart cannot talk, so it first makes sure
-that every node has the last step's files. Tokens are not affected.`,
+that every node has the last step's files. Tokens are not affected.
+
+Nodes that a forced recovery gave up stop only when they meet the cluster, which new
+keys rule out. So it also refuses until you have said that their folders are gone.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -103,11 +108,11 @@ that every node has the last step's files. Tokens are not affected.`,
 				if unchecked {
 					return nil
 				}
-				nodes, err := c.surveyKeys(cmd.Context(), folder)
+				nodes, givenUp, err := c.surveyKeys(cmd.Context(), folder)
 				if err = errors.Join(err, nodes.err()); err != nil {
 					return fmt.Errorf("nothing was changed (--unchecked would go ahead): %w", err)
 				}
-				return nil
+				return needGone(folder, givenUp, gone)
 			})
 			if err != nil {
 				return err
@@ -118,7 +123,30 @@ that every node has the last step's files. Tokens are not affected.`,
 		},
 	}
 	cmd.Flags().BoolVar(&unchecked, "unchecked", false, "ask no node, as when one is down and will get the files before it starts")
+	cmd.Flags().StringSliceVar(&gone, "gone", nil, "the `ids` of given-up nodes whose data folders are emptied or lost for good")
 	return cmd
+}
+
+// needGone fails unless the operator has said of each disk, now or at an earlier step, that it cannot start again.
+func needGone(folder keys.Folder, givenUp []api.GivenUpDisk, said []string) error {
+	known, err := folder.Gone()
+	if err != nil {
+		return err
+	}
+	var names, ids []string
+	for _, disk := range givenUp {
+		if !slices.Contains(known, disk.ID) {
+			names, ids = append(names, disk.Name), append(ids, disk.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	} else if slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(said, id) }) {
+		return fmt.Errorf("nothing was changed: a forced recovery gave up the data folders that %s had then. With the old keys they could never learn of that, "+
+			"and would serve and make calls if they started. Empty those folders, or make sure that they are lost for good, and rotate with --gone %s",
+			strings.Join(names, ", "), strings.Join(ids, ","))
+	}
+	return folder.SetGone(append(known, ids...))
 }
 
 // nodeKeys is how one node's keys compare with a folder's.
@@ -140,14 +168,14 @@ func (s keysSurvey) err() error {
 }
 
 // surveyKeys returns a survey together with an error if it may lack a node.
-func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, error) {
+func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, []api.GivenUpDisk, error) {
 	want, err := folder.Fingerprint()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	cluster, err := c.view(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	answers := c.askForKeys(ctx, cluster.Nodes)
 	survey := make(keysSurvey, len(cluster.Nodes))
@@ -170,9 +198,9 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, e
 		}
 	}
 	if cluster.Initialized && !cluster.InMajority || !cluster.Initialized && cluster.Awaited != "" {
-		return survey, fmt.Errorf("node %s is not with a majority of its cluster, and may not know every node; ask another with --url", cluster.Node)
+		return survey, cluster.GivenUp, fmt.Errorf("node %s is not with a majority of its cluster, and may not know every node; ask another with --url", cluster.Node)
 	}
-	return survey, nil
+	return survey, cluster.GivenUp, nil
 }
 
 // keysAnswer speaks for the node that it names, whichever was meant: an address may be a load balancer's, or reused.

@@ -107,3 +107,26 @@ func TestKeysCheckTakesNoNodesWordForAnother(t *testing.T) {
 	expect(t, check+balancer+","+node(api.Keys{Fingerprint: current, Node: "n2", Cluster: "c1"}), exitOK, "n2 +current")
 	expect(t, check+node(api.Keys{Fingerprint: current}), exitFailed, "earlier release")
 }
+
+func TestRotationWaitsForTheFoldersThatARecoveryGaveUp(t *testing.T) {
+	folder := keys.Folder(t.TempDir())
+	expect(t, "keys new "+string(folder), exitOK, "")
+	rotateWith := func(givenUp ...api.GivenUpDisk) string {
+		return "keys rotate " + string(folder) + " --url " + scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			current, _ := folder.Fingerprint()
+			view := api.Cluster{Standing: api.Standing{ID: "c1"}, Nodes: []api.Node{{Name: "n1", URL: "http://" + r.Host}}, GivenUp: givenUp}
+			_ = json.NewEncoder(w).Encode(map[string]any{"/v1/keys": api.Keys{Fingerprint: current, Node: "n1", Cluster: "c1"}, "/v1/cluster": view}[r.URL.Path])
+		})
+	}
+	n2, n3 := api.GivenUpDisk{Name: "n2", ID: "b2"}, api.GivenUpDisk{Name: "n3", ID: "c3"}
+	rotate := rotateWith(n2, n3)
+	expect(t, rotate, exitFailed, "nothing was changed.*n2, n3.*--gone b2,c3")
+	expect(t, rotate+" --gone b2", exitFailed, "nothing was changed")
+	expect(t, rotate+" --gone b2,c3", exitOK, "Step 1")
+	expect(t, rotate, exitOK, "Step 2")
+
+	afterAnotherRecovery := rotateWith(n2, n3, api.GivenUpDisk{Name: "n2", ID: "d2"})
+	expect(t, afterAnotherRecovery+" --gone b2,c3", exitFailed, "--gone d2")
+	expect(t, afterAnotherRecovery+" --gone d2", exitOK, "Step 3")
+	expect(t, afterAnotherRecovery, exitOK, "Step 1")
+}

@@ -51,6 +51,9 @@ type Cluster struct {
 	Awaited string `json:"awaited,omitempty"`
 	// SetAside names the running nodes that have set their disks aside, and have not been admitted again.
 	SetAside []string `json:"set_aside,omitempty"`
+	// GivenUp lists the disks that forced recoveries have given up without a majority. Among
+	// themselves they may serve again, until they meet the cluster.
+	GivenUp []GivenUpDisk `json:"given_up,omitempty"`
 	// Namesakes names, with their addresses, the nodes that wait for a seat whose holder runs elsewhere.
 	Namesakes []string `json:"namesakes,omitempty"`
 	// Removed names the nodes that were removed, and run on their old folders all the same. This one may be among them.
@@ -65,6 +68,12 @@ type Cluster struct {
 	CallsHeld string `json:"calls_held,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
+}
+
+// GivenUpDisk is a node as it was when it lost its seat.
+type GivenUpDisk struct {
+	Name string `json:"name"`
+	ID   string `json:"id"`
 }
 
 // Standing is the answer to GET /v1/cluster?brief=true: the part of a [Cluster] that is

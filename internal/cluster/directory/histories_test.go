@@ -102,3 +102,29 @@ func TestRemovedNodeKeepsItsRows(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusListsTheDisksThatEachRecoveryGaveUp(t *testing.T) {
+	withFounded(t, 4, func(c *testCluster) {
+		survivor, removed := c.nodes[0], c.nodes[3]
+		removed.kill()
+		time.Sleep(15 * time.Second)
+		c.must(survivor.ChangeNode(c.Context(), api.NodeChange{Name: removed.name, Action: api.Remove}))
+		var want []api.GivenUpDisk
+		for _, newcomers := range [][]string{nil, {"x", "y"}} {
+			for _, name := range newcomers {
+				c.add(name)
+			}
+			time.Sleep(2 * time.Minute)
+			for _, n := range c.running()[1:] {
+				want = append(want, api.GivenUpDisk{Name: n.name, ID: n.Self.ID.String()})
+				n.kill()
+			}
+			time.Sleep(30 * time.Second)
+			c.recoverOn(survivor)
+			got := survivor.Status().GivenUp
+			if len(got) != len(want) || slices.ContainsFunc(want, func(d api.GivenUpDisk) bool { return !slices.Contains(got, d) }) {
+				t.Errorf("it lists %v, and not %v", got, want)
+			}
+		}
+	})
+}

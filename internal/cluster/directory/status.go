@@ -40,6 +40,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.CallsHeld = t.Hold()
+	status.GivenUp = givenUp(t)
 	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
 	// As for the directory's group: zero would say that the next node may go down. A majority of two is both.
@@ -91,6 +92,16 @@ func (d *Directory) standing(t *placement.Table) api.Standing {
 		standing.ID = t.Cluster.String()
 	}
 	return standing
+}
+
+// givenUp lists the members that were retired by the very version with which a recovery restarted the directory.
+func givenUp(t *placement.Table) (disks []api.GivenUpDisk) {
+	for _, m := range t.Retired {
+		if m.Stamp != 0 && m.Stamp == placement.RestartOf(m.Stamp) {
+			disks = append(disks, api.GivenUpDisk{Name: m.Name, ID: m.ID.String()})
+		}
+	}
+	return disks
 }
 
 // wipedMembers lists the dead members whose names now belong to nodes that have not enrolled.

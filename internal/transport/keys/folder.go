@@ -4,6 +4,7 @@
 //	tokens.json  for nodes    what each token may do, by its hash
 //	ca.crt       for clients  public
 //	admin.token  for you      the first token
+//	gone.json    for you      the given-up disks that no longer hold up a rotation
 //
 // All nodes are equally trusted, since any of them may be handed any actor. So
 // they share one secret, and each issues its own certificates from it, in memory,
@@ -37,6 +38,7 @@ const (
 	TokensFile     = "tokens.json"
 	CAFile         = "ca.crt"
 	AdminTokenFile = "admin.token"
+	goneFile       = "gone.json"
 	APICertFile    = "api.crt"
 	APIKeyFile     = "api.key"
 )
@@ -133,3 +135,20 @@ func (f Folder) lock() (unlock func(), err error) {
 	}
 	return func() { folder.Close() }, nil
 }
+
+// Gone lists the disks of which the operator has said that they cannot start again.
+func (f Folder) Gone() (ids []string, err error) {
+	text, err := os.ReadFile(f.Path(goneFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, &ids); err != nil {
+		return nil, fmt.Errorf("%s is damaged, and may be deleted: %w", f.Path(goneFile), err)
+	}
+	return ids, nil
+}
+
+// SetGone replaces that list. It is for the check of [Folder.RotateIf], which holds the lock.
+func (f Folder) SetGone(ids []string) error { return f.writeJSON(goneFile, ids) }
