@@ -1,21 +1,17 @@
-# Old commands backup drops the schemas
+# An old command's backup lacked the record of schemas
 
-`old_commands_backup_drops_the_schemas`. Open; no fix has been tried. [Its script](../test/bugs/real/old_commands_backup_drops_the_schemas/run.py) shows it.
+`old_commands_backup_drops_the_schemas`.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester, on real processes.
 
-Harm: another promise (the restored cluster admits a release that it must refuse, and its actors get 503; no value was lost)
+**How it showed.** After an upgrade, a nightly job still ran the command of 3d76f26. Its backup exited 0 and passed `verify`. The restored cluster admitted a release that had lost a field, and reads got 503.
 
-Needs: a backup job that still has the `keelhaul` command of 3d76f26 after the upgrade, and a restore of that backup. docs/upgrading.md has one backup taken with the new command, and says nothing of the old one's
+**The cause.** The command copies into the manifest what it knows of a node's answer, and that one knows no schemas.
 
-Promise: "Backups, restores and forced recoveries keep the record" of schemas (docs/deploying.md)
+**The fix.** That of [the dates of holds](bug-older-command-drops-the-dates-of-holds.md): a cluster of version 12 refuses every older command its backup.
 
-Seen: the old command's backup exits 0, and the new `backup verify` passes. Its manifest has no schemas. `restore` exits 0 on a release that has lost a field of the state, and a read gets 503.
+Until the version has risen, the nodes still serve this command, as those of 79a1140c do. Its requests are the same as those of 79a1140c's own command, which must work during a rollout.
 
-2 of 2 runs. With `--control` the new command takes the backup, and that release is refused.
+**Test.** `TestWhatEachReleaseStoredOpensWhole`, with each release's real command.
 
-The manifest also says format 2 with cluster version 11, so the format does not keep the old command from restoring it not tried).
-
-Cause (by reading): the command copies `Origin` into the manifest, and the old one knows no `schemas`. `markShard` (internal/gateway/backup.go) turns away a command that is too old for the lineage, but not for this.
-
-Fix to try: have it refuse a command that does not say that it keeps the record. Have `verify` and `restore` warn of a backup of version 11 without one.
+**Cost.** Scheduled backups need the new command before the upgrade ends.

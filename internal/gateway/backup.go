@@ -15,6 +15,8 @@ import (
 type Backups interface {
 	// NeedsLineage reports whether a backup must name its lineage, since that is not the cluster's id.
 	NeedsLineage() bool
+	// ClusterVersion is zero until the node is in a cluster.
+	ClusterVersion() uint32
 	Mark(context.Context, api.Mark) (api.Marked, error)
 	Hold(holder string, h api.Hold) (api.Held, error)
 	ReadCut(api.CutPage) (api.Rows, error)
@@ -41,8 +43,9 @@ func (g *Gateway) markShard(x *exchange) error {
 	// The first release's command leaves the lineage out of its manifest. A command says that it does not,
 	// or, if it is too old for that, shows it by naming the cluster, which came later than the lineage.
 	keepsLineage := x.r.URL.Query().Get("lineage") == "true" || x.r.Header.Get(api.HeaderCluster) != ""
-	if !keepsLineage && g.Backups.NeedsLineage() {
-		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, whose calls would get new keys after a restore; "+
+	keepsOrigin, _ := strconv.Atoi(x.r.URL.Query().Get("origin"))
+	if !keepsLineage && g.Backups.NeedsLineage() || keepsOrigin < api.OriginVersion && g.Backups.ClusterVersion() >= api.OriginVersion {
+		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, and would leave out what a restore needs; "+
 			"use the command of the nodes' release")
 	}
 	ctx, cancel := x.workContext()

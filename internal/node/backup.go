@@ -28,6 +28,13 @@ func (b *backups) NeedsLineage() bool {
 	return t != nil && t.Lineage() != t.Cluster
 }
 
+func (b *backups) ClusterVersion() uint32 {
+	if t := b.directory.Table(); t != nil {
+		return t.ClusterVersion
+	}
+	return 0
+}
+
 func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 	if err := b.answering(); err != nil {
 		return api.Marked{}, err
@@ -36,6 +43,7 @@ func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 	if err != nil {
 		return marked, api.Errorf(api.CodeUnavailable, "node %s does not host slice %d", b.cfg.Name, m.Slice)
 	}
+	marked.Table = b.directory.Table().Version
 	return marked, nil
 }
 
@@ -55,6 +63,7 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 	}
 	return api.Held{
 		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates()},
+		Table:  t.Version,
 		Cuts:   b.cuts.Hold(h.Epoch),
 	}, nil
 }

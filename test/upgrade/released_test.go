@@ -181,7 +181,7 @@ func (s *site) upgradeFolders() {
 	s.await("the version to rise, with the last node back", func() bool { return s.version() == journal.Version })
 	s.awaitSweep()
 	s.audit()
-	s.run(s.oldCommand, "backup", filepath.Join(t.TempDir(), "backup")) // a schedule may still run that command
+	s.refuseOldCommand()
 
 	for round := range *cutRounds {
 		t.Run("through power cuts", func(t *testing.T) { cutPower(t, atTheStop, folders, round) })
@@ -195,12 +195,28 @@ func (s *site) rollOut() {
 	s.roll(s.program, fmt.Sprint("KEELHAUL_CLUSTER_VERSION=", s.release.ClusterVersion))
 	s.audit()
 	s.same("the version that is held", s.version(), s.release.ClusterVersion)
+	s.run(s.oldCommand, "backup", filepath.Join(s.t.TempDir(), "backup"))
 	s.roll(s.oldProgram)
+	s.run(s.command, "backup", filepath.Join(s.t.TempDir(), "backup"))
 	s.audit()
 	s.roll(s.program)
 	s.await("the version to rise", func() bool { return s.version() == journal.Version })
 	s.audit()
-	s.run(s.oldCommand, "backup", filepath.Join(s.t.TempDir(), "backup"))
+	s.refuseOldCommand()
+}
+
+// refuseOldCommand checks that a command which would drop a part of a backup neither takes nor restores one. A schedule may still run it.
+func (s *site) refuseOldCommand() {
+	backup := filepath.Join(s.t.TempDir(), "backup")
+	wantRefusal := func(why string, args ...string) {
+		said, err := exec.Command(s.oldCommand, append([]string{"--url", s.urls[0]}, args...)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(said), why) {
+			s.t.Fatalf("the old command's %s ended with %v: %s", args[0], err, said)
+		}
+	}
+	wantRefusal("use the command of the nodes' release", "backup", backup)
+	s.run(s.command, "backup", backup)
+	wantRefusal("use a newer one", "restore", backup, "--nodes", "3")
 }
 
 // roll gives each node in turn a mended program, and has every box take fees at each step. One node is killed for it.

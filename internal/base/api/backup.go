@@ -17,6 +17,8 @@ type Mark struct {
 type Marked struct {
 	End   ident.Slice `json:"end"` // of its range
 	Epoch uint64      `json:"epoch"`
+	// Table is the version of the host's table. Nodes from before cluster version 12 give none.
+	Table uint64 `json:"table,string,omitempty"`
 }
 
 // Hold asks a node to keep its cuts of an epoch for a few minutes more, or to drop them.
@@ -29,7 +31,9 @@ type Hold struct {
 // Held answers a [Hold] with the cuts of that epoch that the node has.
 type Held struct {
 	Origin
-	Cuts []Cut `json:"cuts"`
+	// Table is the version of the node's table, from which it has the Origin. See [Marked].
+	Table uint64 `json:"table,string,omitempty"`
+	Cuts  []Cut  `json:"cuts"`
 }
 
 // Origin is what a backup must remember of its cluster.
@@ -81,6 +85,10 @@ type Restore struct {
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.
 const LineageVersion = 3
+
+// OriginVersion is the cluster version that last added to [Origin]. A command drops what it does not know, so from that
+// version on nodes refuse an older one its backup, and the backup's format keeps it from a restore. Raise both together.
+const OriginVersion = 12
 
 // AttemptMark is in no backup's id.
 const AttemptMark = "."

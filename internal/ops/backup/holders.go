@@ -27,7 +27,7 @@ type holders struct {
 	epoch   uint64
 
 	mu     sync.Mutex
-	origin api.Origin
+	newest api.Held             // of all answers that had a cut, by its table
 	urls   map[api.Cut][]string // as of the last poll
 }
 
@@ -54,8 +54,9 @@ func (h *holders) poll(ctx context.Context, release bool) {
 		if held.Cluster != *h.cluster.id.Load() { // an old node answers whichever cluster a request names
 			continue
 		}
-		if held.ClusterVersion > h.origin.ClusterVersion {
-			h.origin = held.Origin
+		// An earlier release does not say how new its table is. But a node that has a cut was not cut off as the backup began.
+		if len(held.Cuts) > 0 && cmp.Or(cmp.Compare(held.ClusterVersion, h.newest.ClusterVersion), cmp.Compare(held.Table, h.newest.Table)) >= 0 {
+			h.newest = held
 		}
 		for _, cut := range held.Cuts {
 			h.urls[cut] = append(h.urls[cut], urls[i])
@@ -78,12 +79,12 @@ func (h *holders) of(cut api.Cut) []string {
 }
 
 // shards lists the cuts that somebody holds, in order.
-func (h *holders) shards() (shards []Shard, origin api.Origin) {
+func (h *holders) shards() (shards []Shard, newest api.Held) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for cut := range h.urls {
 		shards = append(shards, Shard{Cut: cut})
 	}
 	slices.SortFunc(shards, func(a, b Shard) int { return cmp.Compare(a.Start, b.Start) })
-	return shards, h.origin
+	return shards, h.newest
 }

@@ -37,14 +37,17 @@ const (
 // The formats of a backup. A command refuses one that is later than its own.
 const (
 	firstFormat = 1 // its rows go through [journal.FromFirstRelease]
-	// A backup of an earlier release's nodes has this one, so that their command can restore it.
-	earlierFormat = 2
-	format        = 3
+	// A backup of an earlier release's nodes has one of these two, so that their command can restore it.
+	earlierFormat  = 2
+	baselineFormat = 3
+	format         = 4
 )
 
 func formatOf(o api.Origin) int {
 	if o.ClusterVersion < journal.Baseline {
 		return earlierFormat
+	} else if o.ClusterVersion < api.OriginVersion {
+		return baselineFormat
 	}
 	return format
 }

@@ -39,20 +39,25 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 		return nil, err
 	}
 
-	h.epoch = latest + 1
+	h.epoch = latest.Epoch + 1
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	defer cancel()
 	keeping.Go(func() { h.keep(ctx) })
-	if _, err := c.mark(ctx, h.epoch, o.begin("Cutting", ident.Slices, "slices")); err != nil {
+	cut, err := c.mark(ctx, h.epoch, o.begin("Cutting", ident.Slices, "slices"))
+	if err != nil {
 		return nil, err
 	}
 	if err := retry(ctx, func() error {
 		h.poll(ctx, false)
-		if m.Shards, m.Origin = h.shards(); !covers(m.Shards) {
+		var newest api.Held
+		if m.Shards, newest = h.shards(); !covers(m.Shards) {
 			return errors.Join(errors.New("some shard's cut is on no node in reach, or the shard was recovered by force; take the backup again"), c.relearnRoutes(ctx))
+		} else if newest.Table != 0 && newest.Table < cut.Table {
+			return errors.New("every node in reach that has a cut lacks the cluster's latest settings; take the backup again")
 		}
+		m.Origin = newest.Origin
 		return nil
 	}); err != nil {
 		return nil, err
@@ -80,18 +85,18 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 
 func randomName() string { return rand.Text()[:12] }
 
-// mark moves every shard into an epoch, and returns the latest that any is in.
-func (c *Cluster) mark(ctx context.Context, epoch uint64, progress *meter) (latest uint64, err error) {
+// mark moves every shard into an epoch, and returns the latest epoch and table that any host has.
+func (c *Cluster) mark(ctx context.Context, epoch uint64, progress *meter) (latest api.Marked, err error) {
 	var mu sync.Mutex
 	err = c.everyShard(ctx, func(ctx context.Context, url string, at ident.Slice) (ident.Slice, error) {
 		var marked api.Marked
-		if err := c.post(ctx, url+"/v1/backup/mark?lineage=true", api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
+		if err := c.post(ctx, fmt.Sprintf("%s/v1/backup/mark?lineage=true&origin=%d", url, api.OriginVersion), api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
 			return 0, err
 		}
 		progress.add(int(marked.End-at), 0)
 		mu.Lock()
 		defer mu.Unlock()
-		latest = max(latest, marked.Epoch)
+		latest.Epoch, latest.Table = max(latest.Epoch, marked.Epoch), max(latest.Table, marked.Table)
 		return marked.End, nil
 	})
 	return latest, err
