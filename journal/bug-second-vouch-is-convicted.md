@@ -15,3 +15,12 @@
 **Cost.** None.
 
 **A failed attempt.** A vouched disk that heard of a later boot asked the members, as for a skipped number, and if they backed it began a boot beyond that mark and recalled. No disk was convicted any more. But with two reboots the story still failed on 8 seeds of 8, now with stalled shards on the returning node. Probably the given-up history is ahead in Raft's terms too, and the recall lets its log win. That could turn a wait into lost turns, so the change was undone. A fix needs an id for each vouch, under which alone marks, terms and tables are compared.
+
+**A second failed attempt.** Every message repeats the peer's latest stamp of the receiver, which has a time of day. A vouched disk took a mark of a later boot for given up if that boot's stamp was older than the vouch, and began a boot beyond it. The test then passed 8 times of 8, so the given-up terms were no obstacle. But the bug stayed in its neighbours:
+
+| Story | Failed |
+| --- | --- |
+| The vouched nodes restart before the third returns. An answer to a starting node has no stamp. | 12 of 12 |
+| Only one node had rebooted. Probably the third then has its mark by gossip, and no stamp of that boot. | 3 of 12 |
+
+It would also let a wrong clock acquit a real old copy, so it was not kept. A mark must itself say under which vouch it was made, on the disk, in gossip and in answers.
