@@ -132,7 +132,6 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 	} else if err != nil {
 		return err
 	}
-	record.Schemas, release = gate.Unkeyed(record.Schemas), gate.Unkeyed(release)
 	verdict := record.JudgeAsNew(release)
 	writeWarnings(w, verdict)
 	if err := verdict.Err(fmt.Sprintf("schema forget --file %s", f)); err != nil {

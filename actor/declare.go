@@ -23,9 +23,6 @@ func ByFields[T any]() { values.ByFields(reflect.TypeFor[T]()) }
 //
 //	actor.ByMethods[Card]("card-2", "card-1") // Card's unmarshaler still reads card-1
 //
-// As the program starts, the methods are given a few made-up values, by which a release that would misread them is refused.
-// They may return an error or panic for those, but must not end the process.
-//
 // A state's binary methods come before its JSON methods. Of any other type's, those for JSON come first.
 func ByMethods[T any](form string, earlier ...string) {
 	values.ByMethods(reflect.TypeFor[T](), form, earlier...)
@@ -33,8 +30,6 @@ func ByMethods[T any](form string, earlier ...string) {
 
 // NotStored stands for the tag `store:"-"` on a field of T that is tagged `json:"-"`, where T is a library's struct that you cannot change.
 // The field is zero at each turn. Call it from an init function.
-//
-// Of a [ByMethods] type it also says that a field of an earlier form, by its Go name, has been dropped and not renamed.
 func NotStored[T any](field string) { values.DeclareNotStored(reflect.TypeFor[T](), field) }
 
 // UnsetName declares that a name of the enum T, such as "unspecified", means that it is not set. A zero that was saved while 0 had no name

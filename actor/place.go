@@ -70,8 +70,7 @@ func (p *place) forms() []reflect.Type {
 
 // listed describes the place to the gate on deploys.
 func (p *place) listed(name string) app.Place {
-	redefines := func() bool { return p.codec.Redefines(p.earlier) }
-	return app.Place{Name: name, Schema: p.codec.Schema(), Codec: p.codec, Redefines: redefines, Written: true, Judge: p.judge, Fits: p.codec.Fits, NoOldValues: p.stated()}
+	return app.Place{Name: name, Schema: p.codec.Schema(), Codec: p.codec, Written: true, Judge: p.judge, Fits: p.codec.Fits, NoOldValues: p.stated()}
 }
 
 // encodeMessage takes a value or a pointer. It keeps the JSON too, which the history shows, and from which calls' keys are made.

@@ -6,10 +6,16 @@
 
 **The cause.** The record did not say whether a `Convert` had changed the meaning of those fields. One that goes back, or only renames for clients, has the same schema.
 
-**The fix.** A release runs such a `Convert` on two made-up numbers for each field. If both change, the record says so from cluster version 12, and the gate refuses a release that would read both schemas' values alike.
-A rollback that waits for the later values is still admitted: its Go fields tell it from a release that has deleted the `Convert`. `schema forget` retires the earlier meaning first.
+**What was tried.**
 
-**Test.** `TestVerdictsOnAFormWithTwoMeanings`.
+| Attempt | Result |
+| --- | --- |
+| Run such a `Convert` on two made-up numbers for each field, and record whether both change | An independent tester showed that it missed `Amount * Count` and `Amount / 3600`, as `gate_misses_a_converted_number`. It missed texts too. It was undone, since [made-up values can harm a sound program](bug-made-up-value-outgrows-memory.md). |
+| Take every such `Convert` for a change of meaning | It refused three sound releases in the gate's test, two of them rollbacks. |
+
+**Left to try.** Have the program state whether such a `Convert` keeps the meaning of its fields.
+
+**It is open.** `TestBugGateTellsTwoMeaningsOfOneFormApart` is expected to fail.
 
 **What no node can see** is in the fault model, as `same_fields_mean_another_thing`. Take a release that reads `Weight` as net where the last wrote gross, and which the cluster has never run.
 It has the types and methods of a sound one that has only deleted the `Convert`. They differ in their handlers, which any sound release may change. The same holds for cents that become dollars, and for a plain `int` enum that is renumbered.

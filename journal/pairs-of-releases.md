@@ -10,7 +10,7 @@ Each pair keeps its values in one place: a state, an item, mail, a timer, a sequ
 A value is read by its writer, then by the other release, which saves it, and then by its writer again. Each of those readings is a *passage*. An item is also deleted, and its actor ended, unread.
 
 Most pairs have a third release, which adds, drops or renames a field and keeps every conversion. All three go through the gate, and read each other's values.
-A sealed third lists forms that it does not read, and must be refused. For a state, a Go client of each release outlives all three, by `Read` and by `Feed`.
+A sealed type has none, since [the gate cannot see what its methods read](bug-changed-methods-misread-their-form.md). For a state, a Go client of each release outlives all three, by `Read` and by `Feed`.
 
 The oracle, in `test/pairs/play`, knows from a tag which field became which, and never asks the runtime.
 A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/actors.md#changing-a-type) promise to read. Any other refusal is allowed.

@@ -21,7 +21,6 @@ type Codec struct {
 	stored   []byte
 	own      *reading
 	readings sync.Map // of *reading, by the writer's stored schema
-	misreads sync.Map // of []Misreading, by that and the writer's specimens
 }
 
 // For returns the codec of a type, given those that it is converted from, earliest first. Its error says what the program must change.

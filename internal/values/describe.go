@@ -101,7 +101,7 @@ func (d *describer) node(t placed, path string) *node {
 	}
 	n := &node{kind: builtIn[t.Type], layout: layout{typ: t.Type, stride: t.Size()}}
 	d.nodes[t], n.leafType = n, sync.OnceValue(n.findLeafType)
-	n.specimens, n.rejectsZero = sync.OnceValue(n.makeSpecimens), sync.OnceValue(n.findRejectsZero)
+	n.rejectsZero = sync.OnceValue(n.findRejectsZero)
 	said, isDeclared := declarationOf(t.Type)
 	hasMethods := t.Type == d.binary || hasJSONMethods(t.Type)
 	switch {

@@ -86,16 +86,12 @@ func (n *node) eachPart(path string, visit func(string, *node)) {
 	}
 }
 
-func hashOfFields(t reflect.Type) string {
-	var fields strings.Builder
-	outline(&fields, t, map[reflect.Type]int{}, true)
-	sum := sha256.Sum256([]byte(fields.String()))
-	return hex.EncodeToString(sum[:8])
-}
-
 // findLeafType runs an enum's methods on its zero.
 func (n *node) findLeafType() LeafType {
-	t := LeafType{Name: n.form, Fields: hashOfFields(n.typ)}
+	var fields strings.Builder
+	outline(&fields, n.typ, map[reflect.Type]int{}, true)
+	sum := sha256.Sum256([]byte(fields.String()))
+	t := LeafType{Name: n.form, Fields: hex.EncodeToString(sum[:8])}
 	if n.kind == kindWord {
 		t.Name, _ = genericName(n.typ)
 	}

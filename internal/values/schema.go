@@ -71,8 +71,6 @@ type layout struct {
 	plainKey bool
 	// leafType is that of a word or a sealed type. It is found once.
 	leafType func() LeafType
-	// specimens are those of a sealed type. They are made once.
-	specimens func() []Specimen
 	// rejectsZero says, of an enum, that its 0 has no JSON. It is found once.
 	rejectsZero func() bool
 }

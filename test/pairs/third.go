@@ -20,18 +20,10 @@ func (p Pair) drawThird(lastID int) *third {
 	g := &generator{Rand: rand.New(rand.NewPCG(p.Seed, 3)), gob: p.new.form >= gob, lastID: lastID}
 	t := &third{typ: p.new.clone(), edit: pick(g, "append", "drop", "rename")}
 	f := pick(g, t.typ.fields...)
-	if p.isSealed() { // it lists the forms before its own, and reads nothing of their field
-		t.typ, t.edit = p.old.clone(), "rename" // most of their new releases are refused
-		i := slices.IndexFunc(t.typ.fields, func(f *field) bool { return f.typ.leaf == "int64" || f.typ.leaf == "string" })
-		if i < 0 || p.upgrades {
-			return nil
-		}
-		f = t.typ.fields[i]
-	}
-	if p.Seed >= firstBinary || p.rollsBack || f.typ.leaf == dropped || !edits[slices.IndexFunc(edits, func(e edit) bool { return e.name == t.edit })].apply(g, t.typ, f) {
+	if p.Seed >= firstBinary || p.isSealed() || p.rollsBack || f.typ.leaf == dropped || !edits[slices.IndexFunc(edits, func(e edit) bool { return e.name == t.edit })].apply(g, t.typ, f) {
 		return nil
 	}
-	t.converts = t.edit == "rename" && !p.isSealed()
+	t.converts = t.edit == "rename"
 	return t
 }
 
@@ -44,9 +36,7 @@ func (s *source) third(p Pair, old, new string) string {
 		return "nil"
 	}
 	own := s.declare(p.third.typ, fmt.Sprint("Third", p.Seed))
-	if p.isSealed() {
-		s.printf(`func init() { actor.ByMethods[%s]("third", "second", "first") }`, own)
-	} else if p.old.form >= gob {
+	if p.old.form >= gob {
 		s.printf("func init() { actor.ByFields[%s]() }", own)
 	}
 	var conversions []string

@@ -90,8 +90,6 @@ type Place struct {
 	Schema []byte
 	// Codec is the *values.Codec that has that schema.
 	Codec any
-	// Redefines, unless nil, reports whether a conversion gives the type's own stored fields another meaning. It runs that on made-up values.
-	Redefines func() bool
 	// Written is false for a place that the program only reads, which is an earlier version of the state.
 	Written bool
 	// Judge fails for a stored value that the program could not read. It runs no conversion.

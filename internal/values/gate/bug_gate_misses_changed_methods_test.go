@@ -7,30 +7,35 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// unsigned reads a refund as a fee.
-type unsigned struct{ plain[cents] }
+// inUnit is a fee whose methods write it in units of so many cents as U has bytes.
+type inUnit[U [1]byte | [100]byte] struct{ Cents int }
 
-func (unsigned) read(b []byte, v *cents) error {
-	defer func() { v.Cents = max(v.Cents, -v.Cents) }()
-	return json.Unmarshal(b, v)
+func (f inUnit[U]) MarshalJSON() ([]byte, error) { return json.Marshal(f.Cents / len(*new(U))) }
+func (f *inUnit[U]) UnmarshalJSON(b []byte) error {
+	defer func() { f.Cents *= len(*new(U)) }()
+	return json.Unmarshal(b, &f.Cents)
 }
 
+// forgetful lists that form, and reads nothing of it.
+type forgetful struct{ Amount int }
+
+func (forgetful) MarshalJSON() ([]byte, error) { return []byte("{}"), nil }
+func (*forgetful) UnmarshalJSON([]byte) error  { return nil }
+
+func before12(r gate.Release) gate.Record { return must.Get(gate.Parse(gate.Founding(r))) }
+
 func TestBugGateSeesEveryChangeOfMethods(t *testing.T) {
-	before12 := func(r gate.Release) gate.Record { return must.Get(gate.Parse(gate.Founding(r))) }
-	fee := state[first[cents, plain[cents]]]()
-	type (
-		port  struct{ Place string }
-		berth struct{ Place, Berth string }
-	)
-	toCountry := converting(func(old berth) port { return port{old.Place[:min(2, len(old.Place))]} })
+	actor.ByMethods[inUnit[[1]byte]]("fee-1")
+	actor.ByMethods[forgetful]("fee-2", "fee-1")
+	fee := history(state[inUnit[[1]byte]]())
 	checkVerdicts(t, []verdictCase{
-		{"a misreading of a converted text", history(message[port](), message[berth](), toCountry), message[port](), "refused"},
-		{"a misreading of only some values", history(fee), state[first[cents, unsigned]](), "refused"},
-		{"a misreading in the deploy that upgrades", before12(fee), state[first[cents, inDollars]](), "refused"},
-		{"a misreading of a word in that deploy", before12(state[netip.Addr]()), state[netip.Prefix](), "refused"},
+		{"a misreading of cents as dollars", fee, state[inUnit[[100]byte]](), "refused"},
+		{"a misreading of a listed form", fee, state[forgetful](), "refused"},
+		{"a misreading of a word in the deploy that upgrades", before12(state[netip.Addr]()), state[netip.Prefix](), "refused"},
 	})
 }

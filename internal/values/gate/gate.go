@@ -106,18 +106,10 @@ func (g *Gate) judge(p *parsedRecord, swept bool) error {
 	r.Swept = r.Swept || swept
 	if err := r.Judge(g.release).Err("keelhaul schema forget"); err != nil {
 		return err
-	} else if size := len(g.within(r).String()); size > api.MaxSchemasBytes && !p.knows {
+	} else if size := len(r.With(g.release).String()); size > api.MaxSchemasBytes && !p.knows {
 		return fmt.Errorf("with this release the record of schemas would take %d bytes, over the limit of %d: retire old ones with `keelhaul schema forget`", size, api.MaxSchemasBytes)
 	}
 	return nil
-}
-
-// within is a record with the release in it. Specimens never take the room that schemas may need.
-func (g *Gate) within(r Record) Record {
-	if next := r.With(g.release); len(next.String()) <= api.MaxSchemasBytes/4 {
-		return next
-	}
-	return r.With(g.release.withSpecimens(func(values.Specimens) values.Specimens { return nil }))
 }
 
 // Run keeps the release in the record, and returns nil once ctx has ended. An error means that the node must exit.
@@ -172,7 +164,7 @@ func (g *Gate) register(ctx context.Context, p *parsedRecord, swept bool) (refus
 	}
 	r := p.Record
 	r.Swept = r.Swept || swept
-	next := g.within(r)
+	next := r.With(g.release)
 	if p.knows && len(next.String()) > api.MaxSchemasBytes || g.cluster.Version() < LeavesVersion {
 		next = r.With(g.release.withoutLeaves())
 	}
@@ -189,7 +181,7 @@ func (g *Gate) Record(ctx context.Context) (Record, error) {
 
 // Forget retires a schema by its [Entry.Name], unless the census finds a value that has it. That may be nil. Its errors are [*api.Error].
 func (g *Gate) Forget(ctx context.Context, name string, census Census) (Record, error) {
-	if slices.ContainsFunc(g.release, g.copy().called(name)) {
+	if slices.ContainsFunc(g.release, func(e Entry) bool { return !e.ReadOnly && e.Name() == name }) {
 		return Record{}, api.Errorf(api.CodeConflict, "%s is what this node's program writes; deploy a release that has another schema there first", name)
 	}
 	return g.change(ctx, func(r Record) (Record, error) {

@@ -3,11 +3,11 @@ package gate_test
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
-	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // verdictCase wants a verdict, and then some of its words.
@@ -36,34 +36,26 @@ func converting[Old, New any](f func(Old) New) gate.Release {
 	return message[New](actor.Convert(func(old put[Old]) (put[New], error) { return put[New]{f(old.Is)}, nil }))
 }
 
-func TestVerdictsOnAFormWithTwoMeanings(t *testing.T) {
-	type gross struct {
-		Cents int64 `json:"gross" store:"Cents"`
-	}
-	net, flagged := message[cents](), message[taxed]()
-	folded := converting(func(old taxed) cents { return cents{old.Cents + max(old.Tax, 25)} })
-	summed := converting(func(old taxed) cents { return cents{old.Cents + old.Tax} })
-	capped := converting(func(old taxed) cents { return cents{min(old.Cents, 100)} })
-	twin := converting(func(old cents) gross { return gross{old.Cents + 25} })
-	renamed := converting(func(old cents) gross { return gross(old) })
-	without := func(r gate.Record, release gate.Release) gate.Record {
-		return must.Get(r.Without(release[len(release)-1].Name()))
-	}
-	checkVerdicts(t, []verdictCase{
-		{"a rollback over two releases", history(net, flagged, folded), net, "refused another meaning"},
-		{"a new field without the Convert", without(history(net, flagged, folded), flagged), message[noted](), "refused another meaning"},
-		{"the release that converts", history(net, flagged), folded, "admitted"},
-		{"its restart", history(net, flagged, folded), folded, "admitted"},
-		{"a deleted Convert, once both are retired", without(without(history(net, flagged, folded), flagged), net), net, "admitted"},
-		{"a rollback over one", history(net, flagged, folded), flagged, "warned"},
-		{"a deleted Convert, where no release had those fields before", without(history(flagged, folded), flagged), net, "admitted"},
-		{"a rollback over one that leaves the first's values alone", history(net, flagged, summed), net, "warned"},
-		{"or only limits them", history(net, flagged, capped), net, "warned"},
+// tariff counts the calls of its methods.
+type tariff struct{ From, To, Step int }
 
-		{"a deleted Convert between the same stored fields", history(net, twin), message[gross](), "refused another meaning"},
-		{"a rollback past it, which waits", history(net, twin), net, "warned"},
-		{"one that was only for clients", history(net, renamed), message[gross](), "warned"},
+var tariffCalls atomic.Int32
+
+func (tariff) MarshalJSON() ([]byte, error) { tariffCalls.Add(1); return []byte("[]"), nil }
+func (*tariff) UnmarshalJSON([]byte) error  { tariffCalls.Add(1); return nil }
+
+// For a value that no handler saves, sound code may loop, exit, or panic with a lock held.
+func TestGateGivesNoMadeUpValueToMethodsOrConversions(t *testing.T) {
+	actor.ByMethods[tariff]("tariff-1")
+	var conversions atomic.Int32
+	folded := converting(func(old taxed) cents { conversions.Add(1); return cents{old.Cents + old.Tax} })
+	checkVerdicts(t, []verdictCase{
+		{"a restart", history(state[tariff]()), state[tariff](), "admitted"},
+		{"a Convert that keeps its stored field", history(message[cents](), message[taxed]()), folded, "admitted"},
 	})
+	if tariffCalls.Load()+conversions.Load() > 0 {
+		t.Errorf("the methods have run %d times, and the conversion %d", tariffCalls.Load(), conversions.Load())
+	}
 }
 
 // grade has no text for 0.

@@ -4,7 +4,7 @@
 // is judged against it by [values.Compare], and so by the very rules that it would read by:
 //
 //   - A new schema must be able to read all the recorded ones of its place, or the release is refused.
-//   - A recorded schema is admitted, with warnings, so that old nodes restart and a rollback works, unless its release is shown to misread.
+//   - A recorded schema is always admitted, with warnings, so that old nodes restart and a rollback works.
 //
 // No read depends on the record. Every value carries its schema, and waits if its reader would lose
 // something of it. So a record that is lost, or wrongly pruned, costs a refusal at the deploy and never a value.
@@ -27,7 +27,7 @@ import (
 // recordFormat changes if an earlier program could misjudge by a later record. It is part of the disk format, as is the JSON.
 const recordFormat = 1
 
-// LeavesVersion is the cluster version from which a cluster's record has [Entry.Leaves], and the fields after that.
+// LeavesVersion is the cluster version from which a cluster's record has [Entry.Leaves].
 const LeavesVersion = 12
 
 // Record is the schemas that releases were admitted with. Its methods leave it as it is.
@@ -51,12 +51,6 @@ type Entry struct {
 	Schema []byte `json:"schema"`
 	// Leaves has the types with methods that releases have had in it. Builds before [LeavesVersion] recorded none.
 	Leaves values.LeafTypes `json:"leaves,omitempty"`
-	// Specimens has what the first of those that could has written for some made-up values of its sealed types.
-	Specimens values.Specimens `json:"specimens,omitempty"`
-	// Redefines says that its conversion gives its own stored fields another meaning than they had in any earlier schema with just those.
-	// GoFields then tells its type from that schema's, if anything does.
-	Redefines bool   `json:"redefines,omitempty"`
-	GoFields  string `json:"go_fields,omitempty"`
 
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
@@ -110,9 +104,7 @@ func (r Record) File() []byte {
 // Lacks lists those of a release's schemas that are not recorded, or not with its types.
 func (r Record) Lacks(release Release) []Entry {
 	return slices.DeleteFunc(slices.Clone(release), func(e Entry) bool {
-		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool {
-			return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) && recorded.Specimens.Has(e.Specimens) && (recorded.Redefines || !e.Redefines)
-		})
+		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) })
 	})
 }
 
@@ -122,10 +114,6 @@ func (r Record) With(release Release) Record {
 	for _, e := range r.Lacks(release) {
 		if i := slices.IndexFunc(r.Schemas, e.equals); i >= 0 {
 			r.Schemas[i].Leaves = r.Schemas[i].Leaves.With(e.Leaves)
-			r.Schemas[i].Specimens = r.Schemas[i].Specimens.With(e.Specimens)
-			if !r.Schemas[i].Redefines {
-				r.Schemas[i].Redefines, r.Schemas[i].GoFields = e.Redefines, e.GoFields
-			}
 		} else {
 			r.Schemas = append(r.Schemas, e)
 		}
@@ -134,19 +122,9 @@ func (r Record) With(release Release) Record {
 	return r
 }
 
-// called picks the entries that an [Entry.Name] stands for. Of a form with two meanings, that is the earlier one.
-func (r Record) called(name string) func(Entry) bool {
-	named := func(e Entry) bool { return !e.ReadOnly && e.Name() == name }
-	if earlier := func(e Entry) bool { return named(e) && !e.Redefines }; slices.ContainsFunc(r.Schemas, earlier) &&
-		slices.ContainsFunc(r.Schemas, func(e Entry) bool { return named(e) && e.Redefines }) {
-		return earlier
-	}
-	return named
-}
-
 // Without is the record with no schema of that [Entry.Name].
 func (r Record) Without(name string) (Record, error) {
-	named := r.called(name)
+	named := func(e Entry) bool { return !e.ReadOnly && e.Name() == name }
 	if !slices.ContainsFunc(r.Schemas, named) {
 		return r, api.Errorf(api.CodeNotFound, "no recorded schema is called %.200q; a name is a place, an @ and 8 digits, as a refusal or `keelhaul schema list` gives it", name)
 	}
@@ -165,13 +143,10 @@ func (r Record) at(p Place) (entries []Entry) {
 }
 
 // knows reports whether a schema has been admitted to its place, with no conversion that it now lacks.
-// So to delete a Convert is a change, although the type stays the same. So is to retype a leaf, to give an enum another zero, to misread a specimen,
-// or to confuse two meanings of one form.
+// So to delete a Convert is a change, although the type stays the same. So is to retype a leaf, or to give an enum another zero.
 // The old type of a Migrate is new whenever the state that it leads to is.
 func (r Record) knows(release Release, own Entry) bool {
 	if present, _ := release.state(own.Place); own.ReadOnly && !r.knows(release, present) {
-		return false
-	} else if slices.ContainsFunc(r.at(own.Place), func(e Entry) bool { return own.hasOtherMethods(e) || r.confuses(e, own) }) {
 		return false
 	}
 	forms := values.IDs(own.Schema)

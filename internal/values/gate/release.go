@@ -55,39 +55,16 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 
 func entryOf(place Place, p app.Place, build string) Entry {
 	codec := p.Codec.(*values.Codec)
-	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
-	if p.Written {
-		e.Specimens = codec.Specimens()
-	}
-	if p.Redefines != nil && p.Redefines() {
-		if e.Redefines = true; codec.HasOwnGoFields() {
-			e.GoFields = codec.GoFields()
-		}
-	}
-	return e
+	return Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
 }
 
 // withoutLeaves is the release as a cluster records it before [LeavesVersion].
 func (r Release) withoutLeaves() Release {
 	r = slices.Clone(r)
 	for i := range r {
-		r[i].Leaves, r[i].Specimens, r[i].Redefines, r[i].GoFields = nil, nil, false, ""
+		r[i].Leaves = nil
 	}
 	return r
-}
-
-// withSpecimens is the release with only some of those.
-func (r Release) withSpecimens(some func(values.Specimens) values.Specimens) Release {
-	r = slices.Clone(r)
-	for i := range r {
-		r[i].Specimens = some(r[i].Specimens)
-	}
-	return r
-}
-
-// Unkeyed is the entries as a machine without the cluster's keys can judge and record them.
-func Unkeyed(entries []Entry) []Entry {
-	return Release(entries).withSpecimens(values.Specimens.Unkeyed)
 }
 
 // At returns the schema with which the release reads a place, if it has one.

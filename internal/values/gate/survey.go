@@ -158,12 +158,7 @@ func (r Record) stillStored(ctx context.Context, name string, census Census) err
 		return nil
 	}
 	id := values.ID(r.Schemas[i].Schema)
-	found, err := census.count(ctx, func(schema []byte) bool {
-		stays := func(e Entry) bool {
-			return e.Name() == name && e.Redefines && !r.called(name)(e) && slices.Equal(e.Schema, schema)
-		}
-		return values.ID(schema) == id && !slices.ContainsFunc(r.Schemas, stays)
-	})
+	found, err := census.count(ctx, func(schema []byte) bool { return values.ID(schema) == id })
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,10 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 		}
 		own, misfits := release.misfits(recorded)
 		if own != nil && own.Place == recorded.Place {
-			misfits = slices.Concat(misfits, r.leafMisfits(recorded, *own), r.misreadings(recorded, *own))
+			misfits = append(misfits, r.leafMisfits(recorded, *own)...)
+			if own.Place.isShown() && !own.ReadOnly {
+				misfits = append(misfits, own.codec.Unshowable(recorded.Schema)...)
+			}
 		}
 		if !r.Swept && own != nil && !known(*own) && !slices.Contains(values.IDs(own.Schema), values.ID(recorded.Schema)) &&
 			!slices.ContainsFunc(misfits, func(m values.Misfit) bool { return m.Refused }) {
@@ -85,46 +88,6 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 		}
 	}
 	return v
-}
-
-// misreadings is what only the program's own code shows, of a recorded schema and the release's own at that place.
-func (r Record) misreadings(recorded, own Entry) (misfits []values.Misfit) {
-	for _, m := range own.codec.Misreads(recorded.Schema, recorded.Specimens) {
-		misfits = append(misfits, m.Misfit)
-	}
-	if r.confuses(recorded, own) {
-		misfits = append(misfits, redefined)
-	}
-	if own.Place.isShown() && !own.ReadOnly {
-		misfits = append(misfits, own.codec.Unshowable(recorded.Schema)...)
-	}
-	return misfits
-}
-
-var redefined = values.Misfit{Refused: true, Why: "has the very fields to which a later actor.Convert gave another meaning, " +
-	"and this release would take the one for the other: keep that Convert, and its types as they were"}
-
-// confuses reports whether a release would read a recorded schema's values as it does those of a later one that has redefined its form.
-// One that waits for the later values is a rollback, unless it has the later type.
-func (r Record) confuses(recorded, own Entry) bool {
-	all := r.at(own.Place)
-	return slices.ContainsFunc(all[slices.IndexFunc(all, recorded.equals)+1:], func(later Entry) bool {
-		if !later.Redefines || recorded.Redefines || recorded.sharesAConversion(later) || values.ID(later.Schema) != values.ID(recorded.Schema) {
-			return false
-		}
-		alike, readsLater := own.codec.ReadsAlike(recorded.Schema, later.Schema)
-		return alike && !own.Redefines && (readsLater || own.codec.GoFields() == later.GoFields)
-	})
-}
-
-func (e Entry) sharesAConversion(other Entry) bool {
-	others := values.IDs(other.Schema)[1:]
-	return slices.ContainsFunc(values.IDs(e.Schema)[1:], func(id [16]byte) bool { return slices.Contains(others, id) })
-}
-
-// hasOtherMethods reports whether those of a release's entry have changed for the worse, by a recorded one's specimens.
-func (e Entry) hasOtherMethods(recorded Entry) bool {
-	return !recorded.ReadOnly && slices.ContainsFunc(e.codec.Misreads(recorded.Schema, recorded.Specimens), func(m values.Misreading) bool { return m.Changed })
 }
 
 // leafMisfits is what only the types of leaves show, of a recorded schema and the release's own at that place.

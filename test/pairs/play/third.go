@@ -10,7 +10,7 @@ import (
 // Third is the release after a pair's new one. It has added, dropped or renamed one field.
 type Third struct {
 	Release
-	// Converts says that it has declared the rename. A sealed type has only listed its earlier forms, which it does not read.
+	// Converts says that it has declared the rename.
 	Converts bool
 }
 
@@ -24,16 +24,11 @@ func ConvertVia[First, Second, Third any](first First) (Third, error) {
 func (r *Report) deployAll(p Pair) bool {
 	record, admitted := gate.Record{Swept: true}.With(p.Old.entries), []Release{p.Old}
 	if err := record.Judge(p.New.entries).Err(""); err != nil {
-		if r.refuse(p.Upgrades || p.Free && !p.Sealed || p.Appends, "the gate: %v", err); !p.Sealed {
-			return false
-		}
-	} else {
-		record, admitted = record.With(p.New.entries), append(admitted, p.New)
-	}
-	if p.Third == nil {
+		return r.refuse(p.Upgrades || p.Free && !p.Sealed || p.Appends, "the gate: %v", err)
+	} else if record = record.With(p.New.entries); p.Third == nil {
 		return false
 	} else if err := record.Judge(p.Third.entries).Err(""); err != nil {
-		return r.refuse(!p.Sealed, "the gate, for the third: %v", err)
+		return r.refuse(true, "the gate, for the third: %v", err)
 	}
 	record = record.With(p.Third.entries)
 	for _, again := range append(admitted, p.Third.Release) {
