@@ -8,8 +8,8 @@
 
 **Cause.** An indispensable place was looked for only among three or more.
 
-**Fix.** It is looked for among two or more. The larger is named, or the first by name.
+**Fix.** `doctor` looks for it among two or more. The larger is named, or the first by name.
 
-**Test.** `TestOnlyAMachineWithHalfOfTheNodesIsIndispensable`, which had demanded the silence.
+**Test.** `TestOneOfTwoZonesIsIndispensable`.
 
-**Cost.** `status --check` fails on two machines, as the manual says.
+**Cost.** None. To fail `status --check` on two machines as well [was a mistake](bug-check-on-two-machines-hides-a-hung-node.md).

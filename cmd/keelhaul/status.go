@@ -27,20 +27,21 @@ func (c *cli) statusCommand() *cobra.Command {
 				return err
 			}
 			v, unheard := c.reports(cmd.Context(), &cluster)
-			verdict := health(cluster)
-			if names := unconfirmed(cluster, &v); verdict == healthy && unheard == nil && len(names) > 0 {
-				verdict = "serving, but degraded: " + strings.Join(names, ", ") + " did not report as ready"
+			var silent []string
+			if unheard == nil || check {
+				silent = unconfirmed(cluster, &v)
 			}
+			verdict := health(cluster, silent...)
 			if err := c.print(cluster, func(w io.Writer) {
 				writeStatus(w, cluster, verdict)
 				writeReports(w, cluster, &v)
 			}); err != nil {
 				return err
 			}
-			if check && verdict != healthy {
-				return fmt.Errorf("the cluster is %s", verdict)
-			} else if check && unheard != nil {
+			if check && unheard != nil && fault(cluster) == "" {
 				return fmt.Errorf("the nodes could not be asked whether they run, and can read what they host: %w", unheard)
+			} else if check && verdict != healthy {
+				return fmt.Errorf("the cluster is %s", verdict)
 			}
 			return nil
 		},
@@ -59,8 +60,27 @@ func (c *cli) view(ctx context.Context) (cluster api.Cluster, err error) {
 
 const healthy = "healthy"
 
-// health names the worst thing about a cluster.
-func health(cluster api.Cluster) string {
+// health names the worst thing about a cluster, of which the silent nodes have not reported as ready.
+// A risk of its layout comes last, since an operator who has accepted that goes on to stop a node.
+func health(cluster api.Cluster, silent ...string) string {
+	switch known := fault(cluster); {
+	case known != "":
+		return known
+	case len(silent) > 0:
+		return "serving, but degraded: " + strings.Join(silent, ", ") + " did not report as ready"
+	case len(cluster.Nodes) == 2: // a majority of two is both
+		return "serving, but would stop without either of its two nodes: add a third"
+	case cluster.OneReplica:
+		return "serving, but keeps one replica of each shard: drain a node before you stop it"
+	case cluster.IndispensableMachine != "":
+		return "serving, but would stop without machine " + cluster.IndispensableMachine + ": see `keelhaul doctor`"
+	default:
+		return healthy
+	}
+}
+
+// fault names the worst thing in a view that is not due to the cluster's layout, if there is any.
+func fault(cluster api.Cluster) string {
 	switch {
 	case !cluster.Initialized && len(cluster.SetAside) > 0:
 		return "missing the disks that were set aside on " + strings.Join(cluster.SetAside, ", ") + ": see `keelhaul disk --help`"
@@ -86,16 +106,10 @@ func health(cluster api.Cluster) string {
 		return "serving, but has yet to find out whether its builds can read its values: look again"
 	case slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.NearlyFull }):
 		return "short of disk space: see `keelhaul doctor`"
-	case len(cluster.Nodes) == 2 && alive(cluster) == 2: // a majority of two is both
-		return "serving, but would stop without either of its two nodes: add a third"
-	case cluster.OneReplica && alive(cluster) == len(cluster.Nodes):
-		return "serving, but keeps one replica of each shard: drain a node before you stop it"
-	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
+	case alive(cluster) < len(cluster.Nodes), cluster.Shards.UnderReplicated > 0 && len(cluster.Nodes) != 2 && !cluster.OneReplica:
 		return "serving, but degraded"
-	case cluster.IndispensableMachine != "":
-		return "serving, but would stop without machine " + cluster.IndispensableMachine + ": see `keelhaul doctor`"
 	default:
-		return healthy
+		return ""
 	}
 }
 

@@ -32,8 +32,8 @@ type Cluster struct {
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
-	// IndispensableMachine is one of several machines that has so many of the nodes
-	// that its loss would stop the cluster. IndispensableZone is such a zone.
+	// IndispensableMachine is one of three or more machines that has so many of the nodes
+	// that its loss would stop the cluster. IndispensableZone is such a zone, of two or more.
 	IndispensableMachine string `json:"indispensable_machine,omitempty"`
 	IndispensableZone    string `json:"indispensable_zone,omitempty"`
 	// ThinRoster says that so many members are dead that the loss of one more would leave no majority.

@@ -86,15 +86,16 @@ func (t *Table) hasPivot(nodes []ident.Node, domain func(*Member) string) bool {
 }
 
 // Machine names a machine that has too many of the nodes for the others to carry on without it, if there is one.
-func (e Exposure) Machine() string { return e.indispensable((*Member).machine) }
+// Of two it names none: one always has, and "status --check", which fails on a name, could then never pass.
+func (e Exposure) Machine() string { return e.indispensable((*Member).machine, 3) }
 
-// Zone is like Machine.
-func (e Exposure) Zone() string { return e.indispensable((*Member).zone) }
+// Zone is like Machine, but also names one of two.
+func (e Exposure) Zone() string { return e.indispensable((*Member).zone, 2) }
 
-func (e Exposure) indispensable(domain func(*Member) string) string {
+func (e Exposure) indispensable(domain func(*Member) string, fewest int) string {
 	t := e.table
 	sizes := t.domains(domain)
-	if len(sizes) < 2 || t.Replicas == 1 {
+	if len(sizes) < fewest || t.Replicas == 1 {
 		return ""
 	}
 	largest := slices.MaxFunc(slices.Sorted(maps.Keys(sizes)), func(a, b string) int { return sizes[a] - sizes[b] })

@@ -71,9 +71,7 @@ func TestOnlyAMachineWithHalfOfTheNodesIsIndispensable(t *testing.T) {
 			}
 		}
 		for machine, size := range sizes {
-			named := exposure.Machine()
-			tied := named != "" && named < machine && sizes[named] == size // of two halves, the first is named
-			if want := len(sizes) >= 2 && 2*size >= len(table.Members) && !tied; want != (named == machine) {
+			if want := len(sizes) >= 3 && 2*size >= len(table.Members); want != (exposure.Machine() == machine) {
 				t.Fatalf("of %v, %q is called indispensable", sizes, exposure.Machine())
 			}
 			if len(sizes) < 3 || exposure.Machine() != "" {
@@ -87,4 +85,10 @@ func TestOnlyAMachineWithHalfOfTheNodesIsIndispensable(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOneOfTwoZonesIsIndispensable(t *testing.T) {
+	if found(t, nodes(4, 2), Charter{}).Exposure(func(ident.Node) bool { return true }).Zone() == "" {
+		t.Error("no zone is named")
+	}
 }

@@ -285,12 +285,13 @@ func (d *diagnosis) setup() {
 		"The keys or tokens differ from "+d.Cluster.Node+"'s on %s.", "Copy the newest cluster.key and tokens.json to every node. Until then a revoked token may still work.")
 	d.about("versions", api.Note, d.reporting(func(r *api.Report) bool { return r.Version != self.Version || r.Build != self.Build }),
 		"Another build than "+d.Cluster.Node+"'s runs on %s.", "Finish the upgrade, one node at a time.")
-	machines := map[string]bool{}
+	machines := map[string]int{}
 	for _, n := range d.Cluster.Nodes {
-		machines[n.Machine] = true
+		machines[n.Machine]++
 	}
-	if len(machines) < 3 {
-		d.add("machines", api.Note, nil, fmt.Sprintf("The cluster runs on %s alone, and may not survive a machine's loss.", list(slices.Sorted(maps.Keys(machines)))),
+	if names := slices.Sorted(maps.Keys(machines)); len(names) == 1 || len(names) == 2 {
+		larger := slices.MaxFunc(names, func(a, b string) int { return machines[a] - machines[b] })
+		d.add("machines", api.Note, nil, fmt.Sprintf("The cluster runs on %s alone, and may not survive a machine's loss. It would stop without %s.", list(names), larger),
 			"For production, use three machines or more.")
 	}
 	for _, heavy := range [][2]string{{"machine", d.Cluster.IndispensableMachine}, {"zone", d.Cluster.IndispensableZone}} {

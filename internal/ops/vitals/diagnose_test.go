@@ -72,3 +72,11 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLargerOfTwoMachinesIsNamed(t *testing.T) {
+	v := healthy()
+	v.Cluster.Nodes[0].Machine = "n2"
+	if found := vitals.Diagnose(v); len(found) != 1 || !strings.Contains(found[0].Problem, "stop without n2") {
+		t.Errorf("found %+v", found)
+	}
+}
