@@ -10,8 +10,8 @@
 
 **The fix.** That of [the dates of holds](bug-older-command-drops-the-dates-of-holds.md): a cluster of version 12 refuses every older command its backup.
 
-Until the version has risen, the nodes still serve this command, as those of 79a1140c do. Its requests are the same as those of 79a1140c's own command, which must work during a rollout.
+The bug stays **open** until the version has risen: the nodes still serve this command, as those of 79a1140c do. Its requests are the same as those of 79a1140c's own command, which must work during a rollout.
 
-**Test.** `TestWhatEachReleaseStoredOpensWhole`, with each release's real command.
+**Test.** `TestWhatEachReleaseStoredOpensWhole`, with each release's real command. [A script](../test/bugs/real/old_commands_backup_drops_the_schemas/run.py) shows what is left.
 
 **Cost.** Scheduled backups need the new command before the upgrade ends.
