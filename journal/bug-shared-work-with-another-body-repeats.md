@@ -8,8 +8,10 @@
 
 **The cause.** The repeat shares neither root nor body with the listed piece.
 
-**The fix.** None. The bug is **open**, and no fix has been tried. One would park all mail of a listed route and name until the release, which is `alikeRows` without the body. That also holds up plain news, which many tests require to pass.
+**The fix.** None. The bug is **open**.
 
 **Test.** `TestBugSharedWorkWithAnotherBodyRepeats`, which is expected to fail.
 
 **Cost.** None.
+
+**A failed attempt.** All mail with a listed route and name was parked until the release, which is `alikeRows` without the body. This test then passed. But plain news is parked too, after every recovery that loses mail: the audit's plan `recover` had mail wait for 19 s, and failed `mail`, `asks` and `parked`. Five tests also require news to pass. A repeat that goes to another actor would still be applied. The change was undone.
