@@ -8,7 +8,7 @@
 
 **Cause.** A node counted as silent until its whole answer was in. So each page was asked of every node, and no copy ended in time.
 
-**Fix.** The time-out and the head start count from an answer's last byte. Another node is still asked once an answer has taken a whole time-out, since the narrow link may be that node's own.
+**Fix.** The time-out and the head start count from an answer's last byte. [One read at a time](bug-export-waits-for-one-slow-node.md) still asks another node, since the narrow link may be that node's own.
 
 **Test.** `TestAnAnswerThatIsArrivingIsWaitedFor`.
 

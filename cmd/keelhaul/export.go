@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -35,6 +36,7 @@ type exportJob struct {
 	lines io.Writer
 	place bulk.Place
 	saved time.Time
+	wrote time.Time // the latest page
 }
 
 func (c *cli) exportCommand() *cobra.Command {
@@ -89,13 +91,34 @@ func (j *exportJob) toFile(ctx context.Context, name string) error {
 // copy writes the pages from its place on.
 func (j *exportJob) copy(ctx context.Context) error {
 	stop, limiter := j.meter.Start(), bulk.Limiter(j.rate)
-	readers, reading := errgroup.WithContext(ctx)
 	j.saved = time.Now()
+	err := j.readParts(ctx, limiter)
+	// A node turns readers away while the others' pages, on a narrow link, hold its memory.
+	for transient(err) && ctx.Err() == nil && time.Since(j.wrote) < j.timeout {
+		err = j.readParts(ctx, limiter)
+	}
+	if err == nil { // states that were read one by one name no history, so a last page vouches for them
+		_, err = j.listPage(ctx, j.place.Type, "", "", 1)
+	}
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return errors.Join(err, failuresIn(stop()))
+}
+
+// readParts runs a reader for each part. One that is not served in time lets the others go on.
+func (j *exportJob) readParts(ctx context.Context, limiter *rate.Limiter) error {
+	readers, reading := errgroup.WithContext(ctx)
+	var unserved [bulk.Parts]error
+	j.wrote = time.Time{}
 	for part, after := range j.place.After {
 		readers.Go(func() error {
 			for after != "" {
 				page, err := j.page(reading, after, limiter.Burst())
-				if err != nil {
+				if transient(err) {
+					unserved[part] = err
+					return nil
+				} else if err != nil {
 					return err
 				} else if bulk.PartAt(page.Next) != part {
 					page = lastOfPart(page, part)
@@ -110,14 +133,10 @@ func (j *exportJob) copy(ctx context.Context) error {
 			return nil
 		})
 	}
-	err := readers.Wait()
-	if err == nil { // states that were read one by one name no history, so a last page vouches for them
-		_, err = j.listPage(ctx, j.place.Type, "", "", 1)
+	if err := readers.Wait(); err != nil {
+		return err
 	}
-	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
-	}
-	return errors.Join(err, failuresIn(stop()))
+	return cmp.Or(unserved[:]...)
 }
 
 // lastOfPart takes out of a page what the next part's reader gets.
@@ -140,6 +159,7 @@ func (j *exportJob) write(part int, page api.StateList) error {
 		return err
 	}
 	j.place.After[part], j.place.Actors = page.Next, j.place.Actors+int64(len(page.Actors))
+	j.wrote = time.Now()
 	j.meter.Done(len(page.Actors), false)
 	j.meter.Reach(j.place.Share())
 	if file, resumable := j.lines.(*bulk.Output); resumable && !j.gapped.Load() && time.Since(j.saved) >= saveEvery {

@@ -54,6 +54,7 @@ type cli struct {
 	http              *http.Client // with the credentials
 	proxy             func(*http.Request) (*url.URL, error)
 	heard             heard
+	race              race
 
 	in       io.Reader
 	out, log io.Writer

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/ops/bulk"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -45,12 +47,12 @@ func (s scriptedNodes) cli(urls ...string) *cli {
 func TestAnAnswerThatIsArrivingIsWaitedFor(t *testing.T) {
 	for name, link := range map[string]struct {
 		pause   time.Duration
-		asks    int32
+		asks    int32 // for eight reads
 		arrives bool
 	}{
-		"narrow":                   {100 * time.Millisecond, 1, true},
-		"slower than the time-out": {500 * time.Millisecond, 2, true},
-		"stalled":                  {time.Minute, 2, false},
+		"narrow":                   {100 * time.Millisecond, 9, true},
+		"slower than the time-out": {500 * time.Millisecond, 9, true},
+		"stalled":                  {time.Minute, 16, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var asks atomic.Int32
@@ -58,8 +60,62 @@ func TestAnAnswerThatIsArrivingIsWaitedFor(t *testing.T) {
 				asks.Add(1)
 				return map[string]string{"page": strings.Repeat("x", 100)}, link.pause
 			}).cli("http://127.0.0.1:1", "http://127.0.0.1:2")
-			if err := c.get(t.Context(), "/page", new(map[string]string)); (err == nil) != link.arrives || asks.Load() != link.asks {
-				t.Errorf("%s: %d nodes were asked, with the result %v", name, asks.Load(), err)
+			var readers sync.WaitGroup
+			for range 8 {
+				readers.Go(func() {
+					if err := c.get(t.Context(), "/page", new(map[string]string)); (err == nil) != link.arrives {
+						t.Errorf("%s: the result is %v", name, err)
+					}
+				})
+			}
+			if readers.Wait(); asks.Load() != link.asks {
+				t.Errorf("%s: %d requests were made", name, asks.Load())
+			}
+		})
+	}
+}
+
+func TestReadsLeaveANodeWhoseAnswersTrickle(t *testing.T) {
+	const slow, slowToo, fast = "http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.1:3"
+	for within, urls := range map[time.Duration][]string{2 * time.Second: {slow, fast}, 20 * time.Second: {slow, slowToo, fast}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := scriptedNodes(func(r *http.Request) (any, time.Duration) {
+				page := map[string]string{"page": strings.Repeat("x", 1000)}
+				if r.URL.Port() == "3" {
+					return page, time.Microsecond
+				}
+				return page, 100 * time.Millisecond
+			}).cli(urls...)
+			began := time.Now()
+			for range 5 {
+				if err := c.get(t.Context(), "/page", new(map[string]string)); err != nil || time.Since(began) > within {
+					t.Fatalf("with %d nodes, a read ends after %v with %v", len(urls), time.Since(began), err)
+				}
+			}
+		})
+	}
+}
+
+func TestAnExportGivesUpOnlyWhenNothingGetsThrough(t *testing.T) {
+	for _, pages := range []int{bulk.Parts, 2} { // that the node gives, one a minute
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			left, busyUntil := pages, time.Now()
+			cmd := scriptedNodes(func(r *http.Request) (any, time.Duration) {
+				mu.Lock()
+				defer mu.Unlock()
+				if !strings.HasPrefix(r.URL.Path, "/v1/states/") {
+					return api.ActorList{Actors: []api.ListedActor{}}, 0
+				} else if left == 0 || time.Now().Before(busyUntil) {
+					return api.CodeUnavailable, 0
+				}
+				left, busyUntil = left-1, time.Now().Add(time.Minute)
+				return api.StateList{Actors: []json.RawMessage{}}, 5 * time.Second
+			}).cli("http://127.0.0.1:1").exportCommand()
+			cmd.SilenceErrors, cmd.SilenceUsage = true, true
+			cmd.SetArgs([]string{"shipment"})
+			if err := cmd.ExecuteContext(t.Context()); (err == nil) != (pages == bulk.Parts) || left > 0 {
+				t.Errorf("with %d of %d pages unread, it ends with %v", left, pages, err)
 			}
 		})
 	}

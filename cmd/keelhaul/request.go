@@ -88,17 +88,18 @@ func (c *cli) readBy(ctx context.Context, giveUp time.Time, path string, out any
 	type answer struct {
 		document reflect.Value // its own, since attempts overlap
 		err      error
+		from     int // in urls
 	}
-	urls := c.tries(ctx)
+	urls := c.race.order(c.tries(ctx))
 	answers := make(chan answer, len(urls))
-	ask := func(base string) {
-		var a answer
+	ask := func(i int, beginBy time.Time) {
+		a := answer{from: i}
 		var into any
 		if out != nil {
 			a.document = reflect.New(reflect.TypeOf(out).Elem())
 			into = a.document.Interface()
 		}
-		a.err = c.callWatched(ctx, arrival{giveUp, arriving}, http.MethodGet, base, path, nil, into)
+		a.err = c.callWatched(ctx, arrival{beginBy, arriving}, http.MethodGet, urls[i], path, nil, into)
 		answers <- a
 	}
 
@@ -108,22 +109,40 @@ func (c *cli) readBy(ctx context.Context, giveUp time.Time, path string, out any
 	asked := 0
 	askNext := func() {
 		if asked < len(urls) {
-			go ask(urls[asked])
+			go ask(asked, giveUp)
 			asked, askedAt, next = asked+1, time.Now(), time.After(headStart)
 		}
 	}
+	rival, winner := 0, "" // if this read races, the first of the urls that it has asked for a second copy
+	defer func() {
+		if rival > 0 {
+			c.race.end(winner, c.timeout)
+		}
+	}()
 	askNext()
 	for answered := 0; answered < len(urls); {
 		select {
 		case <-arriving:
-			// A second copy would share a narrow link with the first. But the link may be that node's own, so not for ever.
-			if _, hurried := ctx.Deadline(); !hurried && time.Since(askedAt) < c.timeout {
+			if !giveUp.IsZero() {
+				giveUp = time.Now().Add(c.timeout) // a node that is asked late needs time too
+			}
+			switch _, hurried := ctx.Deadline(); {
+			case hurried || asked == len(urls):
+			case rival == 0 && time.Since(askedAt) >= headStart && c.race.begin():
+				rival = asked
+				askNext()
+			case rival > 0 && time.Since(askedAt) >= c.timeout: // the rival may have a narrow link as well
+				askNext()
+			default:
 				next = time.After(headStart)
 			}
 		case <-next:
 			askNext()
 		case a := <-answers:
 			answered++
+			if a.err == nil && a.from >= rival {
+				winner = urls[a.from]
+			}
 			if a.err == nil && out != nil {
 				reflect.ValueOf(out).Elem().Set(a.document.Elem())
 			}
