@@ -151,3 +151,19 @@ func TestNewerClientTakesNoDerivedMemberForAMovedField(t *testing.T) {
 		t.Errorf("it reads %+v, %v", got, err)
 	}
 }
+
+// aliased has renamed its field, and writes the old name too.
+type aliased movedLedger
+
+func (a aliased) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"balance": a.Balance, "cents": a.Balance, "note": a.Note})
+}
+
+func (a *aliased) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*movedLedger)(a)) }
+
+func TestAliasHidesNoMovedField(t *testing.T) {
+	actor.ByFields[aliased]()
+	if got, err := readFrom[aliased](t, nodeShowing(firstLedger{Cents: 900})); !strings.Contains(fmt.Sprint(err), `no field "balance"`) {
+		t.Errorf("it reads %+v, %v", got, err)
+	}
+}

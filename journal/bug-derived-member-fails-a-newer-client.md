@@ -6,6 +6,6 @@
 
 **The cause.** The derived member counted as one that the client lacks, unless the client wrote the whole answer again byte for byte.
 
-**The fix.** It is enough that the client's own marshalers write every member of the answer.
+**The fix.** It is enough that the client's own marshalers write every member of the answer, with its value.
 
 **Test.** `TestNewerClientTakesNoDerivedMemberForAMovedField`.

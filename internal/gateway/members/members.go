@@ -120,23 +120,32 @@ func (o Outline) Ambiguous(data []byte) bool {
 	return w.surplus && w.absent
 }
 
-// Within reports whether each member of some JSON, at any depth, has a namesake in another.
+// Within reports whether some JSON differs from another only by lacking members, at any depth.
 func Within(data, other []byte) bool {
-	var within func(a, b any) bool
-	within = func(a, b any) bool {
-		members, _ := a.(map[string]any)
-		others, _ := b.(map[string]any)
-		for name, member := range members {
-			if namesake, has := others[name]; !has || !within(member, namesake) {
+	parse := func(data []byte, into *any) bool {
+		dec := json.NewDecoder(bytes.NewReader(data))
+		dec.UseNumber()
+		return dec.Decode(into) == nil
+	}
+	var a, b any
+	return bytes.Equal(data, other) || parse(data, &a) && parse(other, &b) && valueWithin(a, b)
+}
+
+func valueWithin(a, b any) bool {
+	switch a := a.(type) {
+	case map[string]any:
+		others, isObject := b.(map[string]any)
+		for name, member := range a {
+			if namesake, has := others[name]; !has || !valueWithin(member, namesake) {
 				return false
 			}
 		}
-		list, _ := a.([]any)
-		otherList, _ := b.([]any)
-		return len(list) == 0 || slices.EqualFunc(list, otherList, within)
+		return isObject
+	case []any:
+		others, isList := b.([]any)
+		return isList && slices.EqualFunc(a, others, valueWithin)
 	}
-	var a, b any
-	return bytes.Equal(data, other) || json.Unmarshal(data, &a) == nil && json.Unmarshal(other, &b) == nil && within(a, b)
+	return a == b
 }
 
 // ErrOtherWriter means that an outline is not that of the type that wrote the JSON.
