@@ -6,7 +6,7 @@
 
 **The cause.** The version was the only evidence.
 
-**The fix.** From cluster version 12 a slice's catalog names its last host's executable. Any other host runs the job that builds indexes, which writes only the entries that differ. From the first of those, queries get 503 until the shard is done.
+**The fix.** From cluster version 12 a slice's catalog names its last host's executable. Any other host runs a job like the one that builds indexes, which writes only the entries that differ. From the first of those, queries get 503 until the shard is done.
 That refuses no release, and also covers a changed `Migrate` or unmarshaler. A sample at the gate would have missed a change for one port in a hundred.
 
 **Test.** `TestIndexFollowsAFunctionThatChangesUnderOneVersion`, `TestCheckedIndexAnswersUntilAnEntryDiffers`.

@@ -22,7 +22,8 @@ type sweeper struct {
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
-	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step), sh.session.NewSweep(journal.IndexJob(sh.session, s.index), s.step)}
+	build, check := journal.IndexJobs(sh.session, s.index)
+	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step), sh.session.NewSweep(build, s.step), sh.session.NewSweep(check, s.step)}
 	return s
 }
 

@@ -19,12 +19,9 @@ import (
 //
 // So each slice has a catalog of the indexes that have rows in it. A host that declares others than its
 // catalog says rewrites that before its fence returns, and so before its first turn: those that it lacks are
-// void, and those that are new or were void are to be built. The same entry opens the slice to [IndexJob], which gives
+// void, and those that are new or were void are to be built. The same entry opens the slice to [indexJob], which gives
 // every actor of those types the entries that it should have, and no others. Once the job has passed the slice and
 // left nothing, all that are declared are built, and the void ones have no rows.
-//
-// A function may change under one version, or be given other states by a changed Migrate or unmarshaler. So the catalog also names
-// its last host's program, and any other runs the job too. Queries go on meanwhile, unless the job meets an entry that differs.
 //
 // Catalog and progress are rows of the slice, and not the shard's. So they are true of its other rows
 // after a split, a restore or a recovery too, and none of those calls for a new build.
@@ -32,26 +29,25 @@ import (
 // catalogName is that of a slice's catalog, among its rows of progress.
 var catalogName = []byte{byte(sweepIndexes), 'c'}
 
-// checkedIndexVersion brought a catalog's program, and the stage in which an index is checked.
-const checkedIndexVersion = 12
-
 // indexWork is what a session's fence has found unfinished, in any of its slices.
 type indexWork struct {
 	unbuilt []uint64 // of the declared indexes
 	types   []string // whose actors need a visit
-	needed  []string // those of them that have more than a check to be made
-	stale   sync.Map // has the indexes in which the job has changed an entry
+	// mended has the indexes in which each of the two jobs has changed an entry, as keys of the type [mendedBy].
+	mended sync.Map
+	// early says that the cluster's version did not yet allow a check.
+	early bool
 }
 
-func (w *indexWork) isStale(index uint64) bool { _, is := w.stale.Load(index); return is }
+type mendedBy struct {
+	job   sweepID
+	index uint64
+}
 
-// noteStale takes an actor's entries as they were, and as they are to be.
-func (w *indexWork) noteStale(old, entries []app.IndexEntry) {
-	for _, e := range slices.Concat(old, entries) {
-		if !slices.ContainsFunc(old, e.Equal) || !slices.ContainsFunc(entries, e.Equal) {
-			w.stale.Store(e.Index, true)
-		}
-	}
+// awaits reports whether an index's queries must wait for the end of a job.
+func (w *indexWork) awaits(index uint64, job sweepID) bool {
+	_, mended := w.mended.Load(mendedBy{job, index})
+	return mended || job == sweepIndexes && slices.Contains(w.unbuilt, index)
 }
 
 func (w *indexWork) add(c *pb.Catalog) {
@@ -61,9 +57,6 @@ func (w *indexWork) add(c *pb.Catalog) {
 		}
 		if x.Stage != pb.Catalog_BUILT && !slices.Contains(w.types, x.Type) {
 			w.types = append(w.types, x.Type)
-		}
-		if x.Stage != pb.Catalog_BUILT && x.Stage != pb.Catalog_CHECKING && !slices.Contains(w.needed, x.Type) {
-			w.needed = append(w.needed, x.Type)
 		}
 	}
 }
@@ -88,19 +81,32 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 		} else if g.swept {
 			finishCatalog(old)
 		}
+		inherited := occupied < s.desc.Range.End && slices.ContainsFunc(old.Indexes, func(x *pb.Catalog_Index) bool { return s.declares(x.Id) })
 		c, changed := redeclare(old, s.Indexes)
-		if old.Program != 0 || s.mayWrite(checkedIndexVersion) {
-			changed = takeOver(c, s.Program) || changed
-		}
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
 			finishCatalog(c)
 		} else if changed {
-			rows = append(rows, &pb.SliceRow{Kind: uint32(kindSweep), Slices: g.slices, Name: s.progressOf(sweepIndexes).name()})
+			rows = append(rows, g.put(s.progressOf(sweepIndexes).name(), nil))
+		}
+		if c.Program == 0 && !s.mayWrite(checkedIndexVersion) {
+			s.indexWork.early = true
+		} else if c.Program != s.Program && len(c.Indexes) > 0 {
+			if c.Program, changed = s.Program, true; inherited {
+				rows = append(rows, g.put(s.progressOf(sweepIndexChecks).name(), nil))
+			}
 		}
 		if s.indexWork.add(c); changed {
-			rows = append(rows, &pb.SliceRow{Kind: uint32(kindSweep), Slices: g.slices, Name: catalogName, Value: codec.Encode(c)})
+			rows = append(rows, g.put(catalogName, codec.Encode(c)))
 		}
 	}
+	return s.commitSliceRows(ctx, rows)
+}
+
+func (s *Session) declares(index uint64) bool {
+	return slices.ContainsFunc(s.Indexes, func(x app.Index) bool { return x.ID == index })
+}
+
+func (s *Session) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) error {
 	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = rows }) == nil {
 		s.Close()
 		return ErrEnded
@@ -118,6 +124,11 @@ type sliceCatalog struct {
 type catalogGroup struct {
 	sliceCatalog
 	slices []uint32
+}
+
+// put sets a row in each of the slices. A row of progress with no value opens them to its job.
+func (g catalogGroup) put(name, value []byte) *pb.SliceRow {
+	return &pb.SliceRow{Kind: uint32(kindSweep), Slices: g.slices, Name: name, Value: value}
 }
 
 // catalogs covers the shard's slices. It is empty if neither they nor the host know of any index.
@@ -186,47 +197,25 @@ func redeclare(old *pb.Catalog, declared []app.Index) (c *pb.Catalog, changed bo
 	return c, changed
 }
 
-// takeOver has a catalog's indexes checked, if another program has kept them.
-func takeOver(c *pb.Catalog, program uint64) (changed bool) {
-	if c.Program == program || len(c.Indexes) == 0 {
-		return false
-	}
-	for _, x := range c.Indexes {
-		if x.Stage == pb.Catalog_BUILT {
-			x.Stage = pb.Catalog_CHECKING
-		}
-	}
-	c.Program = program
-	return true
-}
-
-// mayPassOver reports whether the job may end without a state that it cannot index. A mere check must not hold up the build of another type's index.
-func (s *Session) mayPassOver(typ string) bool {
-	w, others := &s.indexWork, false
-	for _, x := range s.Indexes {
-		if unready := slices.Contains(w.unbuilt, x.ID) || w.isStale(x.ID); unready && x.Type == typ {
-			return false
-		} else if unready {
-			others = true
-		}
-	}
-	return others && !slices.Contains(w.needed, typ)
-}
-
 // Indexer gives the entries that the program has for a state. Its error is [ErrEnded] if the session is over.
 type Indexer func(ident.Actor, ident.Position, app.State) ([]app.IndexEntry, error)
 
-// IndexJob builds the session's new indexes, and takes away the rows of its void ones. A state that the
+// indexJob builds the session's new indexes, and takes away the rows of its void ones. A state that the
 // program cannot index keeps the job from ending, since a query would otherwise leave its actor out.
-func IndexJob(s *Session, index Indexer) *SweepJob {
+func indexJob(s *Session, index Indexer) *SweepJob {
+	return s.mendingJob(sweepIndexes, s.indexWork.types, index, func(string) bool { return false })
+}
+
+// mendingJob gives each actor of some types the entries that it should have. It waits for a state that has none, unless it may pass over that type.
+func (s *Session) mendingJob(id sweepID, types []string, index Indexer, passesOver func(typ string) bool) *SweepJob {
 	return &SweepJob{
-		id: sweepIndexes, kinds: []kind{kindHead}, onDemand: true,
-		picks: func(r sweptRow) bool { return hasType(s.indexWork.types, r.address) },
+		id: id, kinds: []kind{kindHead}, onDemand: true,
+		picks: func(r sweptRow) bool { return hasType(types, r.address) },
 		revise: func(a *Actor, _ []sweptRow, v *Visit) (Aside, error) {
 			entries, err := index(v.Actor, a.Position(), a.State())
 			if errors.Is(err, ErrEnded) {
 				return nil, err
-			} else if err != nil && s.mayPassOver(v.Actor.Type) {
+			} else if err != nil && passesOver(v.Actor.Type) {
 				return nil, nil
 			} else if err != nil {
 				v.Leave("the state", err.Error(), true)
@@ -236,7 +225,11 @@ func IndexJob(s *Session, index Indexer) *SweepJob {
 			if err != nil || slices.EqualFunc(old, entries, app.IndexEntry.Equal) {
 				return nil, err
 			}
-			s.indexWork.noteStale(old, entries)
+			for _, e := range slices.Concat(old, entries) {
+				if !slices.ContainsFunc(old, e.Equal) || !slices.ContainsFunc(entries, e.Equal) {
+					s.indexWork.mended.Store(mendedBy{id, e.Index}, true)
+				}
+			}
 			return func(d *Draft) error { return d.setIndexed(entries) }, nil
 		},
 	}

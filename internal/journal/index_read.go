@@ -39,7 +39,7 @@ func appendPlace(p IndexPlace, key []byte) IndexPlace {
 // ErrNoIndex means that the session's program does not declare an index, or not in that version.
 var ErrNoIndex = errors.New("the host's program lacks the index")
 
-// Unbuilt is the error for an index that [IndexJob] has yet to finish in a shard.
+// Unbuilt is the error for an index that [indexJob] has yet to finish in a shard.
 type Unbuilt struct {
 	Slices int       // that are left
 	Stuck  *Leftover // a state that it could not index, or nil
@@ -73,12 +73,21 @@ func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, p
 }
 
 func (s *Session) checkBuilt(index uint64) error {
-	if !slices.ContainsFunc(s.Indexes, func(x app.Index) bool { return x.ID == index }) {
+	if !s.declares(index) {
 		return ErrNoIndex
-	} else if !slices.Contains(s.indexWork.unbuilt, index) && !s.indexWork.isStale(index) {
-		return nil
 	}
-	progress := s.progressOf(sweepIndexes)
+	for _, job := range []sweepID{sweepIndexes, sweepIndexChecks} {
+		if !s.indexWork.awaits(index, job) {
+			continue
+		} else if err := s.checkEnded(s.progressOf(job)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkEnded returns [Unbuilt] while one of the indexes' jobs has work left.
+func (s *Session) checkEnded(progress *sweepProgress) error {
 	status := progress.status()
 	unbuilt := Unbuilt{Slices: status.Slices}
 	switch {

@@ -35,6 +35,9 @@ type SweepJob struct {
 	// the actor's last turn left them. It returns their change, or nil, and tells v of each that it leaves.
 	// It fails only if the session is over.
 	revise func(a *Actor, rows []sweptRow, v *Visit) (Aside, error)
+	// prepare runs before the job's progress is read, and may wait. afterPass runs after each pass. Either may be nil.
+	prepare   func() error
+	afterPass func()
 }
 
 // sweepID names a job's rows of progress. The values are part of the disk format.
@@ -44,6 +47,7 @@ const (
 	sweepOldValues sweepID = iota + 1
 	sweepMailRows
 	sweepIndexes
+	sweepIndexChecks
 )
 
 // sweptRow is one of an actor's rows.
@@ -137,13 +141,15 @@ const (
 
 // Run sweeps until the session ends.
 func (w *Sweep) Run() {
-	if w.progress.load(w.job.onDemand) != nil {
+	if w.job.prepare != nil && w.job.prepare() != nil || w.progress.load(w.job.onDemand) != nil {
 		return
 	}
 	for wait := firstResweep; ; wait = min(2*wait, lastResweep) {
 		began := time.Now()
 		if w.pass() != nil {
 			return
+		} else if w.job.afterPass != nil {
+			w.job.afterPass()
 		}
 		var again <-chan time.Time
 		if st := w.Status(); st.Slices > 0 {
