@@ -14,4 +14,4 @@
 
 **Cost.** After one slow run, the next ones pass the queue until one has been quick.
 
-**What is left.** The latest run sets the pace. A burst that mixes quick and slow runs of one handler still ends a node: `mixed_burst_of_timers_stops_a_node`.
+A burst that mixes quick and slow runs needed [another fix](bug-mixed-burst-of-timers-stops-a-node.md).

@@ -227,3 +227,31 @@ func TestABurstOfAHandlerThatProvesSlowWaitsInTheQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuickRunLetsNoBurstOfSlowOnesPastTheQueue(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("slow", note{Line: "x", Hang: time.Second}).err)
+		w.Must(w.send("quick", note{Line: "x"}).err)
+		idle := make(chan struct{}) // no round ends until it is closed, as if the runs computed
+		queue := admission.NewQueue(admission.Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Debt: func() int { <-idle; return 0 }})
+		defer queue.Close()
+		synctest.Wait()
+		w.host.Load().Queue = queue
+		const each = 100 * time.Millisecond
+		var burst []<-chan answer
+		for i := range 200 + 20*runtime.NumCPU() {
+			burst = append(burst, w.begin(fmt.Sprint(i), "id", "", note{Hang: each}))
+		}
+		time.Sleep(each + each/2)
+		ran := 0
+		for _, answered := range burst {
+			ran += len(answered)
+		}
+		if close(idle); ran > len(burst)/4 {
+			t.Errorf("%d of %d slow runs were under way at once", ran, len(burst))
+		}
+		for _, answered := range burst {
+			w.Must((<-answered).err)
+		}
+	})
+}

@@ -43,6 +43,8 @@ type forecast struct {
 	encoders chan struct{}
 	// pacing has a place for each run that waits in the admission queue, about as many as one round can let out.
 	pacing chan struct{}
+	// passes let one run for each processor begin with neither a place nor a turn in that queue.
+	passes chan struct{}
 
 	tried     chan struct{} // closed when a run has ended
 	markTried func()
@@ -55,7 +57,7 @@ type forecast struct {
 func newForecast(places int) *forecast {
 	tried := make(chan struct{})
 	return &forecast{
-		places: make(chan struct{}, places), encoders: make(chan struct{}, places), born: time.Now(),
+		places: make(chan struct{}, places), encoders: make(chan struct{}, places), passes: make(chan struct{}, runtime.GOMAXPROCS(0)), born: time.Now(),
 		pacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)), tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
 	}
 }
@@ -77,6 +79,7 @@ func (h *Host) CostOfHandler(actorType, message string) int {
 type run struct {
 	forecast *forecast
 	placed   bool
+	hasPass  bool
 	began    time.Duration
 }
 
@@ -84,11 +87,11 @@ type run struct {
 func (f *forecast) begin(timeout time.Duration) run {
 	now := time.Since(f.born)
 	if f.slow(now) {
-		return run{f, false, now}
+		return run{forecast: f, began: now}
 	}
 	select {
 	case f.places <- struct{}{}:
-		return run{f, true, now}
+		return run{forecast: f, placed: true, began: now}
 	default:
 	}
 	patience := time.NewTimer(maxPlaceWait)
@@ -112,7 +115,7 @@ func (f *forecast) begin(timeout time.Duration) run {
 		f.latest.Store(int64(admission.CostOfRun(maxPlaceWait)))
 		f.slowUntil.Store(int64(now + timeout))
 	}
-	return run{f, placed, now}
+	return run{forecast: f, placed: placed, began: now}
 }
 
 // slow is also true of a handler that is never quick, though it writes little. The queue lets out
@@ -128,31 +131,57 @@ func (f *forecast) costly() bool { return beyondQuick(&f.cost) }
 
 func beyondQuick(cost *atomic.Int64) bool { return int(cost.Load()) > admission.CostOfRun(quickRun) }
 
-// beginRun waits until a run may begin. Either a place or the admission queue bounds the slow runs that are under way.
-// A handler is slow before it is costly, and all who waited for a place would share the processors until each had overrun.
-func (sh *shard) beginRun(forecast *forecast) run {
-	paced := forecast.costly()
-	sh.pace(forecast)
-	r := forecast.begin(sh.TurnTimeout)
+// beginRun waits until a run may begin. Every run has a place, a turn in the admission queue, or one of a few passes.
+// Else all who waited could share the processors until each had overrun: a quick run says nothing of the next.
+func (sh *shard) beginRun(f *forecast) run {
+	paced := sh.pace(f)
+	r := f.begin(sh.TurnTimeout)
 	if !r.placed && !paced {
-		sh.paceBy(forecast, &forecast.latest)
-		r.began = time.Since(forecast.born)
+		r.hasPass = sh.passOrQueue(f)
+		r.began = time.Since(f.born)
 	}
 	return r
 }
 
-// pace has a costly handler's run wait for a round of its own. Jobs that were admitted one by
-// one gather behind a lock or a read of the disk, and would otherwise all run at once.
-func (sh *shard) pace(f *forecast) { sh.paceBy(f, &f.cost) }
-
-func (sh *shard) paceBy(f *forecast, cost *atomic.Int64) {
-	if !beyondQuick(cost) || !acquire(sh.session.Context(), f.pacing) {
-		return
+// pace has a costly handler's run wait for a round of its own, and reports whether it has. Jobs that were
+// admitted one by one gather behind a lock or a read of the disk, and would otherwise all run at once.
+func (sh *shard) pace(f *forecast) bool {
+	if !f.costly() || !acquire(sh.session.Context(), f.pacing) {
+		return false
 	}
 	defer func() { <-f.pacing }()
-	if beyondQuick(cost) { // still: thousands must not pay by a forecast that the first of them has put right
-		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: int(cost.Load())}) // it ends early only with the session
+	if !f.costly() { // thousands must not pay by a forecast that the first of them has put right
+		return false
 	}
+	sh.queueRun(f, int(f.cost.Load()))
+	return true
+}
+
+// passOrQueue waits for a pass, or for a turn in the queue. Quick runs soon give back their passes, and runs that sleep
+// leave the processors idle, so that the queue moves. Only runs that compute keep others waiting.
+func (sh *shard) passOrQueue(f *forecast) (hasPass bool) {
+	select {
+	case f.passes <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case f.passes <- struct{}{}:
+		return true
+	case f.pacing <- struct{}{}:
+		cost := admission.CostOfRun(slowRun)
+		if beyondQuick(&f.latest) {
+			cost = int(f.latest.Load())
+		}
+		sh.queueRun(f, cost)
+		<-f.pacing
+	case <-sh.session.Context().Done():
+	}
+	return false
+}
+
+func (sh *shard) queueRun(f *forecast, cost int) {
+	_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: admission.PromisedFlow(f.name), Cost: cost}) // it ends early only with the session
 }
 
 // end notes what the run wrote and took. A handler stays slow for twice as long as a slow run took.
@@ -197,6 +226,8 @@ func (r run) cancel() {
 	if r.placed {
 		r.forecast.markTried()
 		<-r.forecast.places
+	} else if r.hasPass {
+		<-r.forecast.passes
 	}
 }
 
