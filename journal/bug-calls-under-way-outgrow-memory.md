@@ -1,6 +1,6 @@
 # Calls under way outgrew a node's memory
 
-`calls_under_way_outgrow_memory`. Open.
+`calls_under_way_outgrow_memory`. Fixed.
 
 **Who found it.** An independent tester.
 
@@ -11,4 +11,8 @@
 **A failed attempt.** Each service got an equal part of a budget as large as the workspace. A call that did not fit let go of its row, waited, and read it again.
 That bounded the calls in a test. But by our reckoning it left each of the four services two such calls at a time, and in the tester's case they did not end within its two minutes. So it was taken out again.
 
-**To try next.** Let go of the sequel's body and the stored request during an attempt, and have the services share one budget.
+**The fix.** An attempt, also at a parked call, claims what it holds beyond 4 KiB from the budget for messages. A service may hold half as much as is still free there, and one that holds nothing may use the reserve. A call that does not fit lets go of its row, and waits in its service's own line.
+
+**Test.** `TestLargeCallsWaitForMemory`.
+
+**Cost.** Large calls to a slow service get less than its `Concurrency`. The tester's calls still do not end within the script's two minutes: that would take 75 MB for the decoded requests alone.

@@ -30,10 +30,11 @@ type service struct {
 	*app.Service // nil if the program lacks it
 	slots        chan struct{}
 	nextParked   chan struct{} // held by the one parked call that may wait for a slot
+	memory       *callMemory
 }
 
 func newService(s *app.Service) service {
-	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1)}
+	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1), newCallMemory()}
 }
 
 // service finds one by name. The calls of one that the program lacks fail, and so wait
@@ -42,7 +43,7 @@ func (h *Host) service(name string) service {
 	if s, ok := h.services[name]; ok {
 		return s
 	}
-	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1)}
+	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory()}
 }
 
 // calls makes a shard's calls to the outside.
@@ -143,7 +144,7 @@ func (c *calls) firingOf(agenda journal.Agenda) *firing {
 	return c.agendas[agenda]
 }
 
-// attempt starts one once the service has a slot free.
+// attempt starts one once the service has a slot free, and the node has the memory.
 func (c *caller) attempt(f journal.Firing, ended func()) {
 	if dueMs, _ := c.calls.underWay.Load(callID{f.Actor, f.Name}); dueMs == f.DueMs { // the agenda lists it until it is journaled
 		ended()
@@ -156,7 +157,15 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		return
 	}
 	call, end := c.claimCall(f)
+	memory, claimed := c.service.memory.claim(c.session.Context(), c.Memory, attemptBytes(call), func() {
+		end(false) // so that it can be ended meanwhile
+		call = nil
+	})
+	if claimed && call == nil && memory.Bytes() > 0 {
+		call, end = c.claimCall(f)
+	}
 	if call == nil {
+		memory.Release()
 		<-c.service.slots
 		ended()
 		return
@@ -164,6 +173,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		defer func() { <-c.service.slots }()
+		defer memory.Release()
 		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
 		if !call.Call.GetDoubtful() {
 			found = c.try(c.service, f.Actor, f.Name, call, false)

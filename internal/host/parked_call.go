@@ -101,12 +101,18 @@ func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*a
 		return nil, errCalledOff
 	}
 	defer func() { <-s.slots }()
+	call, _ := sh.session.Timer(j.to.actor, j.timer) // only for its size; an error ends the session
+	memory, claimed := s.memory.claim(waiting, sh.Memory, attemptBytes(call), func() { call = nil })
+	if !claimed {
+		return nil, errCalledOff
+	}
+	defer memory.Release()
 	begun := sh.calls.begin(callID{j.to.actor, j.timer}, journal.Never)
 	if begun == nil {
 		return nil, errCalledOff
 	}
 	*end = begun
-	call, _ := sh.session.Timer(j.to.actor, j.timer) // an error ends the session
+	call, _ = sh.session.Timer(j.to.actor, j.timer)
 	if sh.session.Hold().Held {
 		return nil, errCallsHeld
 	} else if !journal.IsCall(call) || call.SetAt != j.number {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -256,6 +257,32 @@ func TestPendingCallIsShownWithADate(t *testing.T) {
 		w.Must(err)
 		if in := time.Until(time.UnixMilli(p.Timers[0].DueMs)); in < -time.Second || in > time.Minute {
 			t.Errorf("its next attempt is due in %v", in)
+		}
+	})
+}
+
+func TestLargeCallsWaitForMemory(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const calls, size = 60, 100 << 10
+		var slow, quick outside
+		w.memory = 4 << 20
+		w.providers = []actor.Provider{
+			slow.provide("slow", actor.Limits{Concurrency: calls}, func(context.Context, int) error { time.Sleep(5 * time.Second); return nil }),
+			quick.provide("quick", actor.Limits{}, succeed),
+		}
+		w.moveTo(w.Nodes[1])
+		request := strings.Repeat("x", size)
+		for i := range calls {
+			w.run(fmt.Sprint(i), "call", errand{Call: "slow", Request: request})
+		}
+		w.run("other", "call", errand{Call: "quick", Request: request})
+		time.Sleep(time.Second)
+		if attempts, _, _ := quick.seen(); attempts != 1 {
+			t.Error("another service's call waits for the slow one's")
+		}
+		time.Sleep(5 * time.Minute)
+		if attempts, keys, atOnce := slow.seen(); attempts != calls || keys != calls || int64(2*size*atOnce) > w.memory {
+			t.Errorf("%d attempts had %d keys, and %d were made at once", attempts, keys, atOnce)
 		}
 	})
 }

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// serviceShare is how much of [Config.Memory] that is free one service's calls may hold.
+const serviceShare = 1. / 2
+
+// callMemory is what one service's attempts have of [Config.Memory]. They may last for minutes,
+// so each service waits in a line of its own, and one that is slow keeps no other waiting.
+type callMemory struct {
+	holder admission.Holder
+	line   chan struct{} // held by the call that is next, or small calls would pass a large one for ever
+}
+
+func newCallMemory() *callMemory {
+	return &callMemory{holder: admission.Holder{Share: serviceShare}, line: make(chan struct{}, 1)}
+}
+
+// attemptBytes is what an attempt holds: the call's row, and its decoded request. The service's slots are bound enough for small ones.
+func attemptBytes(call *pb.Timer) int {
+	return max(len(call.GetBody())+2*len(call.GetRequest())-covered, 0)
+}
+
+// claim takes so many bytes. If it must wait for them, it first calls letGo, since what waits must hold no row.
+// It reports false if ctx ends first.
+func (m *callMemory) claim(ctx context.Context, budget *admission.Budget, bytes int, letGo func()) (_ admission.Claim, ok bool) {
+	claim := budget.Claim(&m.holder)
+	if bytes == 0 {
+		return claim, true
+	}
+	fits := func() bool { return budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
+	select {
+	case m.line <- struct{}{}:
+		if ok = fits(); !ok {
+			letGo()
+		}
+	default:
+		if letGo(); !acquire(ctx, m.line) {
+			return claim, false
+		}
+	}
+	defer func() { <-m.line }()
+	if ok = ok || budget.Await(ctx, fits); ok {
+		claim.Set(bytes)
+	}
+	return claim, ok
+}
