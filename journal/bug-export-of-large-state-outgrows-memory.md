@@ -1,21 +1,19 @@
-# Export of large state outgrows memory
+# An export of large states took nodes past their memory
 
-`export_of_large_state_outgrows_memory`. Open; no fix has been tried. [Its script](../test/bugs/real/export_of_large_state_outgrows_memory/run.py) shows it.
+**Who found it.** An independent tester, as `export_of_large_state_outgrows_memory`.
 
-**Who found it.** An independent tester, whose report follows.
+**How it showed.** One reader got eight states whose JSON is 45 MiB, from the feed and by `export`. Nodes of 256 MiB peaked at up to 342.
 
-Harm: crash
+**The cause.** Profiles showed four copies of one state's JSON on its host, and two on the node that passed it on. A page claimed workspace only once it was made. And the feed asked every shard for such a state at once, to keep one.
 
-Needs: plain use, at the edge of the limits: states whose JSON is near 48 MiB, on nodes of 256 MiB
+**The fix.**
 
-Promise: "That keeps its resident memory within the flag" (docs/nodes.md), and "Whatever Keelhaul saves, it can also replicate, copy to a new replica, show, back up and restore." (docs/limits.md)
+- A state that may fill a page comes only at a page's start, and claims its workspace before it is shown, as a read does.
+- Of the shards that a page asks, only the first may give such a state. They take turns to be first.
+- Text is escaped in pieces, a large value is checked instead of formatted again, and a large answer is decoded in place. That leaves two copies on the host, and one on the other node.
 
-Trigger: eight plain states of 7.9 MB, whose JSON is 45 MiB. One reader gets them from the feed, a page at a time, and then `keelhaul export` does. Unlike `slow_views_outgrow_memory`, it needs no marshaler and no second reader.
+**A failed attempt.** With all of an answer decoded in place, the feed's remembered bounds kept every such answer alive, and a node reached 445 MiB. Only the JSON stays in place.
 
-Seen: the node that is asked peaks at 301 and 342 MiB. By hand, the export alone reached 283 MiB, and JSON of 17 MiB held. 2 of 2 runs. The control reads the same states one by one, at 244 MiB: 0 of 1.
+**Tests.** `TestLargeStateHasAPageToItselfAndIsShownOnlyWithRoom`, `TestLargeStatesOfManyShardsAreMadeOneAtATimeAndInTurn`, `TestLargeStateIsCopiedOnceAndStillChecked`, `TestLongTextIsShownAsTheLibraryWouldInOneCopy`. The tester's script held in 3 runs of 3, at 232 MiB or less.
 
-Cause: by reading. internal/host/feed.go `makePage` claims workspace only after the page is made. By then it has the state, its JSON, and the copies that `AppendJSON` and `add` make as the page grows.
-
-Meanwhile the gateway gathers one such record from each shard that it asks.
-
-Fix to try: reserve workspace before a large state is shown, as a read does, and pass a large record on without copying it.
+**Cost.** A field in the feed's requests between nodes, from cluster version 12. Such a state is read from the disk twice, and a text of over 64 KiB that needs escapes is escaped twice.

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -97,6 +98,7 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 			return feedError(err)
 		}
 		p.text = make([]byte, 0, min(len(turns)*usualFeedRecord, q.Bytes+2*usualFeedRecord))
+		p.noLargeState = q.NoLargeState
 		var states map[ident.Actor]api.FeedActor
 		if q.States {
 			states = make(map[ident.Actor]api.FeedActor, len(turns))
@@ -110,7 +112,10 @@ func (f *Feeds) Turns(ctx context.Context, q api.FeedRead) (page api.FeedTurns, 
 			if !q.States {
 				actor = api.FeedActor{Type: turn.Actor.Type, Key: turn.Actor.Key}
 			} else if !known {
-				if actor, err = p.withState(turn.Actor); err != nil {
+				if actor, err = p.withState(ctx, turn.Actor); err == errNeedsOwnPage {
+					page.Next = turn.Number
+					break
+				} else if err != nil {
 					return err
 				}
 				states[turn.Actor] = actor
@@ -138,8 +143,11 @@ func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedAc
 				page.Next = journal.CursorOf(a)
 				break
 			}
-			actor, err := p.withState(a)
-			if err == nil && !actor.Ended { // since it was listed
+			actor, err := p.withState(ctx, a)
+			if err == errNeedsOwnPage {
+				page.Next = journal.CursorOf(a)
+				break
+			} else if err == nil && !actor.Ended { // since it was listed
 				err = p.add(actor.AppendJSON(p.text))
 			}
 			if err != nil {
@@ -187,7 +195,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 		return api.FeedRecords{}, bounds, err
 	}
 	var work admission.Claim
-	if !h.workspace.wait(ctx, admission.Client, &work, nil, shortage{size: len(p.text) / 2}) { // it is only here and in the answer
+	if !p.claimed && !h.workspace.wait(ctx, admission.Client, &work, nil, shortage{size: len(p.text) / 2}) { // it is only here and in the answer
 		return api.FeedRecords{}, bounds, h.shed()
 	}
 	keep(ctx, work)
@@ -202,6 +210,9 @@ type feedPage struct {
 	count int
 	pace  feedPace
 	due   time.Time // when it is cut short, if its states are slow to show
+
+	noLargeState bool // see [api.FeedRead]
+	claimed      bool // it has workspace for a large state, and so must not wait for more
 }
 
 // full is false for an empty page, so a reader always gets on.
@@ -220,22 +231,41 @@ func (p *feedPage) add(text []byte, err error) error {
 	return nil
 }
 
+var errNeedsOwnPage = errors.New("a large state comes only at the start of a page")
+
+// load reads an actor's latest state. If its JSON may fill a page, that is counted before it is made, and until ctx ends.
+func (p *feedPage) load(ctx context.Context, a ident.Actor) (position ident.Position, state app.State, err error) {
+	position, state, err = p.session.ReadApplied(a)
+	if err != nil || p.views[a.Type].size(len(state.Data)) < limits.FeedFull {
+		return position, state, feedError(err)
+	} else if p.count > 0 || p.claimed || p.noLargeState {
+		return 0, app.State{}, errNeedsOwnPage
+	}
+	p.claimed = true
+	state, err = readFrom(ctx, p.Host, a.Slice(), func(*journal.Session) (state app.State, size int, err error) {
+		position, state, err = p.session.ReadApplied(a)
+		return state, p.views[a.Type].size(len(state.Data)), err
+	})
+	return position, state, err
+}
+
 // withState reads an actor's latest state, and has the application show it.
-func (p *feedPage) withState(a ident.Actor) (api.FeedActor, error) {
+func (p *feedPage) withState(ctx context.Context, a ident.Actor) (api.FeedActor, error) {
 	if p.Types[a.Type] == nil {
 		return api.FeedActor{}, api.Errorf(api.CodeUnavailable, "the host of %s runs a program without its type, and cannot show its state: %v", a, app.ErrNewer)
 	}
 	if p.pace.slice = followerSlice; p.pace.rests {
 		p.pace.slice = statesSlice
 	}
-	position, state, err := p.session.ReadApplied(a)
+	position, state, err := p.load(ctx, a)
 	if err != nil {
-		return api.FeedActor{}, feedError(err)
+		return api.FeedActor{}, err
 	}
 	shown, err := p.calls.Run(p.quit, &quarantine.Call{
 		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
 		Number: uint64(position),
 	})
+	p.views[a.Type].note(len(state.Data), len(shown.Output.Reply))
 	shown, err = p.checkView(a, "state", shown, err)
 	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
 }

@@ -93,6 +93,8 @@ type FeedRead struct {
 	Keys         KeyPrefixes // the host sets them to those that are [Visible]
 	States       bool
 	Limit, Bytes int // its last record may pass Bytes
+	// NoLargeState ends the page before a state that would fill one by itself, even if that leaves it empty.
+	NoLargeState bool
 }
 
 // FeedCopyRead asks a host for the states of one type's actors.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"strconv"
 
@@ -81,11 +82,25 @@ func (w *recordWriter) flag(member string, set bool) {
 	}
 }
 
+const (
+	largeValue = 1 << 20
+	// restOfRecord is room for what usually follows a large value, which then need not be copied again.
+	restOfRecord = 4 << 10
+)
+
 var asStored = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true)}
 
 func (w *recordWriter) value(name string, value []byte) {
 	if value == nil {
 		value = []byte("null")
+	}
+	// To format a value takes a second buffer of its size, so a large one stays as it is, if that is one line.
+	if len(value) >= largeValue && !bytes.ContainsAny(value, "\r\n") && jsontext.Value(value).IsValid(asStored...) {
+		if size := len(w.out) + len(value) + restOfRecord; size > cap(w.out) {
+			w.out = append(make([]byte, 0, size), w.out...)
+		}
+		w.out = append(append(w.out, name...), value...)
+		return
 	}
 	var err error
 	w.out, err = jsontext.AppendFormat(append(w.out, name...), value, asStored...)

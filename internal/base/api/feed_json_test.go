@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"runtime"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -33,4 +35,24 @@ func TestFeedRecordsAreWrittenAsTheirTagsSay(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeStateIsCopiedOnceAndStillChecked(t *testing.T) {
+	text := `"` + strings.Repeat("x", 4<<20) + `"`
+	record := api.FeedTurn{FeedActor: api.FeedActor{State: []byte(text)}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	out, err := record.AppendJSON(nil)
+	runtime.ReadMemStats(&after)
+	if took := int(after.TotalAlloc - before.TotalAlloc); err != nil || !json.Valid(out) || took > len(text)*3/2 {
+		t.Errorf("a state of %d bytes took %d: %v", len(text), took, err)
+	}
+	record.State = []byte("[\n" + text + "]")
+	if out, err = record.AppendJSON(nil); err != nil || bytes.ContainsRune(out, '\n') {
+		t.Errorf("the record is not one line: %v", err)
+	}
+	record.State = []byte(text + `,"key":1`)
+	if _, err = record.AppendJSON(nil); err == nil {
+		t.Error("a state that is not JSON was taken")
+	}
 }

@@ -338,6 +338,7 @@ func (r *reading) read(ctx context.Context) (final error) {
 		}
 		read, err := r.shards.Turns(ctx, api.FeedRead{
 			From: p.FeedPlace, Types: r.Types, States: r.states, Limit: shares[i], Bytes: limits.FeedFull / r.limit * shares[i],
+			NoLargeState: i != served[0], // a page has room for one, and so has a small node
 		})
 		mu.Lock()
 		defer mu.Unlock()
@@ -347,6 +348,8 @@ func (r *reading) read(ctx context.Context) (final error) {
 		case err != nil:
 			r.lookout.note(p.Range.Start, api.FeedBounds{})
 			p.failed, r.failure = true, cmp.Or(r.failure, err)
+		case r.states && i != served[0] && read.Next == p.Next && p.Next < read.Bounds.Next: // it has such a state, and waits to be first
+			r.lookout.note(p.Range.Start, read.Bounds)
 		case size < limits.Answer || i == served[0]: // or else it is read again for another page
 			r.lookout.note(p.Range.Start, read.Bounds)
 			answers[i], size = read, size+len(read.JSON)

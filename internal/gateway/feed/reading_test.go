@@ -25,6 +25,7 @@ type scriptedShard struct {
 type scriptedShards struct {
 	all          []scriptedShard
 	asking, most atomic.Int64
+	made         atomic.Int64 // records
 }
 
 var errSilent = api.Errorf(api.CodeUnavailable, "the host did not answer in time")
@@ -72,6 +73,10 @@ func (s *scriptedShards) Turns(ctx context.Context, q api.FeedRead) (read api.Fe
 	shard := &s.all[q.From.Range.Start/s.width()]
 	for read.Next = q.From.Next; read.Next < min(read.Bounds.Next, q.From.Next+1000) && read.Count < q.Limit && len(read.JSON) < q.Bytes; read.Next++ {
 		if read.Next > shard.others.Load() {
+			if q.NoLargeState && shard.recordBytes >= limits.FeedFull {
+				break
+			}
+			s.made.Add(1)
 			read.Count++
 			read.JSON = append(read.JSON, bytes.Repeat([]byte{byte(q.From.Range.Start / s.width())}, max(shard.recordBytes, 1))...)
 		}
@@ -93,6 +98,7 @@ type scriptedReader struct {
 	feed   *Feed
 	cursor string
 	served map[byte]int // records, by shard
+	states bool
 }
 
 func withShards(t *testing.T, count int, test func(*testing.T, *scriptedReader)) {
@@ -104,12 +110,12 @@ func withShards(t *testing.T, count int, test func(*testing.T, *scriptedReader))
 			start.places = append(start.places, api.FeedPlace{Range: r, Next: 1})
 		}
 		defer time.Sleep(time.Minute) // long polls outlast their readers
-		test(t, &scriptedReader{shards, New(shards), start.String(), map[byte]int{}})
+		test(t, &scriptedReader{shards, New(shards), start.String(), map[byte]int{}, false})
 	})
 }
 
 func (r *scriptedReader) ask(cursor string) (Page, error) {
-	q, err := Parse(api.FeedRequest{Types: []string{"box"}, Cursor: cursor}, nil)
+	q, err := Parse(api.FeedRequest{Types: []string{"box"}, Cursor: cursor, States: r.states}, nil)
 	if err != nil {
 		return Page{}, err
 	}
@@ -210,6 +216,22 @@ func TestLargeRecordsOfManyShardsTakeTurnsInBoundedPages(t *testing.T) {
 		}
 		if len(r.served) != len(r.all) {
 			t.Errorf("four pages have only %v", r.served)
+		}
+	})
+}
+
+func TestLargeStatesOfManyShardsAreMadeOneAtATimeAndInTurn(t *testing.T) {
+	withShards(t, 8, func(t *testing.T, r *scriptedReader) {
+		r.states = true
+		for i := range r.all {
+			r.all[i].recordBytes = limits.FeedFull
+			r.all[i].turns.Add(20)
+		}
+		for range r.all {
+			r.page(t)
+		}
+		if made := int(r.made.Load()); made != len(r.all) || len(r.served) != len(r.all) {
+			t.Errorf("hosts made %d records, and the reader has %v", made, r.served)
 		}
 	})
 }

@@ -3,12 +3,14 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -160,10 +162,23 @@ func answerFrom(data []byte, err error) *pb.Answer {
 		return &pb.Answer{Outcome: pb.Outcome_DROPPED}
 	case errors.Is(err, transport.ErrNotSent):
 		return &pb.Answer{Outcome: pb.Outcome_NOT_HOST}
-	case err != nil || a.UnmarshalVT(data) != nil:
+	case err != nil || decodeAnswer(data, a) != nil:
 		return &pb.Answer{Outcome: pb.Outcome_LOST}
 	}
 	return a
+}
+
+// decodeAnswer takes data over. A node may have no room for a second copy of a large answer.
+func decodeAnswer(data []byte, a *pb.Answer) error {
+	if len(data) < limits.FeedFull {
+		return a.UnmarshalVT(data)
+	}
+	var inPlace pb.Answer
+	if err := inPlace.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	a.Json, inPlace.Json = slices.Clip(inPlace.Json), nil
+	return a.UnmarshalVT(codec.Encode(&inPlace)) // the rest may be kept for long, and must not keep data
 }
 
 // answerDropped stands in for an answer that a node on its way had no memory for.

@@ -57,11 +57,15 @@ func (f Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBound
 	return boundsFrom(answer.GetFeedPage().GetBounds()), err
 }
 
+// noLargeStateVersion brought [api.FeedRead]'s NoLargeState.
+const noLargeStateVersion = 12
+
 // Turns returns the turns that follow a place.
 func (f Feeds) Turns(ctx context.Context, q api.FeedRead) (api.FeedTurns, error) {
 	answer, err := f.ask(ctx, q.From.Range.Start, &pb.Feed{
 		Types: q.Types, End: uint32(q.From.Range.End), Recoveries: q.From.Recoveries, Next: q.From.Next,
 		States: q.States, Limit: uint32(q.Limit), Bytes: uint32(q.Bytes),
+		NoLargeState: q.NoLargeState && f.Router.speaks(noLargeStateVersion),
 	})
 	page := answer.GetFeedPage()
 	return api.FeedTurns{FeedRecords: recordsOf(answer), Next: page.GetNext(), Bounds: boundsFrom(page.GetBounds())}, err
@@ -111,7 +115,7 @@ func (r *Router) serveFeed(request *pb.Request, deadline time.Time, done func(*p
 			return answerOf(&pb.Answer{Json: page.JSON, Next: page.Next, FeedPage: &pb.FeedPage{Count: uint32(page.Count)}}, err)
 		}
 		from := api.FeedPlace{Range: ident.Range{Start: slice, End: end}, Recoveries: work.Recoveries, Next: work.Next}
-		page, err := r.feeds.Turns(ctx, api.FeedRead{From: from, Types: work.Types, States: work.States, Limit: limit, Bytes: bytes})
+		page, err := r.feeds.Turns(ctx, api.FeedRead{From: from, Types: work.Types, States: work.States, NoLargeState: work.NoLargeState, Limit: limit, Bytes: bytes})
 		return answerOf(&pb.Answer{Json: page.JSON, FeedPage: &pb.FeedPage{Count: uint32(page.Count), Next: page.Next, Bounds: boundsTo(page.Bounds)}}, err)
 	})
 }

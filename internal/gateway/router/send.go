@@ -21,7 +21,7 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	for i, s := range sends {
 		if s == nil {
 			continue
-		} else if s.IfState && !r.heedsIfState() {
+		} else if s.IfState && !r.speaks(api.IfStateVersion) { // an older host would apply it to any actor
 			done(i, api.Result{Err: cmp.Or(r.Ready(), errIfStateTooEarly)})
 			continue
 		}
@@ -42,10 +42,10 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 
 var errIfStateTooEarly = api.Errorf(api.CodeUnavailable, "%s needs cluster version %d, so the message is not applied; finish the upgrade, and retry", api.HeaderIfState, api.IfStateVersion)
 
-// heedsIfState reports whether every host does. An older one would apply the message to any actor.
-func (r *Router) heedsIfState() bool {
+// speaks reports whether every member knows a cluster version.
+func (r *Router) speaks(version uint32) bool {
 	table := r.Table()
-	return table != nil && table.ClusterVersion >= api.IfStateVersion
+	return table != nil && table.ClusterVersion >= version
 }
 
 // sendRequest is one call of [Router.Send].

@@ -5,11 +5,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/values"
 )
 
@@ -121,5 +123,24 @@ func TestBareTextNeedsNoEscape(t *testing.T) {
 				t.Errorf("isBare(%q) should be %v", text, want)
 			}
 		}
+	}
+}
+
+func TestLongTextIsShownAsTheLibraryWouldInOneCopy(t *testing.T) {
+	value := struct{ Text string }{strings.Repeat("\x01\x02\x03\x04\x05\x06<\u2028\\😀\"", 200_000)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	shown, err := Show(&value)
+	runtime.ReadMemStats(&after)
+	if want, _ := json.Marshal(value); err != nil || !slices.Equal(shown, app.UnescapeMarkup(want)) {
+		t.Errorf("it is shown otherwise: %v", err)
+	}
+	// What the library takes for each piece is garbage at once, and the race detector has it take more.
+	small := uint64(0)
+	for i, class := range after.BySize {
+		small += (class.Mallocs - before.BySize[i].Mallocs) * uint64(class.Size)
+	}
+	if took := int(after.TotalAlloc - before.TotalAlloc - small); took > 2*len(shown) {
+		t.Errorf("%d bytes of JSON took %d", len(shown), took)
 	}
 }

@@ -72,10 +72,44 @@ func (w *writer) byLibrary(v reflect.Value) bool {
 func (w *writer) text(v reflect.Value) bool {
 	quoted := append(append(w.b, '"'), v.String()...)
 	if !isBare(quoted[len(w.b)+1:]) {
-		return utf8.ValidString(v.String()) && w.byLibrary(v)
+		return utf8.ValidString(v.String()) && w.escaped(v)
 	}
 	w.b = append(quoted, '"')
 	return true
+}
+
+// The library holds three copies of what it writes, which may be six times as long as the text. So it gets a long one in pieces.
+const wholeText, textPiece = 64 << 10, 2 << 10
+
+// escaped writes a text that is valid UTF-8.
+func (w *writer) escaped(v reflect.Value) bool {
+	if v.Len() <= wholeText {
+		return w.byLibrary(v)
+	}
+	size := 0
+	escapeInPieces(v.String(), func(piece []byte) { size += len(piece) })
+	if size += len(w.b) + len(`""`); size > cap(w.b) {
+		w.b = append(make([]byte, 0, max(size+size/64, cap(w.b)+cap(w.b)/4)), w.b...) // with some room for what follows
+	}
+	w.b = append(w.b, '"')
+	escapeInPieces(v.String(), func(piece []byte) { w.b = append(w.b, piece...) })
+	w.b = append(w.b, '"')
+	return true
+}
+
+func escapeInPieces(text string, take func([]byte)) {
+	var line bytes.Buffer
+	library := json.NewEncoder(&line)
+	for text != "" {
+		end := min(len(text), textPiece)
+		for end < len(text) && !utf8.RuneStart(text[end]) {
+			end++
+		}
+		line.Reset()
+		_ = library.Encode(text[:end]) // no string fails
+		take(app.UnescapeMarkup(line.Bytes()[1 : line.Len()-len("\"\n")]))
+		text = text[end:]
+	}
 }
 
 func (w *writer) object(n *node, v reflect.Value) bool {

@@ -1653,7 +1653,8 @@ type Feed struct {
 	Limit         uint32   `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	Bytes         uint32   `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	CopyFrom      []byte   `protobuf:"bytes,10,opt,name=copy_from,json=copyFrom,proto3" json:"copy_from,omitempty"`
-	AgoMs         uint32   `protobuf:"varint,11,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"` // asks only for the number that was next so long ago; from cluster version 12
+	AgoMs         uint32   `protobuf:"varint,11,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`                        // asks only for the number that was next so long ago; from cluster version 12
+	NoLargeState  bool     `protobuf:"varint,12,opt,name=no_large_state,json=noLargeState,proto3" json:"no_large_state,omitempty"` // as in an api.FeedRead; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1764,13 @@ func (x *Feed) GetAgoMs() uint32 {
 		return x.AgoMs
 	}
 	return 0
+}
+
+func (x *Feed) GetNoLargeState() bool {
+	if x != nil {
+		return x.NoLargeState
+	}
+	return false
 }
 
 // FeedBounds is an api.FeedBounds.
@@ -2509,7 +2517,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa7\x02\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xcd\x02\n" +
 	"\x04Feed\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x121\n" +
 	"\x05known\x18\x02 \x01(\v2\x1b.keelhaul.router.FeedBoundsR\x05known\x12\x14\n" +
@@ -2524,7 +2532,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x05bytes\x18\t \x01(\rR\x05bytes\x12\x1b\n" +
 	"\tcopy_from\x18\n" +
 	" \x01(\fR\bcopyFrom\x12\x15\n" +
-	"\x06ago_ms\x18\v \x01(\rR\x05agoMs\"\x80\x01\n" +
+	"\x06ago_ms\x18\v \x01(\rR\x05agoMs\x12$\n" +
+	"\x0eno_large_state\x18\f \x01(\bR\fnoLargeState\"\x80\x01\n" +
 	"\n" +
 	"FeedBounds\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\rR\x03end\x12\x1e\n" +
