@@ -62,7 +62,7 @@ var _ = guard([]safeguard{
 	{
 		name: "feed page cut short keeps its place",
 		file: "internal/host",
-		find: `page.Next = turn.Number`, put: `if !BROKEN { page.Next = turn.Number }`,
+		find: "if p.full(q.Bytes) {\n\t\t\t\tpage.Next = turn.Number", put: `if p.full(q.Bytes) { if !BROKEN { page.Next = turn.Number }`,
 		pkg: "internal/gateway/feed", test: "TestPagesOfLargeStatesAreBounded",
 		unseen: "its states are small",
 	},

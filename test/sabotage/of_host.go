@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a costly handler's runs wait in the queue",
 		file: "internal/host",
-		find: "sh.pace(forecast)", put: "if !BROKEN { sh.pace(forecast) }",
+		find: "paced := sh.pace(f)", put: "paced := BROKEN && f.costly() || sh.pace(f)",
 		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
 		unseen: "its handlers take no processor time",
 	},
