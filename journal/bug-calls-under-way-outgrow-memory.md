@@ -13,6 +13,6 @@ That bounded the calls in a test. But by our reckoning it left each of the four 
 
 **The fix.** An attempt, also at a parked call, claims what it holds beyond 4 KiB from the budget for messages. A service may hold half as much as is still free there, and one that holds nothing may use the reserve. A call that does not fit lets go of its row, and waits in its service's own line.
 
-**Test.** `TestLargeCallsWaitForMemory`.
+**Test.** `TestLargeCallsWaitForMemory`. We ran the tester's script once with services of 15 s instead of 40, and a longer wait for the calls to end. The node peaked at 195 MiB, and 79a1140c at 271.
 
-**Cost.** Large calls to a slow service get less than its `Concurrency`. The tester's calls still do not end within the script's two minutes: that would take 75 MB for the decoded requests alone.
+**Cost.** Large calls to a slow service get less than its `Concurrency`. That run took 11 minutes, against 2. So the unchanged script, which waits two minutes for calls of 40 s, cannot pass, and was not run.
