@@ -8,8 +8,8 @@
 
 **Cause.** Sends were counted only after their dispatch.
 
-**Fix.** Every way out of the handler counts them. A batch that is refused unparsed counts by its length in bytes, at the mean size of a send in the last one that was parsed, and as at least one. To parse it would spend what the refusal saves.
+**Fix.** Every way out of the handler counts them. A batch that is refused unparsed is scanned as it is discarded. An estimate from its length [went wrong](bug-stalled-batch-counts-a-thousand-sends.md).
 
 **Test.** `TestABatchThatIsTurnedAwayCountsAsItsSends`.
 
-**Cost.** That part of the count is an estimate.
+**Cost.** One pass over the refused bytes.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -14,18 +15,9 @@ import (
 )
 
 // batch serves POST /v1/batch.
-func (g *Gateway) batch(x *exchange) (refusal error) {
-	size, length := int(x.r.ContentLength), 0 // in bytes and in sends, as far as they are known
-	defer func() { g.metrics.countBatch(size, length, refusal) }()
-	if err := x.memory.growBulk(requestCost); err != nil {
-		return err
-	}
-	body, err := x.readBody(api.MaxBatchBytes)
+func (g *Gateway) batch(x *exchange) error {
+	body, err := g.admitBatch(x)
 	if err != nil {
-		return err
-	}
-	size, x.caller.Batch = len(body), true
-	if err := g.admit(x, len(body)); err != nil {
 		return err
 	}
 	parse, respond := parseBatch, x.respondWithResults
@@ -36,7 +28,6 @@ func (g *Gateway) batch(x *exchange) (refusal error) {
 	if err != nil {
 		return err
 	}
-	length = len(sends)
 	held := requestCost
 	for i, s := range sends {
 		if results[i].Err != nil {
@@ -61,6 +52,7 @@ func (g *Gateway) batch(x *exchange) (refusal error) {
 	}
 	x.memory.setBulk(held) // the request's own bytes, which may be mostly padding, are garbage now
 	if err := x.memory.growBulk(len(results)*sendCost + order.size()); err != nil {
+		g.metrics.countBatch(err.Code, len(sends))
 		return err
 	}
 	g.dispatch(x, sends, order, results)
@@ -68,6 +60,23 @@ func (g *Gateway) batch(x *exchange) (refusal error) {
 	x.nameHosts(results)
 	respond(results)
 	return nil
+}
+
+// admitBatch reads a batch, and waits until there is time for it. If it is turned away, its sends are to be counted.
+func (g *Gateway) admitBatch(x *exchange) (body []byte, err *api.Error) {
+	if err = x.memory.growBulk(requestCost); err == nil {
+		body, err = x.readBody(api.MaxBatchBytes)
+	}
+	packed := err != nil && strings.Contains(strings.ToLower(x.r.Header.Get("Content-Encoding")), "gzip")
+	if err == nil {
+		x.caller.Batch = true
+		err = g.admit(x, len(body))
+	}
+	if err != nil && (err.Code == api.CodeOverloaded || err.Code.Uncertain()) {
+		x.turnedAway = &unparsedBatch{outcome: err.Code, packed: packed, frame: x.r.Header.Get("Content-Type") == api.FrameType}
+		_, _ = x.turnedAway.Write(body) // cannot fail
+	}
+	return body, err
 }
 
 var typeFrame = []string{api.FrameType}

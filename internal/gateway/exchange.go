@@ -47,6 +47,8 @@ type exchange struct {
 	sends    int           // that it has
 	shed     int           // of those, refused for overload
 
+	turnedAway *unparsedBatch // is shown what is discarded of the body
+
 	actor      ident.Actor // from the path, and not yet checked
 	message    string      // likewise
 	collection string      // likewise
@@ -74,6 +76,7 @@ func (x *exchange) begin() error {
 }
 
 // readBody reads a body of at most limit bytes, claiming memory as it arrives.
+// If memory or time runs out, it returns what has arrived with the error.
 func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	if x.r.ContentLength > int64(limit) {
 		return nil, tooLarge("the request's body", limit)
@@ -83,7 +86,7 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	body, err := x.receiveBody(limit, u)
 	if bodies.end(u) {
 		x.w.Header().Set("Connection", "close")
-		return nil, errBodyCut
+		return body, errBodyCut
 	} else if encodings := x.r.Header["Content-Encoding"]; encodings != nil && err == nil {
 		return x.unpack(body, encodings, limit)
 	}
@@ -110,7 +113,7 @@ func (x *exchange) receiveBody(limit int, u *upload) ([]byte, *api.Error) {
 				grow = x.memory.growBulk
 			}
 			if err := grow(size - cap(body)); err != nil {
-				return nil, err
+				return body, err
 			}
 			body = append(make([]byte, 0, size), body...)
 			u.bytes.Store(int64(requestCost + size))
@@ -126,7 +129,7 @@ func (x *exchange) receiveBody(limit int, u *upload) ([]byte, *api.Error) {
 			return body, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			x.w.Header().Set("Connection", "close")
-			return nil, api.Errorf(api.CodeUnavailable, "the request's body did not arrive within %s; nothing was applied", api.HeaderTimeout)
+			return body, api.Errorf(api.CodeUnavailable, "the request's body did not arrive within %s; nothing was applied", api.HeaderTimeout)
 		case err != nil && err != io.EOF:
 			x.w.Header().Set("Connection", "close")
 			return nil, invalid("cannot read the request's body: %v", err)
@@ -144,7 +147,11 @@ func (x *exchange) discardBody() {
 	}
 	x.memory.release()
 	_ = http.NewResponseController(x.w).Flush()
-	if _, err := io.CopyN(io.Discard, x.r.Body, maxDiscard); err != io.EOF {
+	var rest io.Reader = x.r.Body
+	if x.turnedAway != nil {
+		rest = io.TeeReader(rest, x.turnedAway)
+	}
+	if _, err := io.CopyN(io.Discard, rest, maxDiscard); err != io.EOF {
 		panic(http.ErrAbortHandler) // hang up: the rest must not be taken for the next request
 	}
 }

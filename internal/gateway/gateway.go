@@ -139,6 +139,9 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	if !x.streaming { // how long a stream lasted is no latency
 		route.observe(x.status, time.Since(x.start))
 	}
+	if b := x.turnedAway; b != nil {
+		defer func() { g.metrics.countBatch(b.outcome, b.sends()) }() // also if the rest never comes
+	}
 	x.discardBody()
 }
 

@@ -1,11 +1,16 @@
 package gateway_test
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -189,6 +194,40 @@ func TestABatchThatIsTurnedAwayCountsAsItsSends(t *testing.T) {
 	call(h, "POST /v1/batch", batch)
 	if want := `keelhaul_http_sends_total{outcome="unavailable"} 3`; !strings.Contains(call(h, "GET /metrics", "").Body.String(), want) {
 		t.Errorf("missing %s", want)
+	}
+}
+
+func TestTheSendsOfABatchThatIsTurnedAwayAreNotGuessed(t *testing.T) {
+	large := `{"type":"shipment","key":"box","message":"payment","id":"x","after":["a"],"body":{"a":[{}],"b":"` + strings.Repeat(`\"}]{\\`, 100_000) + `"}}`
+	batch, frame := batchOf(large, large, large), string(api.BeginFrame(nil, 200))+large+large
+	for name, c := range map[string]struct {
+		contentType, body, want string
+		stalls                  bool
+	}{
+		"stalled":             {"application/json", batch, `"unavailable"} 1`, true},
+		"no memory":           {"application/json", batch, `"overloaded"} 3`, false},
+		"no memory, in frame": {api.FrameType, frame, `"overloaded"} 200`, false},
+	} {
+		config := config(t, new(fake))
+		config.Memory = admission.NewBudget(1 << 20)
+		h := gateway.New(config)
+		call(h, "POST /v1/batch", batchOf(entry("box", "a"), entry("box", "b")))
+		r := httptest.NewRequest("POST", "/v1/batch", strings.NewReader(c.body))
+		r.Header.Set("Content-Type", c.contentType)
+		if c.stalls {
+			r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, 1000), iotest.ErrReader(os.ErrDeadlineExceeded)))
+		}
+		func() {
+			defer func() {
+				if p := recover(); p != nil && p != http.ErrAbortHandler {
+					panic(p)
+				}
+			}()
+			h.ServeHTTP(httptest.NewRecorder(), r)
+		}()
+		if want := "keelhaul_http_sends_total{outcome=" + c.want + "\n"; !strings.Contains(call(h, "GET /metrics", "").Body.String(), want) {
+			t.Errorf("%s: missing %s", name, want)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,8 +18,6 @@ import (
 )
 
 type metrics struct {
-	sendBytes atomic.Int64 // the mean size of a send in the latest batch that was parsed
-
 	requests           *prometheus.CounterVec
 	latency            *prometheus.HistogramVec
 	sends              *prometheus.CounterVec
@@ -117,17 +114,9 @@ func (m *metrics) countSends(results ...api.Result) {
 	m.applied.Add(float64(applied))
 }
 
-// countBatch counts the sends of a batch that is turned away whole. One that had to be refused
-// unparsed has the length 0, and its sends are taken to be as large as those of the batch before.
-func (m *metrics) countBatch(size, length int, refusal error) {
-	if length > 0 {
-		m.sendBytes.Store(int64(size / length))
-	} else if each := int(m.sendBytes.Load()); each > 0 {
-		length = min(size/each, api.MaxBatchSends)
-	}
-	if problem, ok := refusal.(*api.Error); ok && (problem.Code == api.CodeOverloaded || problem.Code.Uncertain()) {
-		m.sends.WithLabelValues(string(problem.Code)).Add(float64(max(length, 1)))
-	}
+// countBatch counts the sends of a batch that is turned away whole.
+func (m *metrics) countBatch(outcome api.Code, sends int) {
+	m.sends.WithLabelValues(string(outcome)).Add(float64(sends))
 }
 
 // routeMetrics has its labels looked up ahead of time for the common case.
