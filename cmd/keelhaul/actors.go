@@ -42,7 +42,7 @@ func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context,
 // checkKey refuses a key that still has the line end or the byte-order mark of the file that a script read it from,
 // unless there is such an actor. Otherwise a fee would go to a new actor, and an erasure would erase nothing.
 func checkKey(ctx context.Context, cluster *client.Client, a ident.Actor) error {
-	if !strings.HasSuffix(a.Key, "\r") && !strings.HasPrefix(a.Key, "\ufeff") {
+	if !strings.HasSuffix(a.Key, "\r") && !strings.HasSuffix(a.Key, "\n") && !strings.HasPrefix(a.Key, "\ufeff") {
 		return nil
 	}
 	if state, err := cluster.Read(ctx, a.Type, a.Key); err != nil {

@@ -39,7 +39,7 @@ var (
 	verbatim = []string{"id", "prefix", "key-prefix", "after", "cursor", "eq", "gt", "gte", "lt", "lte", "reply", "refuse",
 		"key-field", "id-field", "ignore", "rename", "as", "node-arg", "machines", "variant"}
 	// Without one of these a command acts elsewhere, on more, or under another id.
-	neverEmpty = []string{"url", "id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
+	neverEmpty = []string{"id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
 	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part"}
 )
 
@@ -121,10 +121,11 @@ func (c *cli) run(ctx context.Context, args []string) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			noURL := program.NotEmpty(cmd.Flags(), "url") // on the command line; in the file, an empty one is the default
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()))
 			err = errors.Join(err, program.NotEmpty(cmd.Flags(), neverEmpty...), program.NotTwice(cmd.Flags(), neverTwice...))
 			if cmd.Annotations[offline] == "" {
-				err = errors.Join(err, c.connect())
+				err = errors.Join(err, noURL, c.connect())
 			}
 			parsed = err == nil
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/ops/vitals"
@@ -238,9 +239,11 @@ func (c *cli) placementCommand() *cobra.Command {
 			if err := c.call(cmd.Context(), http.MethodGet, api.ActorPath(actor)+"/placement", nil, &p); err != nil {
 				return err
 			}
-			return c.print(p, func(w io.Writer) {
-				row(w, "SHARD", "HOST", "REPLICAS")
-				row(w, p.Shard, p.Host, strings.Join(p.Replicas, ", "))
+			return c.withClient(cmd.Context(), actor, func(context.Context, *client.Client, ident.Actor) error { // which checks the key
+				return c.print(p, func(w io.Writer) {
+					row(w, "SHARD", "HOST", "REPLICAS")
+					row(w, p.Shard, p.Host, strings.Join(p.Replicas, ", "))
+				})
 			})
 		},
 	}

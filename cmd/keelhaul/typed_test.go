@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -27,8 +28,8 @@ func TestWhatAScriptGetsWrongIsRefused(t *testing.T) {
 func TestAKeyWithAFilesLineEndIsRefused(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Shards: 3})
-	for _, line := range []string{"erase KEY --yes", "send KEY payment {}", "get KEY", "history KEY", "pending KEY"} {
-		for _, key := range []string{"shipment/a\r", "shipment/\ufeffa"} {
+	for _, line := range []string{"erase KEY --yes", "send KEY payment {}", "get KEY", "history KEY", "pending KEY", "placement KEY"} {
+		for _, key := range []string{"shipment/a\r", "shipment/a\n", "shipment/\ufeffa"} {
 			var log strings.Builder
 			command := &cli{out: &log, log: &log}
 			args := strings.Split(strings.Replace(line, "KEY", key, 1)+" --timeout 1m --url "+c.Nodes[0].URL, " ")
@@ -37,4 +38,21 @@ func TestAKeyWithAFilesLineEndIsRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACommandThatCallsNoNodeNeedsNoURL(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(dir+"/settings.yaml", []byte("url:\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "keys new "+dir+"/a --config "+dir+"/settings.yaml", 0, "")
+	expect(t, "keys new "+dir+"/b --url=", 0, "")
+}
+
+func TestAMistypedPathThatExistsIsNotLeftBehind(t *testing.T) {
+	path := t.TempDir() + "/${NAME}"
+	if err := os.Mkdir(path, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "status --ca "+path, exitUsage, "first move .* which exists")
 }

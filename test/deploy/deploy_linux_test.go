@@ -61,7 +61,7 @@ func systemd(m machine) launch {
 	settings := strings.NewReplacer("n1", fmt.Sprint("n", m.number), "listen: 10.0.0.1", "listen: "+m.ip, "0.0.0.0", m.ip, "10.0.0.", m.subnet)
 	m.must(os.WriteFile(m.dir+"/node.yaml", []byte(settings.Replace(m.read("node.yaml"))), 0o600))
 	paths := strings.NewReplacer("/etc/parcelwise/keys", m.keys, "/etc/parcelwise", m.dir, "/var/lib/parcelwise", m.dir+"/data", "/run/parcelwise", m.runDir())
-	return launch{args: strings.Fields(paths.Replace(m.after("parcelwise.service", "ExecStart=")))[1:]}
+	return launch{args: strings.Fields(paths.Replace(m.after("parcelwise.service", "ExecStart=")))[1:], env: strings.Fields(m.after("parcelwise.service", "Environment="))}
 }
 
 func image(m machine) (l launch) {

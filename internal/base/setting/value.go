@@ -4,7 +4,10 @@ package setting
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -89,6 +92,17 @@ var (
 // CheckLiteral refuses a name, an address or a path that was written for a shell, and met none. It is not
 // mended, because a node may already have its data in the folder of that very name.
 func CheckLiteral(text string) error {
+	flaw := shellSyntax(text)
+	if flaw == nil {
+		return nil
+	} else if _, err := os.Lstat(text); err != nil {
+		return flaw
+	}
+	path, _ := filepath.Abs(text) // it has just been found
+	return fmt.Errorf("%w. But first move %q, which exists, to the corrected path, or what it holds is left behind", flaw, path)
+}
+
+func shellSyntax(text string) error {
 	switch {
 	case text != Trim(text):
 		return errors.New("begins or ends with a space, a line end or an invisible mark; take that out")

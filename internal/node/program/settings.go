@@ -54,19 +54,37 @@ func settleFrom(flags *pflag.FlagSet, text []byte) error {
 	} else if len(documents) > 1 {
 		return fmt.Errorf("line %d: a second document begins; take out the ---", documents[1].Line)
 	}
-	root := documents[0].Content[0]
+	return setAll(flags, documents[0].Content[0], map[*yaml.Node]bool{})
+}
+
+// setAll takes a mapping's own settings, and then those that it merges with "<<". The first value of each stands.
+func setAll(flags *pflag.FlagSet, root *yaml.Node, seen map[*yaml.Node]bool) error {
+	if root = cmp.Or(root.Alias, root); seen[root] {
+		return nil
+	}
+	seen[root] = true
 	if root.Kind != yaml.MappingNode {
 		return fmt.Errorf("line %d: write each setting like \"name: value\", with a space after the colon", root.Line)
 	}
 	lines := map[string]int{}
+	var merged []*yaml.Node
 	for pair := range slices.Chunk(root.Content, 2) {
 		name, line := pair[0].Value, pair[0].Line
 		if first, ok := lines[name]; ok {
 			return fmt.Errorf("line %d: %s is already set, on line %d", line, name, first)
+		} else if name == "<<" && pair[1].Kind == yaml.SequenceNode {
+			merged = pair[1].Content
+		} else if name == "<<" {
+			merged = pair[1:]
 		} else if err := set(flags, name, pair[1]); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 		lines[name] = line
+	}
+	for _, more := range merged {
+		if err := setAll(flags, more, seen); err != nil {
+			return err
+		}
 	}
 	return nil
 }

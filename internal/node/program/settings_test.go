@@ -34,6 +34,8 @@ func TestSettle(t *testing.T) {
 		{"", "", "\ufeff---\r\nname: a \r\nlog-json: On\r\n---\r\n", "a [] true"},
 		{"", "", "\xff\xfen\x00a\x00m\x00e\x00:\x00 \x00w\x00", "w [] false"},
 		{"", "", "# nothing yet\n", "default [] false"},
+		{"", "", "<<: {name: a, join: [a:1], log-json: true}\nname: b\njoin: [b:2]", "b [b:2] true"},
+		{"", "", "<<: [&one {name: first, <<: *one}, {name: second, log-json: true}]", "first [] true"},
 		{"", "", "name: ~\njoin: []", " [] false"},
 		{"", "", "name: &me a\njoin: [*me]", "a [a] false"},
 		{"", "", "join: |\n  a:1\n  b:2\n", "default [a:1 b:2] false"},
