@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelhaul/keelhaul/test/memdisk"
+	"github.com/keelhaul/keelhaul/test/smalldisk"
 )
 
 // disk is a machine's storage. It outlives the processes that mount it.
@@ -45,10 +47,15 @@ func (d *disk) edit(change func()) {
 	change()
 }
 
-func (d *disk) newMount() vfs.FS {
+// newMount gives the disk a size, unless that is zero.
+func (d *disk) newMount(size int64) vfs.FS {
 	m := &mount{disk: d}
 	d.edit(func() {
-		m.FS, d.mount = errorfs.Wrap(memdisk.Mount(d.files), errorfs.InjectorFunc(m.before)), m
+		files := memdisk.Mount(d.files)
+		if size > 0 {
+			files = smalldisk.New(dataFolder, size).Wrap(files)
+		}
+		m.FS, d.mount = errorfs.Wrap(files, errorfs.InjectorFunc(m.before)), m
 	})
 	return m
 }
@@ -86,6 +93,32 @@ func (d *disk) restore() {
 // restoreLatest goes back to the copy that peers are least likely to know better than.
 func (d *disk) restoreLatest() {
 	d.edit(func() { d.files = memdisk.CrashClone(d.backups[len(d.backups)-1], vfs.CrashCloneCfg{}) })
+}
+
+// readAll visits each file of the data folder, as all are at one moment.
+func (d *disk) readAll(visit func(path string, contents []byte)) error {
+	var files *vfs.MemFS
+	d.edit(func() { files = memdisk.CrashClone(d.files, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.rand}) })
+	return readBelow(files, dataFolder, visit)
+}
+
+func readBelow(files vfs.FS, path string, visit func(path string, contents []byte)) error {
+	if info, err := files.Stat(path); err != nil {
+		return err
+	} else if info.IsDir() {
+		names, err := files.List(path)
+		for _, name := range names {
+			err = errors.Join(err, readBelow(files, files.PathJoin(path, name), visit))
+		}
+		return err
+	}
+	f, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	contents, err := io.ReadAll(f)
+	visit(path, contents)
+	return errors.Join(err, f.Close())
 }
 
 // before runs ahead of each operation, and may delay or fail it.

@@ -13,9 +13,9 @@ import (
 func TestKilledProcessCannotOpenItsSuccessorsFiles(t *testing.T) {
 	const table = "000018.sst"
 	d := newDisk(env.Seeded(1, 0), 0)
-	killed := d.newMount()
+	killed := d.newMount(0)
 	d.unmount()
-	successor := d.newMount()
+	successor := d.newMount(0)
 	if _, err := successor.Create(table, vfs.WriteCategoryUnspecified); err != nil {
 		t.Fatal(err)
 	}

@@ -99,7 +99,7 @@ func (m *machine) start() {
 			Now:     func() time.Time { return time.Now().Add(time.Duration(m.offset.Load())) },
 			Rand:    env.Seeded(m.rand.Uint64(), 0),
 			Net:     firewall{s.net.Host(m.ip), m},
-			FS:      m.disk.newMount(),
+			FS:      m.disk.newMount(s.DiskBytes),
 			Map:     m.mapped.Process(),
 			Log:     slog.New(muteHandler{s.log.Handler(), &p.killed}).With("on", m.name),
 			Metrics: prometheus.NewRegistry(),
@@ -118,7 +118,7 @@ func (m *machine) start() {
 	s.running.Go(func() {
 		defer close(p.exited)
 		p.gate.Enter()
-		err := s.runTestbed(ctx, cfg, upgraded, lacksIndex, func() { m.die(p) })
+		err := s.runTestbed(ctx, cfg, upgraded, lacksIndex, p.killed.Load, func() { m.die(p) })
 		cfg.Env.Log.Info("EXIT", "err", err)
 		if errors.Is(err, store.ErrCorrupt) && !p.killed.Load() {
 			s.recorder.Condemnation(checker.Condemnation{Node: m.name, At: s.recorder.Now(), Why: err.Error()})

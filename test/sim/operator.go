@@ -97,7 +97,7 @@ func (s *simulation) wholeView(m *machine) (view api.Cluster, err error) {
 		return view, err
 	}
 	ailing := slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.State != "alive" })
-	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable > 0 || cluster.LacksReplica(view) && !s.shortByLastingFault(view) {
+	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable > 0 || cluster.LacksReplica(view) && !s.shortByLastingFault(view) && !s.shortByFullDisks(view) {
 		return view, fmt.Errorf("%s sees %+v", m.name, view)
 	}
 	return view, nil

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/early"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/ledger"
+	"github.com/keelhaul/keelhaul/test/pressure"
 	"github.com/keelhaul/keelhaul/test/rogue"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
@@ -32,17 +33,21 @@ func (s *simulation) servePayments() (stop func()) {
 }
 
 // runTestbed runs a node as command testbed does, on the node's own network.
-func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, lacksIndex bool, die func()) (err error) {
+func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, lacksIndex bool, dead func() bool, die func()) (err error) {
 	shipments := actor.With(freight.Shipments.WithFeed(), freight.ByStatus)
 	if !lacksIndex {
 		shipments = actor.With(shipments, workload.ByDigit)
 	}
 	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
+	providers := []actor.Provider{rogue.Provider()}
+	if s.Pressure {
+		types, providers = append(types, pressure.Types...), append(providers, s.pressure.Provider(cfg.Name, dead))
+	}
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Env.Net.Dial(ctx, addr) }}
-	if cfg.Services, err = actor.Services(payments.Provider("http://"+providerIP, transport), rogue.Provider()); err != nil {
+	if cfg.Services, err = actor.Services(append(providers, payments.Provider("http://"+providerIP, transport))...); err != nil {
 		return err
 	}
 	if fatal.Arm(&cfg, die); s.Unreported {

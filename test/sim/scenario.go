@@ -35,6 +35,9 @@ type Scenario struct {
 	Eager bool
 	// Lasting, unless nil, is the first round's fault, which stays in force. See lasting.go.
 	Lasting *Fault
+	// Pressure is for the seeds in pressure.go. DiskBytes, unless zero, is the size of each disk.
+	Pressure  bool
+	DiskBytes int64
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
 	RareCallers bool
 }
@@ -101,6 +104,8 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Hostility = drawHostility(seed, s.Nodes)
 	switch {
+	case seed >= crowdedSeeds:
+		s.aimAtPressure(env.Seeded(seed, rollbackStream))
 	case seed >= lastingSeeds:
 		s.aimAtLastingFaults(env.Seeded(seed, rollbackStream))
 	case seed >= eagerSeeds:
@@ -165,6 +170,9 @@ func (s Scenario) String() string {
 	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v",
 		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease)
 	fmt.Fprintf(&b, ", hostility %+v", s.Hostility)
+	if s.Pressure {
+		fmt.Fprintf(&b, ", under pressure, disk limit %d MiB, eager: %v", s.DiskBytes>>20, s.Eager)
+	}
 	for i, round := range s.Rounds {
 		for _, f := range round.Faults {
 			fmt.Fprintf(&b, "\n  round %d, at %.2fs for %.2fs: %s %v", i+1, f.At.Seconds(), f.For.Seconds(), f.Kind.name, each(f.Victims, nodeName))

@@ -37,6 +37,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/hostile"
 	"github.com/keelhaul/keelhaul/test/memnet"
+	"github.com/keelhaul/keelhaul/test/pressure"
 	"github.com/keelhaul/keelhaul/test/raftcheck"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
@@ -61,6 +62,8 @@ type simulation struct {
 	running  sync.WaitGroup // processes, crashed ones included
 	lying    atomic.Bool    // gossip is
 
+	pressure  *pressure.Load // nil if the scenario has none
+	hoarding  atomic.Bool    // it is keeping the disks full
 	hostile   *hostile.Load  // nil if the scenario has none
 	reviving  sync.WaitGroup // nodes that a fatal message has killed
 	upgrading atomic.Bool    // a node that starts now runs the newer program
@@ -101,6 +104,10 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 		if s.CheckRaft {
 			o.Verdicts = append(o.Verdicts, s.raft.Verdicts()...) // their violations have failed the run already
 		}
+		if s.pressure != nil {
+			o.Verdicts = append(o.Verdicts, s.pressure.Verdicts()...)
+			s.fail(s.pressure.Verdicts().Err())
+		}
 		o.Err = errors.Join(s.failures...)
 		report(t, o)
 	})
@@ -117,6 +124,9 @@ func newSimulation(scenario Scenario, log io.Writer) *simulation {
 }
 
 func (s *simulation) play() error {
+	if s.Pressure {
+		return s.playUnderPressure()
+	}
 	var nodes []workload.Node
 	for _, m := range s.machines {
 		m.setClock(0)

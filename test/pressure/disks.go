@@ -1,0 +1,161 @@
+package pressure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+)
+
+var attics = actor.Define("attic", actor.Holds(boxes), actor.ShortenRetention[attic](typeRetention),
+	actor.On[hoard]("hoard"), actor.On[rummage]("rummage"), actor.On[clearOut]("clear"), actor.OnAnswer[delivered]("delivered"))
+
+const boxes actor.Collection[attic, string, []byte] = "boxes"
+
+// An attic keeps junk in one place.
+type attic struct {
+	Hoards int
+	Junk   []byte
+}
+
+type place int
+
+const (
+	inState place = iota
+	inItem
+	inTimer
+	inFailingTimer // which is parked
+	inAnswer       // to a call
+	places
+)
+
+type (
+	hoard struct {
+		Place place
+		Seed  uint64
+		Bytes int
+	}
+	rummage   struct{ Junk []byte }
+	delivered struct{}
+	// clearOut leaves its note in the history.
+	clearOut struct{ Note []byte }
+)
+
+const (
+	hoarders   = 8
+	hoardBytes = 48 << 10 // at most
+	// refusedFor is how long a send must wait for the disks to count as full.
+	refusedFor = 25 * time.Second
+	// roomWithin is how long full disks may take to let all their actors end, and then again to take sends.
+	roomWithin = 5 * time.Minute
+)
+
+func (m hoard) Apply(t *actor.Turn[attic]) error {
+	switch t.State.Hoards++; m.Place {
+	case inState:
+		t.State.Junk = junk(m.Seed, m.Bytes)
+	case inItem:
+		boxes.Put(t, "box", junk(m.Seed, m.Bytes))
+	case inTimer:
+		t.SetTimer("rummage", 24*time.Hour, rummage{junk(m.Seed, m.Bytes)})
+	case inFailingTimer: // many are due at once
+		t.SetTimerAt("rummage", t.Now().Truncate(refusedFor).Add(refusedFor), rummage{junk(m.Seed, m.Bytes)})
+	case inAnswer:
+		actor.Call(t, bank, request{Ticket: "junk " + string(t.Key()), Takes: time.Second, Bytes: m.Bytes}, delivered{})
+	}
+	return nil
+}
+
+func (rummage) Apply(*actor.Turn[attic]) error { return actor.NotYet("nor ever") }
+
+func (delivered) Resume(t *actor.Turn[attic], r receipt, _ error) error {
+	if t.State.Junk = r.Junk; t.State.Hoards == 0 {
+		t.End()
+	}
+	return nil
+}
+
+func (clearOut) Apply(t *actor.Turn[attic]) error {
+	t.End()
+	return nil
+}
+
+// Hoard is the actors that fill the disks.
+type Hoard struct {
+	saved, inDoubt []actor.Key[attic]
+}
+
+// Fill makes actors until the cluster takes no more. It fails if that has taken far more than a disk of that size can hold.
+func (l *Load) Fill(diskBytes int64) (Hoard, error) {
+	// A client of its own, whose end stops the retries of what was refused.
+	own, err := New(l.config, l.rand)
+	if err != nil {
+		return Hoard{}, err
+	}
+	defer own.Close()
+	chosen := l.rand.Perm(int(places))[:1+l.rand.IntN(3)]
+	var saved, inDoubt [hoarders][]actor.Key[attic]
+	err = together(hoarders, func(worker int) error {
+		for n := range 8 * diskBytes / hoardBytes / hoarders {
+			key := actor.Key[attic](fmt.Sprint(worker, ".", n))
+			ctx, cancel := context.WithTimeout(context.Background(), refusedFor)
+			_, err := send(ctx, own, "hoard", key, hoard{place(chosen[l.rand.IntN(len(chosen))]), l.rand.Uint64() >> 12, l.rand.IntN(hoardBytes)})
+			if cancel(); errors.Is(err, context.DeadlineExceeded) {
+				inDoubt[worker] = append(inDoubt[worker], key)
+				return nil
+			} else if err != nil {
+				return err
+			}
+			saved[worker] = append(saved[worker], key)
+			time.Sleep(l.upTo(200 * time.Millisecond))
+		}
+		return errors.New("the disks never became full")
+	})
+	return Hoard{slices.Concat(saved[:]...), slices.Concat(inDoubt[:]...)}, err
+}
+
+func eachAttic(within time.Duration, keys []actor.Key[attic], do func(context.Context, actor.Key[attic]) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), within)
+	defer cancel()
+	return together(hoarders, func(worker int) (err error) {
+		for i := worker; i < len(keys) && err == nil; i += hoarders {
+			err = do(ctx, keys[i])
+		}
+		return err
+	})
+}
+
+// ReadBack checks each actor that was acknowledged.
+func (l *Load) ReadBack(h Hoard) error {
+	return eachAttic(settleWithin, h.saved, func(ctx context.Context, key actor.Key[attic]) error {
+		a, err := client.Read(ctx, l.client, key)
+		l.check(fullReads, err == nil && a.Hoards == 1, "%s has %d hoards: %v", key, a.Hoards, err)
+		return err
+	})
+}
+
+// Clear ends or erases all of a hoard, and checks that an eighth of a disk can then be filled again.
+func (l *Load) Clear(h Hoard, diskBytes int64) {
+	err := eachAttic(roomWithin, slices.Concat(h.saved, h.inDoubt), func(ctx context.Context, key actor.Key[attic]) error {
+		if l.rand.IntN(2) == 0 {
+			return client.Erase(ctx, l.client, "clear", key)
+		}
+		_, err := send(ctx, l, "clear", key, clearOut{junk(l.rand.Uint64(), 2<<10)})
+		return err
+	})
+	var fresh []actor.Key[attic]
+	for n := range diskBytes / 8 / hoardBytes {
+		fresh = append(fresh, actor.Key[attic](fmt.Sprint("fresh.", n)))
+	}
+	if err == nil {
+		err = eachAttic(roomWithin, fresh, func(ctx context.Context, key actor.Key[attic]) error {
+			_, err := send(ctx, l, "hoard", key, hoard{inState, l.rand.Uint64() >> 12, hoardBytes})
+			return err
+		})
+	}
+	l.check(roomReturns, err == nil, "of %d actors: %v", len(h.saved), err)
+}
