@@ -228,3 +228,31 @@ func TestOnlyItsHostsDeathLetsASkipBeToldNotFound(t *testing.T) {
 		}
 	}
 }
+
+func TestALostDebitMustComeAgainBeforeANewOne(t *testing.T) {
+	const acme = "account/acme"
+	for _, c := range []struct {
+		keys       []string // of the restored account's debits
+		violations int
+	}{{nil, 0}, {[]string{"lost"}, 0}, {[]string{"lost", "new"}, 0}, {[]string{"new"}, 1}} {
+		s := &story{now: 1e5 * record.Second, journals: map[string][]record.Turn{}}
+		debit := func(key string) {
+			s.add(record.Event{Kind: record.Debit, Actor: acme, ID: key, Body: `{"cents":9}`, Answer: record.Answer{Status: 204}})
+		}
+		s.add(record.Event{Kind: record.Backup})
+		debit("lost")
+		s.add(record.Event{Kind: record.Rebirth})
+		s.add(record.Event{Kind: record.Restore})
+		for _, key := range c.keys {
+			s.turn(acme, record.Turn{Message: "charge"}, record.Body{Cents: 9})
+			s.turn(acme, record.Turn{Message: "settle"}, record.Body{})
+			debit(key)
+			s.turn(acme, record.Turn{Message: "debited", Exchange: key}, record.Body{Cents: 9})
+		}
+		s.add(record.Event{Kind: record.Journal, Actor: acme, Answer: record.Answer{Turns: s.journals[acme]}})
+		j := &judge{facts: study(s.events)}
+		if settle(j); len(j.Violations) != c.violations {
+			t.Errorf("with the keys %q, the violations are %q", c.keys, j.Violations)
+		}
+	}
+}

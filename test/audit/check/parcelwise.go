@@ -113,4 +113,27 @@ func settle(j *judge) {
 	for key, d := range j.debits {
 		j.that(resumed[key], "a debit that no account knows of", d)
 	}
+	lostDebits(j)
+}
+
+// lostDebits judges the debits that [lessRestored] leaves out. The provider has taken those, and their account
+// knows nothing of it. So that must come to each of their keys again, before it takes anything under a new one.
+func lostDebits(j *judge) {
+	old, restored := eras(j.recorded)
+	taken := func(e *record.Event) bool { return e.Status/100 == 2 }
+	before := map[string]bool{}
+	for _, e := range byKind(old)[record.Debit] {
+		before[e.ID] = true
+	}
+	fresh := map[string]*record.Event{} // by account
+	for _, e := range byKind(restored)[record.Debit] {
+		if taken(e) && !before[e.ID] {
+			fresh[e.Actor] = e
+		}
+	}
+	for _, e := range byKind(old)[record.Debit] {
+		if taken(e) {
+			j.that(j.debits[e.ID] != nil || fresh[e.Actor] == nil, "a lost debit is collected again, under another key", e, fresh[e.Actor])
+		}
+	}
 }
