@@ -63,7 +63,8 @@ func (m hoard) Apply(t *actor.Turn[attic]) error {
 	case inTimer:
 		t.SetTimer("rummage", 24*time.Hour, rummage{junk(m.Seed, m.Bytes)})
 	case inFailingTimer: // many are due at once
-		t.SetTimerAt("rummage", t.Now().Truncate(refusedFor).Add(refusedFor), rummage{junk(m.Seed, m.Bytes)})
+		t.State.Junk = junk(m.Seed, m.Bytes)
+		t.SetTimerAt("rummage", t.Now().Truncate(refusedFor).Add(refusedFor), rummage{junk(m.Seed, m.Bytes/16)})
 	case inAnswer:
 		actor.Call(t, bank, request{Ticket: "junk " + string(t.Key()), Takes: time.Second, Bytes: m.Bytes}, delivered{})
 	}
