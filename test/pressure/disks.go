@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -25,11 +26,11 @@ type attic struct {
 type place int
 
 const (
-	inState place = iota
+	inFailingTimer place = iota // which is parked. It comes first, so that those actors are cleared first.
+	inState
 	inItem
 	inTimer
-	inFailingTimer // which is parked
-	inAnswer       // to a call
+	inAnswer // to a call
 	places
 )
 
@@ -38,6 +39,7 @@ type (
 		Place place
 		Seed  uint64
 		Bytes int
+		DueMs int64
 	}
 	rummage   struct{ Junk []byte }
 	delivered struct{}
@@ -50,6 +52,8 @@ const (
 	hoardBytes = 48 << 10 // at most
 	// refusedFor is how long a send must wait for the disks to count as full.
 	refusedFor = 25 * time.Second
+	// dueAfter is when all the failing timers come due. The disks have been full for a while by then.
+	dueAfter = 90 * time.Second
 	// roomWithin is how long full disks may take to let all their actors end, and then again to take sends.
 	roomWithin = 5 * time.Minute
 )
@@ -62,9 +66,8 @@ func (m hoard) Apply(t *actor.Turn[attic]) error {
 		boxes.Put(t, "box", junk(m.Seed, m.Bytes))
 	case inTimer:
 		t.SetTimer("rummage", 24*time.Hour, rummage{junk(m.Seed, m.Bytes)})
-	case inFailingTimer: // many are due at once
-		t.State.Junk = junk(m.Seed, m.Bytes)
-		t.SetTimerAt("rummage", t.Now().Truncate(refusedFor).Add(refusedFor), rummage{junk(m.Seed, m.Bytes/16)})
+	case inFailingTimer:
+		t.SetTimerAt("rummage", time.UnixMilli(m.DueMs), rummage{junk(m.Seed, m.Bytes)})
 	case inAnswer:
 		actor.Call(t, bank, request{Ticket: "junk " + string(t.Key()), Takes: time.Second, Bytes: m.Bytes}, delivered{})
 	}
@@ -88,6 +91,7 @@ func (clearOut) Apply(t *actor.Turn[attic]) error {
 // Hoard is the actors that fill the disks.
 type Hoard struct {
 	saved, inDoubt []actor.Key[attic]
+	due            time.Time
 }
 
 // Fill makes actors until the cluster takes no more. It fails if that has taken far more than a disk of that size can hold.
@@ -98,13 +102,19 @@ func (l *Load) Fill(diskBytes int64) (Hoard, error) {
 		return Hoard{}, err
 	}
 	defer own.Close()
-	chosen := l.rand.Perm(int(places))[:1+l.rand.IntN(3)]
+	chosen, due := l.rand.Perm(int(places))[:1+l.rand.IntN(3)], time.Now().Add(dueAfter)
+	var failing atomic.Int64
 	var saved, inDoubt [hoarders][]actor.Key[attic]
 	err = together(hoarders, func(worker int) error {
 		for n := range 8 * diskBytes / hoardBytes / hoarders {
-			key := actor.Key[attic](fmt.Sprint(worker, ".", n))
+			m := hoard{place(chosen[l.rand.IntN(len(chosen))]), l.rand.Uint64() >> 12, l.rand.IntN(hoardBytes), due.UnixMilli()}
+			// Each is read again every second. To park this many would take all of the reserve.
+			if m.Place == inFailingTimer && failing.Add(int64(m.Bytes)) > diskBytes/4 {
+				m.Place = inTimer
+			}
+			key := actor.Key[attic](fmt.Sprint(m.Place, ".", n, ".", worker))
 			ctx, cancel := context.WithTimeout(context.Background(), refusedFor)
-			_, err := send(ctx, own, "hoard", key, hoard{place(chosen[l.rand.IntN(len(chosen))]), l.rand.Uint64() >> 12, l.rand.IntN(hoardBytes)})
+			_, err := send(ctx, own, "hoard", key, m)
 			if cancel(); errors.Is(err, context.DeadlineExceeded) {
 				inDoubt[worker] = append(inDoubt[worker], key)
 				return nil
@@ -116,7 +126,7 @@ func (l *Load) Fill(diskBytes int64) (Hoard, error) {
 		}
 		return errors.New("the disks never became full")
 	})
-	return Hoard{slices.Concat(saved[:]...), slices.Concat(inDoubt[:]...)}, err
+	return Hoard{slices.Sorted(slices.Values(slices.Concat(saved[:]...))), slices.Concat(inDoubt[:]...), due}, err
 }
 
 func eachAttic(within time.Duration, keys []actor.Key[attic], do func(context.Context, actor.Key[attic]) error) error {
@@ -141,6 +151,7 @@ func (l *Load) ReadBack(h Hoard) error {
 
 // Clear ends or erases all of a hoard, and checks that an eighth of a disk can then be filled again.
 func (l *Load) Clear(h Hoard, diskBytes int64) {
+	time.Sleep(time.Until(h.due.Add(6 * time.Second))) // for the timers to be parked, if they may be
 	err := eachAttic(roomWithin, slices.Concat(h.saved, h.inDoubt), func(ctx context.Context, key actor.Key[attic]) error {
 		if l.rand.IntN(2) == 0 {
 			return client.Erase(ctx, l.client, "clear", key)
@@ -154,7 +165,7 @@ func (l *Load) Clear(h Hoard, diskBytes int64) {
 	}
 	if err == nil {
 		err = eachAttic(roomWithin, fresh, func(ctx context.Context, key actor.Key[attic]) error {
-			_, err := send(ctx, l, "hoard", key, hoard{inState, l.rand.Uint64() >> 12, hoardBytes})
+			_, err := send(ctx, l, "hoard", key, hoard{Place: inState, Seed: l.rand.Uint64() >> 12, Bytes: hoardBytes})
 			return err
 		})
 	}

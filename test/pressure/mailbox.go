@@ -26,7 +26,8 @@ const theStall actor.Key[stall] = "stall"
 const (
 	browsers    = 26
 	browseBytes = 128 << 10
-	browseTakes = 200 * time.Millisecond
+	browseTakes = 100 * time.Millisecond
+	waveLasts   = 5 * time.Second // and they stay away for as long, so that new timers and calls get in
 )
 
 // A stall has timers and calls, while browsers keep its mailbox full.
@@ -63,7 +64,7 @@ func (m plan) Apply(t *actor.Turn[stall]) error {
 		t.SetTimer(name, after, ring{name})
 	}
 	t.State.Open = with(t.State.Open, m.Request.Ticket, true)
-	actor.Call(t, bank, m.Request, quoted{m.Request.Ticket}, actor.Deadline(m.Request.Takes+time.Second))
+	actor.Call(t, bank, m.Request, quoted{m.Request.Ticket}, actor.Deadline(m.Request.Takes+300*time.Millisecond))
 	return nil
 }
 
@@ -91,9 +92,9 @@ func (l *Load) CrowdMailbox(ctx context.Context) error {
 	var mu sync.Mutex
 	acks := map[string]client.Ack{}
 	err := l.repeat(ctx, 6, 500*time.Millisecond, func(ctx context.Context, _ int, id string) error {
-		m := plan{Request: request{Ticket: "quote " + id, Takes: l.upTo(time.Second), Bytes: l.rand.IntN(2) * browseBytes / 2}}
-		for range 3 {
-			m.Alarms = append(m.Alarms, l.upTo(2*time.Second))
+		m := plan{Request: request{Ticket: "quote " + id, Takes: l.upTo(waveLasts), Bytes: l.rand.IntN(browseBytes / 8)}}
+		for _, most := range []time.Duration{10 * time.Millisecond, time.Second, 2 * time.Second, 6 * time.Second} { // the first is due before it is saved
+			m.Alarms = append(m.Alarms, l.upTo(most))
 		}
 		ack, err := send(ctx, l, id, theStall, m)
 		mu.Lock()
@@ -135,7 +136,11 @@ func (l *Load) browse(ctx context.Context) error {
 	defer transport.CloseIdleConnections()
 	web, body := http.Client{Transport: transport, Timeout: 15 * time.Second}, `{"Padding": "`+strings.Repeat("x", browseBytes)+`"}`
 	var turnedAway atomic.Bool
+	began := time.Now()
 	err := l.repeat(ctx, browsers, browseTakes, func(_ context.Context, worker int, id string) error {
+		if into := time.Since(began) % (2 * waveLasts); into > waveLasts && !wake.After(ctx, 2*waveLasts-into) {
+			return nil
+		}
 		request, err := http.NewRequest(http.MethodPost, l.config.URLs[worker%len(l.config.URLs)]+"/v1/actors/stall/stall/browse", strings.NewReader(body))
 		if err != nil {
 			return err

@@ -79,6 +79,10 @@ func pause(k *strike) {
 	k.net.Freeze(m.ip)
 	k.wait()
 	k.net.Thaw(m.ip)
+	// Work takes no time here, so the ticks that are overdue would win every race. A real process wakes in any order.
+	for k.Pressure && m.process.gate.Release(k.rand.IntN(1000)) {
+		time.Sleep(between(k.rand, 0, 10*time.Millisecond))
+	}
 	m.process.gate.Open()
 }
 

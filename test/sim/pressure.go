@@ -26,7 +26,7 @@ const (
 func (s *Scenario) aimAtPressure(r *rand.Rand) {
 	s.Nodes, s.Replicas = pick(r, 1, 3, 3, 3, 3, 4), 3
 	if s.Seed >= smallDiskSeeds {
-		s.DiskBytes = pick[int64](r, 16, 20, 24) << 20 // a run that repeats collects no garbage, and takes some seventy times as much
+		s.DiskBytes = pick[int64](r, 14, 16, 18) << 20 // a run that repeats collects no garbage, and takes a hundred times as much
 	}
 	s.Pressure, s.Retention = true, pressure.Retention
 	s.Founders, s.Hostility, s.Lies, s.NoLease, s.Skew = s.Nodes, Hostility{}, false, false, 0

@@ -13,3 +13,5 @@ type gate struct{}
 func (*gate) Enter() {}
 func (*gate) Close() {}
 func (*gate) Open()  {}
+
+func (*gate) Release(int) bool { return false }
