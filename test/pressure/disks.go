@@ -23,14 +23,15 @@ type attic struct {
 	Junk   []byte
 }
 
+// Actors are cleared in the order of their places.
 type place int
 
 const (
-	inFailingTimer place = iota // which is parked. It comes first, so that those actors are cleared first.
+	inFailingTimer place = iota // which is parked
+	inAnswer                    // to a call, which comes when the timers are due
 	inState
 	inItem
 	inTimer
-	inAnswer // to a call
 	places
 )
 
@@ -52,7 +53,7 @@ const (
 	hoardBytes = 48 << 10 // at most
 	// refusedFor is how long a send must wait for the disks to count as full.
 	refusedFor = 25 * time.Second
-	// dueAfter is when all the failing timers come due. The disks have been full for a while by then.
+	// dueAfter is when all the failing timers come due, and the bank begins to answer. The disks have been full for a while by then.
 	dueAfter = 90 * time.Second
 	// roomWithin is how long full disks may take to let all their actors end, and then again to take sends.
 	roomWithin = 5 * time.Minute
@@ -69,7 +70,7 @@ func (m hoard) Apply(t *actor.Turn[attic]) error {
 	case inFailingTimer:
 		t.SetTimerAt("rummage", time.UnixMilli(m.DueMs), rummage{junk(m.Seed, m.Bytes)})
 	case inAnswer:
-		actor.Call(t, bank, request{Ticket: "junk " + string(t.Key()), Takes: time.Second, Bytes: m.Bytes}, delivered{})
+		actor.Call(t, bank, request{Ticket: "junk " + string(t.Key()), OpensMs: m.DueMs, Bytes: m.Bytes}, delivered{}, actor.Retry{FirstWait: 5 * time.Second, LongestWait: 5 * time.Second})
 	}
 	return nil
 }
@@ -103,13 +104,13 @@ func (l *Load) Fill(diskBytes int64) (Hoard, error) {
 	}
 	defer own.Close()
 	chosen, due := l.rand.Perm(int(places))[:1+l.rand.IntN(3)], time.Now().Add(dueAfter)
-	var failing atomic.Int64
+	var held atomic.Int64
 	var saved, inDoubt [hoarders][]actor.Key[attic]
 	err = together(hoarders, func(worker int) error {
 		for n := range 8 * diskBytes / hoardBytes / hoarders {
 			m := hoard{place(chosen[l.rand.IntN(len(chosen))]), l.rand.Uint64() >> 12, l.rand.IntN(hoardBytes), due.UnixMilli()}
-			// Each is read again every second. To park this many would take all of the reserve.
-			if m.Place == inFailingTimer && failing.Add(int64(m.Bytes)) > diskBytes/4 {
+			// A timer or a sequel that is held is read again every second, so only a reserve's worth are made.
+			if m.Place <= inAnswer && held.Add(int64(m.Bytes)) > diskBytes/4 {
 				m.Place = inTimer
 			}
 			key := actor.Key[attic](fmt.Sprint(m.Place, ".", n, ".", worker))

@@ -15,10 +15,11 @@ const bank actor.Service[request, receipt] = "bank"
 
 // request says what the bank is to do with it.
 type request struct {
-	Ticket string // no other has it
-	Takes  time.Duration
-	Fate   fate
-	Bytes  int // of junk in the receipt
+	Ticket  string // no other has it
+	Takes   time.Duration
+	Fate    fate
+	OpensMs int64 // it is unreachable until then
+	Bytes   int   // of junk in the receipt
 }
 
 type receipt struct {
@@ -56,7 +57,7 @@ func (l *Load) Provider(node string, dead func() bool) actor.Provider {
 		if dead() || ctx.Err() != nil {
 			return receipt{}, actor.ErrNotSent
 		}
-		a := attempt{node: node, at: time.Now(), acted: q.Fate != unreachable}
+		a := attempt{node: node, at: time.Now(), acted: q.Fate != unreachable && time.Now().UnixMilli() >= q.OpensMs}
 		defer func() { l.note(q.Ticket, a) }()
 		if !a.acted {
 			return receipt{}, actor.ErrNotSent

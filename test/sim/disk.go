@@ -53,7 +53,7 @@ func (d *disk) newMount(size int64) vfs.FS {
 	d.edit(func() {
 		files := memdisk.Mount(d.files)
 		if size > 0 {
-			files = smalldisk.New(dataFolder, size).Wrap(files)
+			files = smalldisk.New(dataFolder, size).Wrap(files).Sole()
 		}
 		m.FS, d.mount = errorfs.Wrap(files, errorfs.InjectorFunc(m.before)), m
 	})

@@ -71,8 +71,12 @@ func (f FS) bytesBelow(path string) (bytes int64) {
 func (f FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	used := min(f.count(), f.size)
-	return vfs.DiskUsage{AvailBytes: uint64(f.size - used), TotalBytes: uint64(f.size), UsedBytes: uint64(used)}, nil
+	return f.usage(f.count()), nil
+}
+
+func (f FS) usage(used int64) vfs.DiskUsage {
+	used = min(used, f.size)
+	return vfs.DiskUsage{AvailBytes: uint64(f.size - used), TotalBytes: uint64(f.size), UsedBytes: uint64(used)}
 }
 
 // Create implements [vfs.FS].
