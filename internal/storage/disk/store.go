@@ -42,8 +42,12 @@ func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory - s.memory/runsCachePart)
 	defer d.cache.Unref() // an open store holds it too
 	forWrites := d.memoryForWrites(s.memory)
-	d.buffer = uint64(max(1<<20, min(forWrites/buffersInMemory, 256<<20)))
-	window := max(1<<20, min(forWrites/windowsInMemory, maxWindow))
+	least := int64(1 << 20)
+	if forWrites < s.memory { // the disk's reserve must hold them
+		least = 128 << 10
+	}
+	d.buffer = uint64(max(least, min(forWrites/buffersInMemory, 256<<20)))
+	window := max(least, min(forWrites/windowsInMemory, maxWindow))
 	options, files := d.storeOptions(s.memory), readFiles(d.env.Files)
 	options.FileCache = pebble.NewFileCache(min(1+files/32, options.Experimental.FileCacheShards), files) // Pebble's own has 64 at least
 	defer options.FileCache.Unref()
