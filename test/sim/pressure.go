@@ -15,10 +15,12 @@ import (
 )
 
 // The seeds from crowdedSeeds on play the loads of package pressure in place of the checker's, which needs whole histories.
-// Up to smallDiskSeeds they have a full mailbox, erasures beside calls, and retentions that run out. After that they fill their disks.
+// Up to smallDiskSeeds they have a full mailbox, erasures beside calls, and retentions that run out. After that they fill their disks,
+// and from loneDiskSeeds on there is only one.
 const (
 	crowdedSeeds   = 10_000_000
 	smallDiskSeeds = 11_000_000
+	loneDiskSeeds  = 12_000_000
 
 	pressureStream = orderStream + 1<<10
 )
@@ -27,6 +29,9 @@ func (s *Scenario) aimAtPressure(r *rand.Rand) {
 	s.Nodes, s.Replicas = pick(r, 1, 3, 3, 3, 3, 4), 3
 	if s.Seed >= smallDiskSeeds {
 		s.DiskBytes = pick[int64](r, 14, 16, 18) << 20 // a run that repeats collects no garbage, and takes a hundred times as much
+	}
+	if s.Seed >= loneDiskSeeds {
+		s.Nodes = 1
 	}
 	s.Pressure, s.Retention = true, pressure.Retention
 	s.Founders, s.Hostility, s.Lies, s.NoLease, s.Skew = s.Nodes, Hostility{}, false, false, 0
