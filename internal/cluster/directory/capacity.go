@@ -52,7 +52,9 @@ func (m *capacityMeter) next(t *placement.Table, now readings) capacities {
 			}
 			loads[n] = append(loads[n][max(0, len(loads[n])+1-loadSamples):], load)
 		}
-		capacity := placement.Capacity{Unmeasured: c.GetUsage().GetRoomBytes() == 0, Overloaded: c.GetOverloaded() && was.GetOverloaded()}
+		// Before cluster version 12, a node that has set a store aside gives its size and no room, which means no limit.
+		unmeasured := c.GetUsage().GetRoomBytes() == 0 && c.GetUsage().GetStoreBytes() == 0
+		capacity := placement.Capacity{Unmeasured: unmeasured, Overloaded: c.GetOverloaded() && was.GetOverloaded()}
 		if len(loads[n]) > 0 {
 			capacity.ProcessorsPerReplica = slices.Max(loads[n])
 		}
