@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -13,9 +14,10 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// allocations counts those of some work, once the store has settled.
+// allocations counts those of some work, once the store has settled. The count is the whole process's, so no other test may be running.
 func allocations(work func()) uint64 {
 	time.Sleep(time.Minute)
+	synctest.Wait() // for the chores that are due at the same instant
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	work()
@@ -25,7 +27,7 @@ func allocations(work func()) uint64 {
 
 func TestNobodyLoadsABacklogOfErasures(t *testing.T) {
 	const backlog = 8000
-	inWorld(t, 1, func(t *testing.T, w world) {
+	aloneInWorld(t, 1, func(t *testing.T, w world) {
 		s, log := w.feedingHost(w.Nodes[0], week)
 		at := w.oldest(s, everything)
 		var last <-chan error
@@ -81,29 +83,25 @@ func TestNobodyLoadsABacklogOfErasures(t *testing.T) {
 }
 
 func TestErasureReadsOnlyTheTimersThatItDrops(t *testing.T) {
-	const timers, dropped = 60_000, 1000
-	inWorld(t, 1, func(t *testing.T, w world) {
+	const inStep = 30_000 // a few more than one step drops
+	aloneInWorld(t, 1, func(t *testing.T, w world) {
 		s, _ := w.host(w.Nodes[0], week)
-		a := w.activate(s, box)
-		for count := 0; count < timers; {
-			turn := &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(count)}}
-			for ; len(turn.Output.Timers) < 5000; count++ {
-				turn.Output.Timers = append(turn.Output.Timers, app.Timer{Name: fmt.Sprintf("%06d", count), DueMs: 1, Message: "late"})
+		a, count := w.activate(s, box), 0
+		stepWith := func(timers int) uint64 {
+			for count < timers {
+				turn := &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(count)}}
+				for ; len(turn.Output.Timers) < 5000; count++ {
+					turn.Output.Timers = append(turn.Output.Timers, app.Timer{Name: fmt.Sprintf("%0250d", count), DueMs: 1, Message: "late"})
+				}
+				w.Must(<-w.begin(a, turn))
 			}
-			w.Must(<-w.begin(a, turn))
+			return allocations(func() {
+				_, err := a.PrepareAside(journal.DropSomePending)
+				w.Must(err)
+			})
 		}
-		read := 0
-		if n := allocations(func() {
-			for name, err := range a.TimersToDrop() {
-				if w.Must(err); name != fmt.Sprintf("%06d", read) {
-					t.Errorf("name %d is %q", read, name)
-				}
-				if read++; read == dropped {
-					break
-				}
-			}
-		}); n > timers/2 || read != dropped {
-			t.Errorf("%d names take %d allocations", read, n)
+		if few, many := stepWith(inStep), stepWith(2*inStep); many > few+inStep/2 {
+			t.Errorf("a step takes %d allocations, and %d with twice the timers", few, many)
 		}
 	})
 }

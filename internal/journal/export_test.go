@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"iter"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -44,6 +43,3 @@ func ParkInherited(p *pb.Stuck, last uint64) Aside {
 		return d.putParked(IDOf(p), p)
 	}
 }
-
-// TimersToDrop is what an erasure goes through.
-func (a *Actor) TimersToDrop() iter.Seq2[string, error] { return a.namesOf(kindTimer) }

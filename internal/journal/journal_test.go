@@ -36,6 +36,11 @@ var charges = journal.Route{From: box, To: acme, Topic: journal.TopicOf(acme.Typ
 
 func inWorld(t *testing.T, nodes int, test func(*testing.T, world)) {
 	t.Parallel()
+	aloneInWorld(t, nodes, test)
+}
+
+// aloneInWorld runs beside no other test.
+func aloneInWorld(t *testing.T, nodes int, test func(*testing.T, world)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, world{rig.New(t, rig.Config{Nodes: nodes, Replicas: nodes, Machine: journal.Machine{}}), t})
 	})
