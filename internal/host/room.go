@@ -29,7 +29,7 @@ const (
 	turnOverhead = 256
 )
 
-const noRoom = "the disks of the actor's shard are nearly full, and the message is not applied; retry when an operator has made room"
+const noRoom = "the disks of the actor's shard are nearly full, or have too little room for so many writes at once, and the message is not applied; retry, and if this lasts, have an operator make room"
 
 var (
 	errNoRoom = api.Errorf(api.CodeOverloaded, noRoom)
@@ -117,8 +117,11 @@ func (a *activation) allowedAt(room ident.Room, j *job, out *app.Output, refused
 
 // hasRoomFor reports whether the disks can take what an attempt finds. That is kept whatever their room, so this is the last time to ask.
 func (c *caller) hasRoomFor(call *pb.Timer) bool {
-	room := c.shard.disks()
-	return room.Level < ident.RoomGone && room.spend(turnOverhead+call.SizeVT()+int(c.bulk.Load()/2), false)
+	room, ifFailed, ifAnswered := c.shard.disks(), call.SizeVT(), int(c.bulk.Load()/2)
+	if call.BulkApart {
+		ifFailed -= len(call.Request) + len(call.Body)
+	}
+	return room.Level < ident.RoomGone && room.spend(turnOverhead+max(ifFailed, ifAnswered), false)
 }
 
 // park saves a message as parked, unless there is no room for that second copy of it.

@@ -81,6 +81,7 @@ func (s *space) memoryForWrites(memory int64) int64 {
 type spending struct {
 	measured atomic.Pointer[vfs.DiskUsage] // by [space.spare]; nil if the disk cannot say
 	recent   atomic.Int64
+	chores   atomic.Int64 // the part of recent that is background work
 	unsaved  atomic.Int64 // see [space.NoteUnsaved]
 	fetched  atomic.Int64 // like recent, by replicas that catch up
 	logged   atomic.Int64 // likewise, by whoever has written to the log
@@ -91,7 +92,7 @@ func (s *spending) renew(usage vfs.DiskUsage, err error) {
 	if err == nil {
 		s.measured.Store(&usage)
 	}
-	for _, bytes := range []*atomic.Int64{&s.recent, &s.fetched, &s.logged} {
+	for _, bytes := range []*atomic.Int64{&s.recent, &s.chores, &s.fetched, &s.logged} {
 		bytes.Add(-(bytes.Load() + 3) / 4)
 	}
 }
@@ -101,7 +102,7 @@ func (s *space) NoteUnsaved(bytes int64) { s.spending.unsaved.Store(bytes) }
 
 // Spend reports whether a host may now propose so many bytes to a shard with that room, and if so counts them.
 // A disk takes the writes of as many hosts as a shard has replicas, so each gets that share.
-// Background work gets half of the allowance, so that it keeps no turn out.
+// Background work stops at half of the allowance, so that it keeps no turn out. But it is sure of an eighth, since erasures must end.
 func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) bool {
 	usage := s.spending.measured.Load()
 	if usage == nil {
@@ -114,13 +115,16 @@ func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) boo
 	}
 	free -= min(free, buffersInFloor*s.buffer)
 	allowance := int64(free/spendingParts) / int64(replicas)
+	spent := s.spending.recent.Load()
 	if background {
-		allowance /= 2
+		spent = min(2*spent, 8*s.spending.chores.Load())
 	}
-	if uint64(bytes) > free/2 || max(s.spending.recent.Load(), s.spending.unsaved.Load()) >= allowance {
+	if uint64(bytes) > free/2 || max(spent, s.spending.unsaved.Load()) >= allowance {
 		return false
 	}
-	s.spending.recent.Add(int64(bytes))
+	if s.spending.recent.Add(int64(bytes)); background {
+		s.spending.chores.Add(int64(bytes))
+	}
 	return true
 }
 

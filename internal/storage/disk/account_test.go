@@ -239,3 +239,20 @@ func TestWhatCanWaitLeavesRoomForABurstOfWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestTurnsAndBackgroundWorkDoNotStarveEachOther(t *testing.T) {
+	const free, piece, seconds = 81 << 20, 1 << 10, 20
+	s, spent := space{buffer: 1 << 20}, map[bool]int{}
+	for range seconds * time.Second / measureEvery {
+		s.spending.renew(vfs.DiskUsage{AvailBytes: free, TotalBytes: 2 * tightDisk}, nil)
+		for _, background := range []bool{false, true} {
+			for s.Spend(ident.RoomAmple, 1, piece, background) {
+				spent[background] += piece
+			}
+		}
+	}
+	const allowed = seconds * 10 << 20
+	if turns, background := spent[false], spent[true]; turns < allowed*3/4 || background < allowed/10 || turns+background > allowed*11/10 {
+		t.Errorf("of %d MiB, turns had %d and background work %d", allowed>>20, turns>>20, background>>20)
+	}
+}
