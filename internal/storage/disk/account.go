@@ -129,9 +129,10 @@ func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) boo
 }
 
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
+// A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
 func (s *space) SpendOnBacklog(bytes int) bool {
 	usage := s.spending.measured.Load()
-	if usage == nil {
+	if usage == nil || s.full.Load() {
 		return true
 	}
 	for {

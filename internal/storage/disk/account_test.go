@@ -256,3 +256,17 @@ func TestTurnsAndBackgroundWorkDoNotStarveEachOther(t *testing.T) {
 		t.Errorf("of %d MiB, turns had %d and background work %d", allowed>>20, turns>>20, background>>20)
 	}
 }
+
+func TestCatchingUpIsNotPutOffOnADiskThatIsFullAlready(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		for _, free := range []int64{64 << 10, 0, 64 << 10} {
+			files.Resize(files.Used() + free)
+			time.Sleep(2 * measureEvery)
+			if synctest.Wait(); d.SpendOnBacklog(4<<10) != (free == 0) {
+				t.Errorf("with %d bytes free, a replica's catching up goes on: %v", free, free != 0)
+			}
+		}
+	})
+}

@@ -46,6 +46,7 @@ type space struct {
 	alarmed     atomic.Pointer[time.Time] // see [space.alarmIf]
 	forLogs     atomic.Int64              // see [space.RoomForLogs]; zero until it is measured
 	nearReserve atomic.Bool
+	full        atomic.Bool // not a byte was free
 	spending    spending
 }
 
@@ -157,6 +158,7 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 			}
 			s.forLogs.Store(roomForLogs(usage, s.buffer))
 			s.nearReserve.Store(nearReserve(usage, s.buffer))
+			s.full.Store(usage.AvailBytes == 0)
 			due := time.Since(flushed) >= flushEveryInDebt || time.Since(flushed) >= flushEvery && d.Debt() == 0 && d.DB.log.Written() > logged
 			if due && room != ident.RoomAmple && usage.AvailBytes > s.owed()+s.buffer/segmentsPerBuffer {
 				flushed, logged = time.Now(), d.DB.log.Written()
