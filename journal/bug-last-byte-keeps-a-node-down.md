@@ -1,6 +1,6 @@
 # A node whose disk is full to the last byte may not start
 
-`last_byte_keeps_a_node_down`. Open.
+`last_byte_keeps_a_node_down`. Fixed for the first such start; open for a folder that has no ballast.
 
 **Who found it.** A test.
 
@@ -8,8 +8,12 @@
 
 **The cause.** A start writes a manifest, and flushes a segment's rows before it can delete that segment.
 
-**The fix.** None has been built. A file of ballast would give one start that room, but not to a folder that is full already, nor if something else takes whatever is freed.
+**The fix.** A node with room keeps a file of ballast, which such a start deletes.
 
-**Test.** `TestBugLastByteKeepsANodeDown`, an expected failure.
+**A failed attempt.** At first a node took a new ballast whenever it was clear of its reserve. On a tiny disk that took the room that the start had just made.
 
-**Cost.** None.
+**Test.** `TestDiskThatFillsToTheLastByteStartsOnItsBallast` and `TestNodeStartsOnADiskThatHasFilledToTheLastByte`.
+
+**Cost.** 4 MiB of disk and a segment of the log, so 68 MiB at most.
+
+**What is left.** A folder has no ballast if it has used that and not had room since, or if its file system cannot set blocks aside. `TestBugLastByteKeepsANodeDown` is that case, and an expected failure.

@@ -207,6 +207,7 @@ func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	c, fees := start(t, cluster.Config{Isolate: true})
 	n := c.Nodes[0]
 	id := identity(t, n)
+	must.Do(t, os.Remove(filepath.Join(n.Data(), "ballast"))) // so that no start finds room
 	must.Do(t, n.FillDisk())
 	for n.Running() && fees.rounds < 1000 { // a log has some space set aside
 		fees.send(c.Nodes[1])
@@ -222,6 +223,16 @@ func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	if identity(t, n) != id {
 		t.Fatal("a full disk cost the node its data")
 	}
+}
+
+func TestNodeStartsOnADiskThatHasFilledToTheLastByte(t *testing.T) {
+	c, fees := start(t, cluster.Config{Nodes: 1, Isolate: true})
+	n := c.Nodes[0]
+	n.Kill()
+	must.Do(t, n.FillDisk())
+	must.Do(t, n.Start())
+	awaitWhole(t, c)
+	fees.audit(n)
 }
 
 func TestFailedSyncStopsTheNodeAndLosesNothing(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 )
 
+// This folder has no ballast.
 func TestBugLastByteKeepsANodeDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files, check := withLongLog(t)

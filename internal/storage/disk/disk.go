@@ -141,6 +141,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d, err := open(e, folder, name, s)
 	if outOfRoom(err) && d.retainer.surveyed && !d.isWedged() && removeLitter(folder, name) {
 		e.Log.Warn("the disk is too full for an ordinary start; freeing what the store does not need")
+		folder.dropBallast()
 		s.foundFull = true
 		d, err = open(e, folder, name, s)
 	}

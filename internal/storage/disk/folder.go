@@ -28,6 +28,7 @@ const (
 	condemnedName  = "CONDEMNED"  // inside a store that must not be used again; says why
 	supersededName = "SUPERSEDED" // inside a condemned store that the cluster no longer needs
 	aloneName      = "alone"      // present while this node is the whole cluster
+	ballastName    = "ballast"    // see ballast.go
 	scratchName    = "scratch"
 	asideName      = "set-aside" // condemned stores, numbered
 )
@@ -74,7 +75,9 @@ func openFolder(e env.Env, dir string) (*folder, error) {
 		err = errors.New("an earlier release of Keelhaul wrote it, and it has not been upgraded")
 	}
 	if err == nil {
-		err = f.prepare()
+		if err = f.prepare(); outOfRoom(err) && f.dropBallast() {
+			err = f.prepare()
+		}
 	}
 	if err != nil {
 		f.lock.Close()

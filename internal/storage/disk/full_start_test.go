@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -99,6 +100,51 @@ func TestFullDiskStartsByFreeingItsLogAsItGoes(t *testing.T) {
 		})), 256<<10), WithSegments(128<<10)))
 		for _, cut := range cuts {
 			check(mustOpen(t, cut))
+		}
+	})
+}
+
+// preallocating gives a file in memory the blocks that it asks for.
+type (
+	preallocating     struct{ vfs.FS }
+	preallocatingFile struct{ vfs.File }
+)
+
+func (p preallocating) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := p.FS.OpenReadWrite(path, c, options...)
+	return preallocatingFile{f}, err
+}
+
+func (f preallocatingFile) Preallocate(_, length int64) error {
+	_, err := f.Write(make([]byte, length))
+	return errors.Join(err, f.Sync())
+}
+
+func TestDiskThatFillsToTheLastByteStartsOnItsBallast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, value := vfs.NewCrashableMem(), freshNoise(16<<10)
+		for round := range 3 { // each time that it has had room again
+			small := onSmallDisk(files)
+			if round > 0 {
+				small.Resize(small.Used())
+			}
+			d := openWatched(t, preallocating{small}, 8<<20)
+			if small.Resize(tightDisk); round == 0 {
+				enrol(t, d)
+			}
+			time.Sleep(time.Second)
+			for i := range 4 * round {
+				var row []byte
+				if must(t, d.get(rowOf(KindHead, i), func(v []byte) error { row = bytes.Clone(v); return nil })); !bytes.Equal(row, value) {
+					t.Errorf("row %d has %d bytes", i, len(row))
+				}
+			}
+			for i := range 4 {
+				must(t, put(d, string(rowOf(KindHead, 4*round+i)), value))
+			}
+			synctest.Wait()
+			must(t, d.folder.syncDir(testDir)) // as a file system does within seconds
+			files = powerCut(files)
 		}
 	})
 }

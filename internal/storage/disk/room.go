@@ -131,6 +131,7 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 	defer s.spending.measured.Store(nil)
 	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
 	var logged uint64 // by then
+	ballasted := false
 	for counted := d.DB.log.Written(); s.failure.Err() == nil; {
 		s.spending.renew(s.spare())
 		written := d.DB.log.Written()
@@ -159,6 +160,7 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 			s.forLogs.Store(roomForLogs(usage, s.buffer))
 			s.nearReserve.Store(nearReserve(usage, s.buffer))
 			s.full.Store(usage.AvailBytes == 0)
+			ballasted = ballasted || d.takeBallast(usage)
 			due := time.Since(flushed) >= flushEveryInDebt || time.Since(flushed) >= flushEvery && d.Debt() == 0 && d.DB.log.Written() > logged
 			if due && room != ident.RoomAmple && usage.AvailBytes > s.owed()+s.buffer/segmentsPerBuffer {
 				flushed, logged = time.Now(), d.DB.log.Written()
