@@ -183,9 +183,12 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			ended()
 			c.fail(f) // it is looked at again, unless it has left the agenda by then
 			return
-		} else if found.err == nil { // a result is kept whether or not it has room, so large ones make the allowances small
-			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
 		}
+		kept := 0
+		if found.err == nil { // a result and its sequel are kept whether or not they have room, so large ones make the allowances small
+			kept = len(found.result.Data) + len(call.Body)
+		}
+		c.bulk.Store(max(2*int64(kept), c.bulk.Load()*7/8))
 		c.deliver(f, &job{kind: attemptJob, timer: f.Name, attempt: found}, func(err error) {
 			end(err != nil && !found.unsent)
 			ended()
