@@ -357,11 +357,13 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
 - [`added_partition_is_not_read`](bug-added-partition-is-not-read.md) A new partition went unread for five minutes.
+- [`address_within_methods_grows`](bug-address-within-methods-grows.md) Within a ByMethods type, an address of four bytes comes back in sixteen.
 - [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stops its actor.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_loss_misses_an_earlier_recovery`](bug-after-loss-misses-an-earlier-recovery.md) `AfterLoss` missed a recovery under an earlier release.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
+- [`alias_hides_a_renamed_field`](bug-alias-hides-a-renamed-field.md) A Go client that also wrote a field's old name read 0 for 900.
 - [`all_founders_restart_during_init`](bug-all-founders-restart-during-init.md) A new cluster never serves if all founders restart during `init`.
 - [`answer_behind_a_parked_one_times_out`](bug-answer-behind-a-parked-one-times-out.md) An answer behind parked mail lost to its time-out.
 - [`answer_behind_failing_mail_times_out`](bug-answer-behind-failing-mail-times-out.md) An answer lost to its time-out although it was ahead of it in the mailbox.
@@ -377,6 +379,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
 - [`backup_fails_without_the_right_to_list`](bug-backup-fails-without-the-right-to-list.md) Backup fails without the right to list.
 - [`backup_stays_on_one_bad_link`](bug-backup-stays-on-one-bad-link.md) A backup stayed with the one node whose link was bad.
+- [`backup_takes_a_cut_off_nodes_schemas`](bug-backup-takes-a-cut-off-nodes-schemas.md) A backup took its record of schemas from a node that was cut off.
 - [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
 - [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
 - [`backups_at_once_fail_each_other`](bug-backups-at-once-fail-each-other.md) Of two backups that began together, the slower failed.
@@ -394,6 +397,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`bodies_swell_past_memory`](bug-bodies-swell-past-memory.md) Bodies that swell as they are decoded took a node past its `--memory`.
 - [`bodies_wait_for_a_sandbox_to_start`](bug-bodies-wait-for-a-sandbox-to-start.md) Sound bodies waited for a sandbox to start.
 - [`body_field_behind_unmarshaler_is_applied_as_zero`](bug-body-field-behind-unmarshaler-is-applied-as-zero.md) A field that an unmarshaler did not read was applied as zero.
+- [`both_ends_forget_a_listed_loss`](bug-both-ends-forget-a-listed-loss.md) A loss is not listed again once both ends have forgotten it.
 - [`both_sides_hold_the_lease`](bug-both-sides-hold-the-lease.md) Both sides of a cut held the lease.
 - [`box_leaves_with_a_fee_unpaid`](bug-box-leaves-with-a-fee-unpaid.md) In the example, a box left with a fee unpaid.
 - [`breaker_stays_open_for_good`](bug-breaker-stays-open-for-good.md) A shard that had recovered got no message.
@@ -411,8 +415,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
 - [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
 - [`cancelled_write_spoils_a_clean_stop`](bug-cancelled-write-spoils-a-clean-stop.md) A cancelled write made a source's stop unclean.
+- [`catching_up_fills_a_disk`](bug-catching-up-fills-a-disk.md) A node with little room filled its disk again as it caught up.
+- [`certificate_lacks_a_services_names`](bug-certificate-lacks-a-services-names.md) The manifest's certificate lacked two names of its Service.
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
+- [`changed_index_keeps_old_values`](bug-changed-index-keeps-old-values.md) An index whose function had changed answered from old values for good.
+- [`changed_methods_misread_their_form`](bug-changed-methods-misread-their-form.md) A release with changed ByMethods methods read 0 for 900.
 - [`changed_rule_hides_a_restore`](bug-changed-rule-hides-a-restore.md) A changed rule hid a restore, and the source's advice lost records.
+- [`check_holds_up_another_types_index`](bug-check-holds-up-another-types-index.md) The check of a large type's index held up the build of a small one.
+- [`check_on_two_machines_hides_a_hung_node`](bug-check-on-two-machines-hides-a-hung-node.md) A risk of the layout hid a hung node from the check.
 - [`check_passes_for_a_node_that_just_died`](bug-check-passes-for-a-node-that-just-died.md) `status --check` passed for a node that had just died.
 - [`clean_stop_then_new_id_counts_twice`](bug-clean-stop-then-new-id-counts-twice.md) The documented change of a source's ids counted fees twice.
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
@@ -438,8 +448,10 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_never_catches_up`](bug-copy-never-catches-up.md) A large, busy shard was copied again and again.
 - [`copy_never_ends_on_a_quiet_cluster`](bug-copy-never-ends-on-a-quiet-cluster.md) A copy never ended on a quiet cluster.
+- [`corrupt_gzip_is_imported`](bug-corrupt-gzip-is-imported.md) Import applied the rows of a damaged gzip file.
 - [`crash_logs_the_numbers_of_a_body`](bug-crash-logs-the-numbers-of-a-body.md) A stack overflow logged the numbers of a message.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
+- [`crash_on_a_failed_disk_leaves_no_report`](bug-crash-on-a-failed-disk-leaves-no-report.md) A crash on a failed disk leaves no report.
 - [`crash_on_a_full_disk_leaves_no_report`](bug-crash-on-a-full-disk-leaves-no-report.md) A crash on a full disk left no report.
 - [`crashes_keep_sound_handlers_in_the_sandbox`](bug-crashes-keep-sound-handlers-in-the-sandbox.md) Crashes kept sound handlers in the sandbox for days.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
@@ -466,7 +478,9 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
 - [`decimal_comma_column_loses_its_thousands`](bug-decimal-comma-column-loses-its-thousands.md) One column was read with both decimal marks.
+- [`deferred_constraint_stops_a_sink`](bug-deferred-constraint-stops-a-sink.md) A deferred constraint or a foreign key stopped a whole PostgreSQL sink.
 - [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
+- [`derived_member_fails_a_newer_client`](bug-derived-member-fails-a-newer-client.md) A newer Go client could not read a state whose marshaler adds a member.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
@@ -480,6 +494,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`done_order_exits_as_refused`](bug-done-order-exits-as-refused.md) An order that had been carried out was reported as refused.
 - [`doubt_outlives_forgetid_waiver`](bug-doubt-outlives-forgetid-waiver.md) A repeat was applied again once a deploy had taken `ForgetID` off.
 - [`down_shard_stops_a_quiet_types_feed`](bug-down-shard-stops-a-quiet-types-feed.md) A shard that was down stopped a quiet type's feed on the others.
+- [`down_shard_stops_a_whole_copy`](bug-down-shard-stops-a-whole-copy.md) A shard that goes down stops a whole copy of the feed.
 - [`drain_and_removal_leave_two_copies`](bug-drain-and-removal-leave-two-copies.md) A drain and a removal left two copies, and none counted as missing.
 - [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
 - [`drain_ends_while_replicas_arrive`](bug-drain-ends-while-replicas-arrive.md) A drain ended while replicas were arriving on its node.
@@ -507,8 +522,10 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
 - [`ended_states_give_room_back_late`](bug-ended-states-give-room-back-late.md) Ended actors gave their room back only after minutes or hours.
 - [`ending_actors_fills_every_disk`](bug-ending-actors-fills-every-disk.md) Turns that ended actors filled every disk.
+- [`equal_webhook_says_not_applied`](bug-equal-webhook-says-not-applied.md) A webhook said Unavailable while an equal call applied the event.
 - [`erase_token_reads_old_replies`](bug-erase-token-reads-old-replies.md) A token that may only erase could read old replies.
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
+- [`erased_actors_calls_wait_for_good`](bug-erased-actors-calls-wait-for-good.md) After any loss, an erased actor's calls wait for an operator.
 - [`erasing_many_timers_outgrows_memory`](bug-erasing-many-timers-outgrows-memory.md) Erasing many timers outgrows memory.
 - [`erasure_keeps_a_parked_answer`](bug-erasure-keeps-a-parked-answer.md) An erasure left a service's answer in a parked sequel.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
@@ -521,10 +538,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`expired_watch_gives_bad_advice`](bug-expired-watch-gives-bad-advice.md) After a restore, an expired watch advised another that expired too.
 - [`expiry_of_bodies_fills_every_disk`](bug-expiry-of-bodies-fills-every-disk.md) The expiry of bodies filled every disk, with no client.
 - [`export_gives_up_at_a_restart`](bug-export-gives-up-at-a-restart.md) An export gave up when its node restarted.
+- [`export_gives_up_while_its_pages_arrive`](bug-export-gives-up-while-its-pages-arrive.md) An export gave up while its pages were arriving.
 - [`export_jams_its_own_link`](bug-export-jams-its-own-link.md) Export jams its own link.
 - [`export_mixes_two_histories`](bug-export-mixes-two-histories.md) An export mixed two histories.
 - [`export_of_large_state_outgrows_memory`](bug-export-of-large-state-outgrows-memory.md) Export of large state outgrows memory.
 - [`export_resumes_on_a_given_up_nodes_word`](bug-export-resumes-on-a-given-up-nodes-word.md) An export resumed on the word of a node that was given up.
+- [`export_waits_for_one_slow_node`](bug-export-waits-for-one-slow-node.md) An export waited for one slow node.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
@@ -532,6 +551,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`failed_statfs_stops_the_node`](bug-failed-statfs-stops-the-node.md) One failed statfs stopped a node.
 - [`failing_calls_rewrite_their_actors_state`](bug-failing-calls-rewrite-their-actors-state.md) Each failed attempt at a call writes its actor's state again.
 - [`failing_calls_rewrite_their_requests`](bug-failing-calls-rewrite-their-requests.md) Each failed attempt at a call wrote its request again.
+- [`failing_calls_use_up_the_disks_allowance`](bug-failing-calls-use-up-the-disks-allowance.md) While a service was down, its large calls got other actors' sends refused.
 - [`failing_code_kills_for_ever`](bug-failing-code-kills-for-ever.md) Code that failed, and crashed a moment later, killed nodes for ever.
 - [`failing_timers_delay_all_other_timers`](bug-failing-timers-delay-all-other-timers.md) Very many failing timers delay all others.
 - [`failing_timers_hold_up_a_sound_one`](bug-failing-timers-hold-up-a-sound-one.md) Thousands of failing timers held up a sound one.
@@ -568,8 +588,11 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`full_disk_keeps_dead_items_and_timers`](bug-full-disk-keeps-dead-items-and-timers.md) A full disk does not always free dead items and timers.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
 - [`full_disks_hold_turns_that_delete`](bug-full-disks-hold-turns-that-delete.md) Nearly full disks held back turns that delete.
+- [`gate_misses_a_converted_number`](bug-gate-misses-a-converted-number.md) The gate missed a Convert that multiplied by another field.
+- [`gate_misses_an_omitted_zero`](bug-gate-misses-an-omitted-zero.md) The gate admits a release that takes an omitted 0 of version 11 for a given one.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
+- [`given_up_nodes_serve_after_a_rotation`](bug-given-up-nodes-serve-after-a-rotation.md) After a rotation of keys, nodes that a recovery had given up served again.
 - [`go_between_is_found_by_chance`](bug-go-between-is-found-by-chance.md) A way round a cut was found only by chance.
 - [`go_between_runs_out_of_tunnels`](bug-go-between-runs-out-of-tunnels.md) A go-between ran out of tunnels.
 - [`go_betweens_on_one_machine_pass_the_check`](bug-go-betweens-on-one-machine-pass-the-check.md) Two go-betweens on one machine passed the check.
@@ -595,6 +618,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
+- [`held_call_hides_its_expiry`](bug-held-call-hides-its-expiry.md) A held call did not show that its deadline had passed.
 - [`held_call_uses_up_its_attempts`](bug-held-call-uses-up-its-attempts.md) Three kills gave up a sound call.
 - [`held_callers_slow_a_go_clients_others`](bug-held-callers-slow-a-go-clients-others.md) Callers that `Go` holds slow a Go client's others.
 - [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
@@ -633,6 +657,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`joined_csv_swaps_columns`](bug-joined-csv-swaps-columns.md) Joined CSV files had their columns swapped.
 - [`joined_csv_with_other_names_fills_wrong_fields`](bug-joined-csv-with-other-names-fills-wrong-fields.md) Joined csv with other names fills wrong fields.
 - [`kept_turns_call_is_not_marked`](bug-kept-turns-call-is-not-marked.md) A kept turn's call was not marked as possibly having another key.
+- [`kept_webhook_refuses_a_sound_event`](bug-kept-webhook-refuses-a-sound-event.md) A kept webhook called a sound event invalid after a deploy.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.
 - [`keys_new_needs_its_own_output`](bug-keys-new-needs-its-own-output.md) `keys new` failed if the settings named the files that it was to make.
@@ -644,6 +669,8 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
 - [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, failed a sound call.
 - [`lagging_disk_in_every_quorum`](bug-lagging-disk-in-every-quorum.md) Actors wait over 15 s when one node is lost and every quorum needs a lagging disk.
+- [`lagging_node_outlives_its_full_disk`](bug-lagging-node-outlives-its-full-disk.md) A node that lagged did not exit when its disk was full.
+- [`lagging_replica_fills_its_disk`](bug-lagging-replica-fills-its-disk.md) In a full cluster, a node that catches up can fill its disk and exit.
 - [`large_answer_never_crosses_a_slow_link`](bug-large-answer-never-crosses-a-slow-link.md) A large answer never crossed a slow link.
 - [`large_mail_is_resent_for_ever_on_a_narrow_link`](bug-large-mail-is-resent-for-ever-on-a-narrow-link.md) Large mail was sent again for ever on a narrow link.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
@@ -656,6 +683,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`large_write_on_narrow_links_stops_its_shard`](bug-large-write-on-narrow-links-stops-its-shard.md) Where all links are narrow, a large write stops its shard.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
+- [`last_byte_keeps_a_node_down`](bug-last-byte-keeps-a-node-down.md) A node whose disk is full to the last byte may not start.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
@@ -677,6 +705,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
+- [`log_outgrows_a_tiny_disks_reserve`](bug-log-outgrows-a-tiny-disks-reserve.md) On a tiny disk the log outgrew the reserve.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_call_waits_among_hung_ones`](bug-lone-call-waits-among-hung-ones.md) A lone call waits among calls that hang.
 - [`lone_go_between_is_found_late`](bug-lone-go-between-is-found-late.md) A lone go-between among hundreds was found late.
@@ -693,15 +722,19 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`long_value_under_an_index_stops_a_sink`](bug-long-value-under-an-index-stops-a-sink.md) One row that an index refused stopped every other.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
 - [`losses_released_before_the_upgrade_return`](bug-losses-released-before-the-upgrade-return.md) Losses released before the upgrade return.
+- [`lost_mail_stays_listed_after_its_senders_loss`](bug-lost-mail-stays-listed-after-its-senders-loss.md) Mail that was listed as lost was also applied again.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
+- [`lost_scan_miscounts_lost_mail`](bug-lost-scan-miscounts-lost-mail.md) Lost mail was miscounted after a recovery had lost an earlier scan.
 - [`lost_tunnel_hides_a_reversal`](bug-lost-tunnel-hides-a-reversal.md) The search after a lost tunnel overlooked a link that had just been mended one way.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
+- [`made_up_value_outgrows_memory`](bug-made-up-value-outgrows-memory.md) A made-up value took all the memory of an unchanged program.
 - [`mail_counts_no_parked_on_a_silent_shard`](bug-mail-counts-no-parked-on-a-silent-shard.md) `keelhaul mail` counted nothing as parked on a silent shard.
 - [`mail_list_omits_losses_while_it_scans`](bug-mail-list-omits-losses-while-it-scans.md) `keelhaul mail` left out losses while the scan went on.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
+- [`many_refused_rows_stop_a_postgres_sink`](bug-many-refused-rows-stop-a-postgres-sink.md) Thousands of refused rows stopped a PostgreSQL sink.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
@@ -738,12 +771,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
 - [`not_yet_blocks_the_next_message`](bug-not-yet-blocks-the-next-message.md) An early message in doubt blocked the one that it waited for.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
+- [`old_client_reads_zero`](bug-old-client-reads-zero.md) An older Go client can still read 0 for a moved field.
 - [`old_clients_watch_ends_at_the_upgrade`](bug-old-clients-watch-ends-at-the-upgrade.md) An old client's watch ended at the upgrade.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
 - [`old_command_hides_a_warning`](bug-old-command-hides-a-warning.md) An earlier release's `recover` left out two of the plan's warnings.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
 - [`old_commands_backup_drops_the_schemas`](bug-old-commands-backup-drops-the-schemas.md) Old commands backup drops the schemas.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
+- [`old_copy_keeps_a_replica_behind`](bug-old-copy-keeps-a-replica-behind.md) A full node stays behind though its actors have been ended.
 - [`old_copy_outvotes_running_peer`](bug-old-copy-outvotes-running-peer.md) With `disks-never-restored`, an old copy outvoted a running peer that knew better.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
 - [`old_folder_of_a_founder_empties_its_shards`](bug-old-folder-of-a-founder-empties-its-shards.md) A founder's old folder made the cluster empty its shards.
@@ -751,22 +786,27 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_host_erases_an_empty_list`](bug-old-host-erases-an-empty-list.md) An old host erased an empty list.
 - [`old_host_erases_an_enums_first_name`](bug-old-host-erases-an-enums-first-name.md) Viewers became admins when an enum was sorted.
 - [`old_host_gives_question_an_empty_answer`](bug-old-host-gives-question-an-empty-answer.md) An old host gave a question an empty answer.
+- [`old_host_ignores_if_state`](bug-old-host-ignores-if-state.md) In a mixed cluster, a send for actors with state revived erased ones.
 - [`old_host_misreads_a_converted_value`](bug-old-host-misreads-a-converted-value.md) An old host read a value from after its conversion.
 - [`old_host_pads_a_list_beside_a_cache`](bug-old-host-pads-a-list-beside-a-cache.md) An old host pads a list beside a cache.
 - [`old_host_repeats_an_erased_reply`](bug-old-host-repeats-an-erased-reply.md) A replaced host gave a repeat a reply that had been erased.
 - [`old_host_uses_up_a_calls_attempts`](bug-old-host-uses-up-a-calls-attempts.md) In a deploy, old hosts gave up calls that they had never made.
 - [`old_keeper_lets_sends_pass_lost_ones`](bug-old-keeper-lets-sends-pass-lost-ones.md) After a forced recovery, a node of the last release let sends pass lost ones.
 - [`old_node_denies_a_new_feed`](bug-old-node-denies-a-new-feed.md) In a deploy, an old node denied the feed that the new ones had begun.
+- [`old_node_is_given_newer_values`](bug-old-node-is-given-newer-values.md) An old node kept shards that it could not read, beside a new one that could.
 - [`old_node_lists_beyond_the_prefix`](bug-old-node-lists-beyond-the-prefix.md) On an older node, a listing by prefix gave every actor.
 - [`old_node_overwrites_newer_item`](bug-old-node-overwrites-newer-item.md) An old host overwrote an item that it could not read.
+- [`old_node_with_a_set_aside_disk_gets_no_repairs`](bug-old-node-with-a-set-aside-disk-gets-no-repairs.md) In a mixed cluster, an old node with a set-aside store was given no repairs.
 - [`old_outline_zeroes_a_moved_field`](bug-old-outline-zeroes-a-moved-field.md) A client that outlived two deploys read 0 for a moved field.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
 - [`old_roster_lets_a_minority_commit`](bug-old-roster-lets-a-minority-commit.md) Two nodes of five committed, long after a cut.
 - [`old_standby_makes_a_sink_demand_a_refill`](bug-old-standby-makes-a-sink-demand-a-refill.md) A rolling upgrade of connectors stopped a sound sink.
 - [`old_value_is_misread`](bug-old-value-is-misread.md) An old value is misread after its type has changed.
+- [`older_command_drops_the_dates_of_holds`](bug-older-command-drops-the-dates-of-holds.md) An older command dropped the dates of holds from a backup or a restore.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
 - [`omitted_enum_is_misread`](bug-omitted-enum-is-misread.md) An omitted enum is misread.
+- [`omitted_zero_counts_as_given`](bug-omitted-zero-counts-as-given.md) An omitted 0 of version 11 counts as given.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
 - [`one_brokers_power_cut_repeats_turns`](bug-one-brokers-power-cut-repeats-turns.md) One broker's power cut had a sink write turns twice.
@@ -784,9 +824,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`one_replica_counts_no_shard_short`](bug-one-replica-counts-no-shard-short.md) A cluster with one replica counts no shard as short.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
 - [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
+- [`open_lists_go_stale`](bug-open-lists-go-stale.md) The console's lists went stale.
+- [`open_page_keeps_erased_data`](bug-open-page-keeps-erased-data.md) An open console page kept an erased actor's data.
 - [`openapi_misdescribes_fields`](bug-openapi-misdescribes-fields.md) /openapi.json described some fields wrongly.
 - [`openapi_of_linked_types`](bug-openapi-of-linked-types.md) One request for /openapi.json could take all memory.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
+- [`overdue_timers_shut_out_an_actors_mailbox`](bug-overdue-timers-shut-out-an-actors-mailbox.md) An actor's overdue timers shut out its clients and its mail.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
@@ -866,16 +909,20 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
+- [`refused_state_keeps_an_erased_row`](bug-refused-state-keeps-an-erased-row.md) An erased actor kept its row in PostgreSQL if its next state was refused.
 - [`refused_watches_stop_a_clients_sends`](bug-refused-watches-stop-a-clients-sends.md) Refused watches stopped a client's sends.
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
+- [`release_leaves_mail_behind_a_gap`](bug-release-leaves-mail-behind-a-gap.md) A release leaves mail parked behind a gap, if its sender was recovered since.
 - [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
+- [`released_losses_hide_later_ones`](bug-released-losses-hide-later-ones.md) Released losses hid later ones.
 - [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
 - [`remade_table_gets_no_copy`](bug-remade-table-gets-no-copy.md) A table that was dropped and made again got no copy.
 - [`remade_topic_gets_no_copy`](bug-remade-topic-gets-no-copy.md) A topic that was made again under an idle sink got no copy.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
 - [`removal_of_the_only_go_between_stops_all`](bug-removal-of-the-only-go-between-stops-all.md) The only go-between could be removed.
+- [`removal_passes_for_a_rollback`](bug-removal-passes-for-a-rollback.md) A release that removes a field or a message passes for a rollback.
 - [`removal_trusts_a_stale_table`](bug-removal-trusts-a-stale-table.md) A removal went by a table that had missed a move.
 - [`remove_trusts_a_node_that_just_died`](bug-remove-trusts-a-node-that-just-died.md) A removal trusted a node that had just died.
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
@@ -883,6 +930,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
 - [`repair_fills_a_zones_other_disk`](bug-repair-fills-a-zones-other-disk.md) One node's death filled the other disk of its zone.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
+- [`repeat_overtakes_a_skip`](bug-repeat-overtakes-a-skip.md) A true repeat that came just after a skip was dropped.
 - [`repeatable_read_stops_a_postgres_sink`](bug-repeatable-read-stops-a-postgres-sink.md) Under repeatable read, a sink of several parts stopped and asked for a refill.
 - [`repeated_bad_record_stops_a_source`](bug-repeated-bad-record-stops-a-source.md) One bad event that came twice stopped a source for good.
 - [`repeated_webhook_says_not_applied`](bug-repeated-webhook-says-not-applied.md) A repeated webhook said "not applied" of an applied message.
@@ -902,10 +950,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.
 - [`restore_again_waits_for_its_first_url`](bug-restore-again-waits-for-its-first-url.md) An interrupted restore could not go on while its first node was dead.
 - [`restore_counts_held_time_against_deadlines`](bug-restore-counts-held-time-against-deadlines.md) A restore counted an earlier hold against deadlines.
+- [`restore_fills_small_disks`](bug-restore-fills-small-disks.md) A restore onto disks that were too small ended their nodes.
 - [`restore_lists_released_mail_as_lost`](bug-restore-lists-released-mail-as-lost.md) A restore listed released losses again.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
 - [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
+- [`restore_unmarks_a_kept_turns_call`](bug-restore-unmarks-a-kept-turns-call.md) A restore took the mark off a call that a recovery had kept.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
 - [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
@@ -936,10 +986,12 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
 - [`sabotage_survives_by_chance`](bug-sabotage-survives-by-chance.md) A broken safeguard could survive its test by chance, and fail CI.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
+- [`salvage_keeps_actors_without_their_schema`](bug-salvage-keeps-actors-without-their-schema.md) A salvage kept new actors whose values had lost their schema.
 - [`salvage_revives_states_without_ids`](bug-salvage-revives-states-without-ids.md) A salvage revived states without their ids.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
 - [`sandbox_refusal_is_final`](bug-sandbox-refusal-is-final.md) A refusal in a sandbox was saved as the message's turn.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
+- [`scan_for_losses_deadlocks_a_node`](bug-scan-for-losses-deadlocks-a-node.md) The scan for losses deadlocked a node.
 - [`scan_pays_between_many_items`](bug-scan-pays-between-many-items.md) A scan paid for deleted items between many that stayed.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
@@ -960,9 +1012,11 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
+- [`settings_are_misread`](bug-settings-are-misread.md) Settings as people type them were taken for something else.
 - [`settle_trusts_a_bare_success`](bug-settle-trusts-a-bare-success.md) `settle` trusts a bare success.
 - [`settled_copy_is_applied_after_ids_expire`](bug-settled-copy-is-applied-after-ids-expire.md) A copy that had been settled was applied when its actor's ids expired.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
+- [`shared_work_with_another_body_repeats`](bug-shared-work-with-another-body-repeats.md) Work that comes again under another root, and with another body, is applied twice.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
 - [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.
@@ -975,6 +1029,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
 - [`skip_drops_the_later_beats`](bug-skip-drops-the-later-beats.md) To skip one parked beat dropped all that had come due since.
 - [`skip_of_alike_mail_drops_the_true_repeat`](bug-skip-of-alike-mail-drops-the-true-repeat.md) A skip of new mail that was like listed mail let the true repeat be dropped too.
+- [`skip_on_parked_ends_a_call_unannounced`](bug-skip-on-parked-ends-a-call-unannounced.md) Skip on the Parked page ended a call unannounced, and dropped its sequel.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
 - [`slow_actor_holds_others_parked_timers`](bug-slow-actor-holds-others-parked-timers.md) A slow actor kept other actors' messages parked.
 - [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hid a clock that was ahead, and timers fired early.
@@ -1011,6 +1066,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
+- [`sound_settings_are_refused`](bug-sound-settings-are-refused.md) Stricter settings refused sound ones.
 - [`source_stays_with_a_cut_off_broker`](bug-source-stays-with-a-cut-off-broker.md) A source went on fetching from a leader that had been replaced.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
 - [`split_after_a_vouch_forks`](bug-split-after-a-vouch-forks.md) A shard that split after a vouch forked on the node that returned.
@@ -1021,6 +1077,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`stale_half_keeps_its_other_half_down`](bug-stale-half-keeps-its-other-half-down.md) A replica that missed a split kept the other half down.
 - [`stale_split_recurses`](bug-stale-split-recurses.md) After a split, routing recursed until the stack overflowed.
 - [`stale_survivor_blocks_recovery`](bug-stale-survivor-blocks-recovery.md) An old copy that stayed on as a witness blocked a forced recovery.
+- [`stalled_batch_counts_a_thousand_sends`](bug-stalled-batch-counts-a-thousand-sends.md) A stalled batch of two sends counted as a thousand.
 - [`stalled_disk_hangs_the_whole_process`](bug-stalled-disk-hangs-the-whole-process.md) A frozen file system stopped a node's whole process.
 - [`stalled_host_keeps_its_shards`](bug-stalled-host-keeps-its-shards.md) A host whose disk had stalled kept its shards for a minute.
 - [`stalled_peer_stops_a_rebooted_node`](bug-stalled-peer-stops-a-rebooted-node.md) A fix made a rebooted node wait for a stalled peer.
@@ -1031,6 +1088,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`starved_node_blames_its_disk`](bug-starved-node-blames-its-disk.md) A starved node takes its disk for stalled.
 - [`status_is_healthy_while_every_send_is_refused`](bug-status-is-healthy-while-every-send-is-refused.md) The status was healthy while every send was refused.
 - [`status_overcounts_unavailable`](bug-status-overcounts-unavailable.md) With many shards, the status counted too many as unavailable.
+- [`stop_in_a_rebalance_is_unclean_in_silence`](bug-stop-in-a-rebalance-is-unclean-in-silence.md) A stop during a rebalance was unclean in silence.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_cut_off_a_webhook`](bug-strangers-cut-off-a-webhook.md) Strangers cut off a webhook whose token was the URL's password.
@@ -1045,6 +1103,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`superseded_disk_keeps_a_rebuild_out`](bug-superseded-disk-keeps-a-rebuild-out.md) A superseded disk kept a later rebuild out.
 - [`survey_counts_unsynced_entries`](bug-survey-counts-unsynced-entries.md) A survivor offered a forced recovery entries that it had not synced.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
+- [`swapped_unique_values_stay_refused`](bug-swapped-unique-values-stay-refused.md) Two rows that swapped unique values stayed refused.
 - [`sweep_fills_the_disk_for_good`](bug-sweep-fills-the-disk-for-good.md) The sweep of an upgrade left a cluster that refused sends for good.
 - [`sweep_of_pending_calls_outgrows_memory`](bug-sweep-of-pending-calls-outgrows-memory.md) The sweep of pending calls outgrew a node's memory.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
@@ -1094,6 +1153,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`typescript_takes_any_200_for_a_read`](bug-typescript-takes-any-200-for-a-read.md) TypeScript and Python took a proxy's page for a read.
 - [`typescript_webhook_outlasts_its_signal`](bug-typescript-webhook-outlasts-its-signal.md) A TypeScript webhook's call outlasted its signal and its time-out.
 - [`unanswered_reset_stops_a_webhook_sink`](bug-unanswered-reset-stops-a-webhook-sink.md) An unanswered reset stopped a webhook's sink for good.
+- [`unattempted_repeat_is_overtaken`](bug-unattempted-repeat-is-overtaken.md) A later message passed one whose repeat was told Unknown.
 - [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
 - [`unknown_message_is_dropped_and_overtaken`](bug-unknown-message-is-dropped-and-overtaken.md) The Go client said "unknown", dropped the message, and let the next one pass.
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
@@ -1108,6 +1168,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
 - [`unverified_repeat_hides_its_erasure`](bug-unverified-repeat-hides-its-erasure.md) An erased reply passed for null in id_unverified.
 - [`upgrade_applies_parked_mail_twice`](bug-upgrade-applies-parked-mail-twice.md) The upgrade applied parked mail twice.
+- [`upgrade_checks_no_index`](bug-upgrade-checks-no-index.md) The deploy that upgraded to version 12 checked no index.
 - [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.

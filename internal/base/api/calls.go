@@ -19,7 +19,7 @@ type Call struct {
 
 	MadeMs     int64 `json:"made_ms,omitempty"`
 	NextMs     int64 `json:"next_ms,omitempty"`     // when its next attempt is due
-	DeadlineMs int64 `json:"deadline_ms,omitempty"` // unless it is held
+	DeadlineMs int64 `json:"deadline_ms,omitempty"` // while it is held, only one that has passed
 
 	Attempts       int    `json:"attempts"`
 	LastError      string `json:"last_error,omitempty"`
