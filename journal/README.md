@@ -728,6 +728,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`lost_tunnel_hides_a_reversal`](bug-lost-tunnel-hides-a-reversal.md) The search after a lost tunnel overlooked a link that had just been mended one way.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
+- [`made_up_key_changes_a_calls_key`](bug-made-up-key-changes-a-calls-key.md) An equal call gets another key if an actor with a made-up key leads to it.
 - [`made_up_value_outgrows_memory`](bug-made-up-value-outgrows-memory.md) A made-up value took all the memory of an unchanged program.
 - [`mail_counts_no_parked_on_a_silent_shard`](bug-mail-counts-no-parked-on-a-silent-shard.md) `keelhaul mail` counted nothing as parked on a silent shard.
 - [`mail_list_omits_losses_while_it_scans`](bug-mail-list-omits-losses-while-it-scans.md) `keelhaul mail` left out losses while the scan went on.
@@ -1163,6 +1164,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
+- [`unread_reports_shed_others`](bug-unread-reports-shed-others.md) Reports that nobody reads get others refused.
 - [`unset_decimal_stops_being_zero`](bug-unset-decimal-stops-being-zero.md) A decimal that nobody set stopped being unset.
 - [`unset_enum_is_saved_and_never_shown`](bug-unset-enum-is-saved-and-never-shown.md) A state was saved that no reader could be given.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
