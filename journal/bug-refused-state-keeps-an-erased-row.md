@@ -8,8 +8,8 @@
 
 **The cause.** The sink counted on the new state to replace the row.
 
-**The fix.** A page that has refusals first deletes the rows of the actors that it erases. If a foreign key forbids that as well, the row stays until a state is taken, and `/readyz` names it.
+**The fix.** A page that has refusals first deletes the rows of the actors that it erases. If a foreign key forbids that as well, the table `_erased` notes the row, and each later try of the actor tries the deletion too. At first that was forgotten, and the row stayed even after the foreign key had let go.
 
-**Test.** `TestErasedRowGoesThoughTheNextStateIsRefused`.
+**Test.** `TestErasedRowGoesThoughTheNextStateIsRefused` and `TestErasedRowGoesOnceItsForeignKeyLetsItThoughLaterStatesAreRefused`.
 
-**Cost.** Four round trips for each such actor, only in a page that has refusals.
+**Cost.** One more table. A few round trips for each type, only in a page that has refusals.

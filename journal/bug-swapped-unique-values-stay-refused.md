@@ -10,7 +10,7 @@
 
 **The fix.** Rows that have clashed are given the state `{}`, and then their new ones. That is undone unless all get through. To delete them instead would have set off users' `ON DELETE CASCADE`.
 
-**What is left.** Such rows still wait, and are reported, if they are of different parts, if the table takes no `{}`, or if a foreign key would follow the update.
+**What is left.** Such rows still wait, and are reported, if they are of different parts, if the table takes no `{}`, if a foreign key would follow the update, or if the server cannot try all of the table's waiting rows in 5 s.
 
 **Test.** `TestRowsThatSwapUniqueValuesAreWritten`. `TestBugSwapInAStrictTableStaysRefused` is expected to fail.
 

@@ -163,6 +163,80 @@ func TestManyRefusedRowsGetThroughADistantLink(t *testing.T) {
 	w.wantRows("SELECT (SELECT count(*) FROM keelhaul.shipment), count(*) FROM keelhaul._refused", "[[500 500]]")
 }
 
+// At a round trip for each erased actor, a page could outlast its minute.
+func TestErasedRowsOfAPageGoInOneStatement(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.pay("a", 100)
+	w.wantRows(paid, "[[a 100]]")
+	c.stop()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int > 1)", "[]")
+	w.wantRows("CREATE SEQUENCE deletions", "[]")
+	w.wantRows("CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM nextval(''deletions''); RETURN NULL; END'", "[]")
+	w.wantRows("CREATE TRIGGER tally AFTER DELETE ON keelhaul.shipment EXECUTE FUNCTION tally()", "[]")
+	for i, key := range []string{"a", "b", "c", "c"} {
+		w.pay(key, 100)
+		w.keelhaul("erase", "shipment/"+key, "--yes")
+		w.pay(key, 1+i)
+	}
+	c.start()
+	w.wantRows(paid, "[[b 2] [c 4]]")
+	w.wantRows("SELECT last_value FROM deletions", "[[1]]")
+}
+
+func TestErasedRowGoesOnceItsForeignKeyLetsItThoughLaterStatesAreRefused(t *testing.T) {
+	w := newWorld(t)
+	w.pay("a", 100)
+	w.pay("b", 100)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows(paid, "[[a 100] [b 100]]")
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int % 10 = 0)", "[]")
+	w.wantRows("CREATE TABLE keelhaul.claims (box text REFERENCES keelhaul.shipment)", "[]")
+	w.wantRows("INSERT INTO keelhaul.claims VALUES ('a'), ('b')", "[]")
+	w.keelhaul("erase", "shipment/a", "--yes") // in a page before its next state
+	w.wantRows("SELECT key FROM keelhaul._refused", "[[a]]")
+	c.stop()
+	w.keelhaul("erase", "shipment/b", "--yes")
+	w.pay("a", 1)
+	w.pay("b", 1)
+	c.start()
+	w.wantRows("SELECT count(*) FROM keelhaul._refused WHERE state <> ''", "[[2]]")
+	w.pay("b", 1)
+	w.wantRows("DELETE FROM keelhaul.claims", "[]")
+	w.wantRows(paid, "[]")
+
+	// A row that is written since is not the erased one.
+	w.pay("a", 9)
+	w.wantRows(paid, "[[a 10]]")
+	w.pay("a", 1)
+	w.pay("c", 10)
+	w.wantRows(paid, "[[a 10] [c 10]]")
+}
+
+func TestLongCycleOfUniqueValuesIsWritten(t *testing.T) {
+	const gates = 250
+	w := newWorld(t)
+	sign := func(from, to, shift int) {
+		lines := ""
+		for key := from; key < to; key++ {
+			lines += fmt.Sprintf(`{"key": %d, "sign": %d}`+"\n", key, (key+shift)%gates)
+		}
+		must.Do(t, os.WriteFile(w.dir+"/signs.jsonl", []byte(lines), 0o600))
+		w.keelhaul("import", "gate", "open", w.dir+"/signs.jsonl", "--key-field=key", fmt.Sprint("--id=shift", shift))
+	}
+	sign(0, gates, 0)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	w.run()
+	w.wantRows("SELECT count(*) FROM keelhaul.gate", "[[250]]")
+	w.wantRows("CREATE UNIQUE INDEX ON keelhaul.gate ((state->>'sign'))", "[]")
+	sign(0, 100, 1)
+	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[100]]")
+	sign(100, gates, 1)
+	w.wantRows("SELECT count(*) FROM keelhaul.gate WHERE key <> state->>'sign'", "[[250]]")
+}
+
 func TestConnectorOutlivesTheReaderOfItsLog(t *testing.T) {
 	w := newWorld(t)
 	w.configure(servers + "sinks:\n" + toPostgres)

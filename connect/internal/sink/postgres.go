@@ -17,12 +17,13 @@ import (
 )
 
 // The sink's own tables cannot be a type's, whose names begin with a letter.
-const cursorsTable, samplesTable, sampledTable, refusedTable = "_cursors", "_samples", "_sampled", "_refused"
+const cursorsTable, samplesTable, sampledTable, refusedTable, erasedTable = "_cursors", "_samples", "_sampled", "_refused", "_erased"
 
 var ownTables = map[string]string{
 	cursorsTable: `(sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
 	samplesTable: `(type text, key text, PRIMARY KEY (type, key))`,
 	sampledTable: `(sink text, part text, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
+	erasedTable:  `(type text, key text COLLATE "C", PRIMARY KEY (type, key))`,
 	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
 }
 
@@ -44,6 +45,8 @@ type tables struct {
 
 	anyRefused bool      // the part may have rows in [refusedTable]
 	retried    time.Time // when those were last tried
+	nextSweep  time.Time
+	swept      string // the type of the last sweep
 }
 
 func connectTables(ctx context.Context, s *config.Sink, part string, status *job.Status) (writer, error) {
@@ -205,6 +208,9 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 			before.Queue(`DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = ANY ($2)`, name, all)
 		}
 	}
+	if sifting || t.anyRefused {
+		t.forgetErased(&after)
+	}
 	t.takeSamples(&after)
 	// A copy may have empty pages, so only a turn, or having caught up, shows that it is over.
 	// If the cursor is no longer this writer's, as after a refill with other parts, the NULL fails the page.
@@ -216,10 +222,10 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 	t.noteSampled(&after)
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
-		if err == nil && sifting {
-			err = t.deleteErased(ctx, tx, page)
-		}
 		for _, alike := range slices.Concat(live, ended) {
+			if err == nil && sifting && len(alike) > 0 {
+				err = t.deleteErased(ctx, tx, page, alike)
+			}
 			if err == nil && len(alike) > 0 {
 				err = put(ctx, tx, alike)
 			}

@@ -31,6 +31,7 @@ const incomplete = "refused:"
 func (t *tables) forgetOtherCopies(batch *pgx.Batch) {
 	batch.Queue(`DELETE FROM `+t.table(refusedTable)+` r WHERE type = ANY ($1) AND NOT EXISTS
 		(SELECT FROM `+t.table(cursorsTable)+` c WHERE sink = $2 AND c.part = r.part AND cursor LIKE $3)`, t.Types, t.Name, incomplete+"%")
+	t.forgetErased(batch)
 }
 
 // refusal is nil unless an error is about a row's values: a data exception, a broken constraint, or a limit of size.
@@ -54,19 +55,41 @@ func (t *tables) putOrSetAside(ctx context.Context, tx pgx.Tx, actors []*api.Fee
 }
 
 // deleteErased deletes the rows of actors that were erased and have a state again, since that may be refused and so not replace them.
-func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPage) error {
+// Those that a foreign key keeps are noted in [erasedTable], and tried again with each later try of the actor. The actors are of one type.
+func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPage, actors []*api.FeedActor) error {
+	name, erased := actors[0].Type, map[string]bool{}
 	for _, turn := range page.Turns {
-		if !turn.Erases || turn.Ended {
-			continue
-		} else if err := t.putOrSetAside(ctx, tx, []*api.FeedActor{{Type: turn.Type, Key: turn.Key, Ended: true}}); err != nil {
-			return err
-		}
-		// A deletion that is forbidden must not wait, or it would take the new state.
-		if _, err := tx.Exec(ctx, `DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = $2`, turn.Type, storableKey(turn.Key)); err != nil {
-			return err
+		if turn.Erases && turn.Type == name {
+			erased[storableKey(turn.Key)] = true
 		}
 	}
-	return nil
+	var key string
+	keys, _, _ := columns(actors)
+	rows, _ := tx.Query(ctx, `SELECT key FROM `+t.table(erasedTable)+` WHERE type = $1 AND key = ANY ($2)`, name, keys)
+	if _, err := pgx.ForEachRow(rows, []any{&key}, func() error { erased[key] = true; return nil }); err != nil {
+		return err
+	}
+	var deletions []*api.FeedActor
+	for i, a := range actors {
+		if erased[keys[i]] {
+			deletions = append(deletions, &api.FeedActor{Type: name, Key: a.Key, Ended: true})
+		}
+	}
+	if len(deletions) == 0 {
+		return nil
+	} else if err := t.putOrSetAside(ctx, tx, deletions); err != nil {
+		return err
+	}
+	keys, _, _ = columns(deletions)
+	_, err := tx.Exec(ctx, `WITH forbidden AS (DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = ANY ($2) RETURNING type, key)
+		INSERT INTO `+t.table(erasedTable)+` SELECT * FROM forbidden ON CONFLICT DO NOTHING`, name, keys)
+	return err
+}
+
+// forgetErased is for the actors that no longer wait, whose erased rows are thus deleted or replaced.
+func (t *tables) forgetErased(batch *pgx.Batch) {
+	batch.Queue(`DELETE FROM `+t.table(erasedTable)+` e WHERE type = ANY ($1) AND NOT EXISTS
+		(SELECT FROM `+t.table(refusedTable)+` r WHERE r.type = e.type AND r.key = e.key)`, t.Types)
 }
 
 //go:embed sift.sql
@@ -94,9 +117,13 @@ func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) e
 		SELECT *, $4::text, $5::text, '', now() FROM unnest($1::text[], $2::bigint[], $3::bytea[])`, keys, positions, states, name, t.part); err != nil {
 		return err
 	}
-	_, err = tx.Exec(ctx, `DO `+literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name)), "{type}", literal(name),
-		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer).Replace(siftProgram)))
+	_, err = tx.Exec(ctx, t.siftStatement(name))
 	return err
+}
+
+func (t *tables) siftStatement(name string) string {
+	return `DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name)), "{type}", literal(name),
+		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer).Replace(siftProgram))
 }
 
 // literal is for DO, which takes no arguments.
@@ -119,7 +146,39 @@ func (t *tables) retryRefused(ctx context.Context) error {
 	if err != nil || len(actors) == 0 {
 		return err
 	}
-	return t.write(ctx, client.FeedPage{Actors: actors, Cursor: t.cursor})
+	if err := t.write(ctx, client.FeedPage{Actors: actors, Cursor: t.cursor}); err != nil || len(actors) < retriedRows {
+		return err
+	}
+	return t.sweep(ctx)
+}
+
+// A sweep of one table may take sweepTime. The pause after a sweep is sweepRest times as long as that took.
+const sweepTime, sweepRest = 5 * time.Second, 20
+
+// sweep has the server try all of the part's refused rows of one table together, since a cycle of unique values may be longer than a retry.
+func (t *tables) sweep(ctx context.Context) error {
+	began := time.Now()
+	if began.Before(t.nextSweep) {
+		return nil
+	}
+	defer func() { t.nextSweep = time.Now().Add(sweepRest * time.Since(began)) }()
+	err := t.db.QueryRow(ctx, `SELECT coalesce(min(type) FILTER (WHERE type > $3), min(type), '') FROM `+t.table(refusedTable)+`
+		WHERE type = ANY ($1) AND part = $2`, t.Types, t.part, t.swept).Scan(&t.swept)
+	if err != nil || t.swept == "" {
+		return err
+	}
+	var batch pgx.Batch
+	batch.Queue(`SELECT set_config('statement_timeout', $1, true)`, fmt.Sprint(sweepTime.Milliseconds()))
+	batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
+	t.forgetOtherCopies(&batch)
+	batch.Queue(`UPDATE `+t.table(refusedTable)+` SET reason = '' WHERE type = $1 AND part = $2`, t.swept, t.part)
+	batch.Queue(t.siftStatement(t.swept))
+	t.forgetErased(&batch)
+	err = pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error { return tx.SendBatch(ctx, &batch).Close() })
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "57014" { // out of time: the rows wait on, and are reported
+		return nil
+	}
+	return err
 }
 
 func (t *tables) reportRefused(ctx context.Context) error {
