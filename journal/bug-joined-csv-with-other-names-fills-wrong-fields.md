@@ -8,7 +8,7 @@
 
 **The cause.** A header was known only by the first header's names, one of them the key's.
 
-**The fix.** Every row of several names that could head a file of its own is now a header, since the message's fields and the flags' columns count as names too. So such files are read together as they are apart. A row that has all the header's names but one, and at least two, stops the import.
+**The fix.** Every row of several names that could head a file of its own is now a header, since the message's fields and the flags' columns count as names too. So such files are read together as they are apart, [if they are written alike](bug-joined-sound-csv-files-are-misread.md). A row that has all the header's names but one, and at least two, stops the import.
 
 **Test.** `TestJoinedFilesAreReadAsTheyAreApart` and `TestAFileIsReadAsItWasMeantOrRefused`.
 

@@ -39,7 +39,7 @@ func (s Spare) From(body []byte) []byte {
 	if len(s) == 0 || jsontext.Value(body).Kind() != '{' {
 		return body
 	}
-	object := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
+	object := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	out := append(make([]byte, 0, len(body)), '{')
 	for _, _ = object.ReadToken(); object.PeekKind() == '"'; {
 		quoted, _ := object.ReadValue()

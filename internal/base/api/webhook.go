@@ -91,13 +91,16 @@ func (s *seeker) seek(pointer string) (found string, err error) {
 	sought, rest, seen := jsontext.Pointer(pointer[:1+len(first)]).LastToken(), pointer[1+len(first):], false
 	_, err = s.dec.ReadToken()
 	for i := int64(0); err == nil && s.dec.PeekKind() != '}' && s.dec.PeekKind() != ']'; i++ {
+		var notText error // such a name is not the sought one, and its field may be ignored
 		if kind == '[' {
 			s.text = strconv.AppendInt(s.text[:0], i, 10)
-		} else if err := s.readString(); err != nil {
+		} else if name, err := s.dec.ReadValue(); err != nil {
 			return "", err
+		} else {
+			s.text, notText = jsontext.AppendUnquote(s.text[:0], name)
 		}
 		switch {
-		case string(s.text) != sought:
+		case notText != nil || string(s.text) != sought:
 			err = s.dec.SkipValue()
 		case seen:
 			err = fmt.Errorf("the field %q is given twice", sought)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,13 +28,17 @@ type Dialect struct {
 // Rows reads CSV with a header.
 func (f *File) Rows(l *Layout, d Dialect) Items {
 	return func(yield func(Item, error) bool) {
-		if err := f.rows(l, d, func(item Item) bool { return yield(item, nil) }); err != nil {
+		out := &delay{length: d.Skip, yield: yield}
+		if d.OneHeader {
+			out.length = 0
+		}
+		if err := f.rows(l, d, out); out.release(0) && err != nil {
 			yield(Item{}, err)
 		}
 	}
 }
 
-func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
+func (f *File) rows(l *Layout, d Dialect, out *delay) error {
 	header, separator, above, err := f.header(l.Key, d)
 	if err != nil {
 		return err
@@ -48,12 +53,15 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 	r := csv.NewReader(text)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
 	r.TrimLeadingSpace = d.Spaces == "trim" && separator != '\t'
-	for more := true; more; {
+	for more, marked := true, false; more; {
 		bounded.N = maxRecord
 		if head, _ := text.Peek(len(byteOrderMark)); string(head) == byteOrderMark { // files may have been joined
 			_, _ = text.Discard(len(head))
+			marked = true
 		}
 		row, err := r.Read()
+		raw := bytes.Trim(ends.take(text.Buffered()), "\r\n")
+		marked = marked || isMarked(raw)
 		var item Item
 		if err == nil {
 			item.Line, _ = r.FieldPos(0)
@@ -74,16 +82,22 @@ func (f *File) rows(l *Layout, d Dialect, yield func(Item) bool) error {
 		case isBlank(row):
 			continue
 		case t.isHeader(row):
-			if t, err = newTable(l, d, headings(row), separator); err != nil {
+			if err := out.dropTitle(item.Line); err != nil {
+				return err
+			} else if t, err = newTable(l, d, headings(row), separator); err != nil {
 				return fmt.Errorf("line %d is another header: %w; or if it is data, give --one-header", item.Line, err)
 			}
+			marked = false
 			continue
 		case f.piped && text.Buffered() == 0 && ends.last != '\n':
 			item.Flaw = errors.New("the input ends within this line, and may have been cut off: end it with a line break, or name a file")
 		default:
 			item.Flaw = t.read(&item, row)
 		}
-		more = yield(item)
+		if !d.OneHeader && (marked || t.mayBeHeader(row, raw, item.Flaw != nil)) {
+			return cmp.Or(out.dropTitle(item.Line), fmt.Errorf("line %d may begin another file: %w", item.Line, errSeam))
+		}
+		more = out.add(item)
 	}
 	return nil
 }
@@ -93,9 +107,17 @@ type lineEnds struct {
 	last   byte
 	passed int    // so many lines are forgotten
 	withCR []bool // of the others
+	text   []byte // that has not been taken
+}
+
+// take returns the text since the last call, but for its last bytes.
+func (e *lineEnds) take(but int) (text []byte) {
+	text, e.text = e.text[:len(e.text)-but], e.text[len(e.text)-but:]
+	return text
 }
 
 func (e *lineEnds) Write(p []byte) (int, error) {
+	e.text = append(e.text, p...)
 	for _, b := range p {
 		if b == '\n' {
 			e.withCR = append(e.withCR, e.last == '\r')

@@ -206,6 +206,66 @@ func TestJoinedFilesAreReadAsTheyAreApart(t *testing.T) {
 	}
 }
 
+func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
+	l := Layout{Key: "box", ID: "load"}
+	for text, want := range map[string]string{
+		"box,note\nk,abox,to.port\nl,b\n":                     "stop: line 2",
+		"box,note\nk,ato.port,box\nb,l\n":                     "stop: line 2",
+		"box,note\nk,a\"box\",\"to.port\"\nl,b\n":             "stop: line 2",
+		"box,note\nk,a\nbox;kilos\nl;1,5\n":                   "k load\nstop: line 3",
+		"box\nk\nbox;note\nl;b\n":                             "k load\nstop: line 3",
+		"box,note\nk,a\n\"box\", \"to.port\"\nl,b\n":          "k load\nstop: line 3",
+		"box,note\nk,a\nsep=,\r\nbox,to.port\nl,b\n":          "k load\nstop: line 3",
+		"box,note\nk,a\n\ufeffcrate,harbour\nl,b\n":           "k load\nstop: line 3",
+		"box,note\nk,a\n\n\ufeffcrate,harbour\nl,b\n":         "k load\nstop: line 4",
+		"box,note\nk,a\n\ufeff,\ncrate,harbour\nl,b\n":        "k load\nstop: line 4",
+		"box,note,to.port\nk,a,b\ncrate,paid,Kilos\nl,true,1": "k load\nstop: line 3",
+		"box,cents\nk,5\nbox,euros\nl,7\n":                    "k load\nstop: line 3",
+		// Nothing marks these.
+		"box,note\nk,box;crate\ninbox,note\nl,a\ufeffb\nm,\"a\nbox;note\"\n": "k load\ninbox load\nl load\nm load",
+		"box,cents\ninbox,x\nk,1,2\nl,7\n":                                   "line 2: cents\nline 3: it has 3\nl load",
+	} {
+		wantLines(t, text, transcript(text, l, Dialect{}), want)
+		if got := transcript(text, l, Dialect{OneHeader: true}); strings.Contains(got, "stop:") {
+			t.Errorf("%q with one header gave\n%s", text, got)
+		}
+	}
+}
+
+func TestTitleOfAJoinedFileIsNoRow(t *testing.T) {
+	const first = "May,\nbox,note\nk,a\n"
+	for second, want := range map[string]string{
+		"":                            "k load",
+		"l,\"b\nm,c\n":                "k load\nstop: line 4: a quote",
+		"June,\n\nbox,to.port\nl,b\n": "k load\nstop: line 4 may be the title",
+		"June,\nbox;to.port\nl;b\n":   "k load\nstop: line 4 may be the title",
+		"June\nbox,to.port\nl,b\n":    "k load\nline 4: it has 1 cells\n" + `l load {"to"`,
+	} {
+		wantLines(t, second, transcript(first+second, Layout{Key: "box", ID: "load"}, Dialect{Skip: 1}), want)
+	}
+}
+
+// Only a node knows whether a message reads a field.
+func TestHalfAnEmojiInABodyIsLeftToTheNode(t *testing.T) {
+	for line, want := range map[string]string{
+		`{"a\ud83d":"\ud83d","box":"k","id":1}`:   `k 1 {"a\ud83d":"\ud83d"}`,
+		`{"box":"\ud83d","id":1}`:                 "line 1: box",
+		`{"box":"k","id":"\ud83d"}`:               "line 1: id",
+		"{\"box\":\"k\",\"id\":1,\"a\":\"\xe5\"}": "line 1: it is not UTF-8",
+	} {
+		wantLines(t, line, transcript(line, byID, Dialect{}), want)
+	}
+	const send = `{"type":"T","key":"K","message":"M","id":"I","body":{"a":"B"}}`
+	for _, text := range []string{"T", "K", "M", "I", "B"} {
+		line := strings.Replace(send, text, `\ud83d`, 1)
+		for item, err := range must.Get(Open("", strings.NewReader(line), nil)).Sends() {
+			if must.Do(t, err); (item.Flaw == nil) != (text == "B") || text == "B" && string(item.Body) != `{"a":"\ud83d"}` {
+				t.Errorf("%s gave %s, %v", line, item.Body, item.Flaw)
+			}
+		}
+	}
+}
+
 func TestHalfACharacterOfUTF16MakesABadLine(t *testing.T) {
 	encode := func(text string) string {
 		return must.Get(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().String(text))

@@ -29,10 +29,17 @@ func (f *File) Sends() Items {
 	return f.objects(func(item *Item, line []byte) error {
 		const form = `a line must be {"type", "key", "message", "id", "body"}, unless the command names a TYPE and a MESSAGE`
 		var s Send
-		if err := json.Unmarshal(line, &s, json.RejectUnknownMembers(true)); err != nil {
+		if err := json.Unmarshal(line, &s, json.RejectUnknownMembers(true), halfPairs); err != nil {
 			return fmt.Errorf("%s: %w", form, err)
 		} else if s.Type == "" || s.Key == "" || s.Message == "" || s.ID == "" || s.Body == nil {
 			return errors.New(form)
+		}
+		for pointer, text := range map[string]string{"/type": s.Type, "/key": s.Key, "/message": s.Message, "/id": s.ID} {
+			if !strings.ContainsRune(text, utf8.RuneError) {
+				continue
+			} else if _, err := api.TextAt(line, pointer); err != nil {
+				return fmt.Errorf("%s: %w", pointer[1:], err)
+			}
 		}
 		item.Message = client.Message{Type: s.Type, Key: s.Key, Name: s.Message, ID: s.ID, Body: []byte(s.Body)}
 		return nil
@@ -94,18 +101,21 @@ func (f *File) objects(read func(item *Item, line []byte) error) Items {
 	}
 }
 
+// halfPairs lets an escape of half a character through to a node, which refuses it unless the message ignores that field.
+var halfPairs = jsontext.AllowInvalidUTF8(true)
+
 func checkObject(line jsontext.Value) error {
 	switch {
-	case line[0] == '{' && line.IsValid():
-		return nil
 	case !utf8.Valid(line):
 		return errNotUTF8
+	case line[0] == '{' && line.IsValid(halfPairs):
+		return nil
 	case bytes.Contains(line, []byte("}\r{")):
 		return errBareReturns
 	case line[0] != '{':
 		return errors.New("it is not a JSON object")
 	}
-	return fmt.Errorf("it is not JSON: %s", strings.TrimPrefix(fmt.Sprint(json.Unmarshal(line, new(jsontext.Value))), "jsontext: "))
+	return fmt.Errorf("it is not JSON: %s", strings.TrimPrefix(fmt.Sprint(json.Unmarshal(line, new(jsontext.Value), halfPairs)), "jsontext: "))
 }
 
 var errBareReturns = errors.New("the file's lines end in CR alone: save it with LF or CRLF")
