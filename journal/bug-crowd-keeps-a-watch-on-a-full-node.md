@@ -1,16 +1,13 @@
 # A crowd keeps a watch on a full node
 
-`crowd_keeps_a_watch_on_a_full_node`. It broke P59 and P78. Nothing was lost.
+`crowd_keeps_a_watch_on_a_full_node`. **Open.** It breaks P59 and P78. Nothing is lost.
 
 **Who found it.** One of our testers, who attacked [the limit on hanging up](bug-refused-watches-stop-a-clients-sends.md).
 
-**How it showed.** A full node was refusing 600 watches of another program. A lone watch that reached it through a balancer got nothing in 20 s, though two nodes were empty.
+**How it shows.** A full node is refusing 600 watches of another program. A lone watch that reaches it through a balancer gets nothing in 20 s, though two nodes are empty.
 
-**The cause.** The node ended only two refused connections a second, and all clients shared those. To end them all had stopped clients' sends.
+**The cause.** The node ends only two refused connections a second, and all clients share those.
 
-**The fix.** It also ends a connection on which it refuses the same watch twice in a row. That is at once for a lone watch, and rare where many share connections. The tester's script now sees the turn.
-A TypeScript client with 1,500 refused watches lost 20 connections in 5,497 refusals, and all 20 of its sends got through, over plain HTTP.
+**What was tried.** To end them all stopped clients' sends. So did [ending those on which one watch is refused twice](bug-refused-watches-of-one-actor-stop-sends.md). A limit for each token or address is untried.
 
-**Test.** `TestBugWatchStaysOnAFullNode`.
-
-**Cost.** A refused watch that has a connection to itself takes a handshake at every second try.
+**Test.** [The tester's script](../test/bugs/real/crowd_keeps_a_watch_on_a_full_node/run.py), which is expected to fail, and depends on real time.

@@ -74,7 +74,7 @@ func (g *Gateway) watch(x *exchange) error {
 	defer end()
 	leave, ok := g.watchers.enter(x.caller.Token, g.Watchers, end)
 	if !ok {
-		if g.watchers.mayHangUp(time.Now(), x.r.RemoteAddr, x.actor.String()) {
+		if g.watchers.mayHangUp(time.Now()) {
 			x.w.Header().Set("Connection", "close") // for the reason of [exchange.sendElsewhere]
 		}
 		return api.Errorf(api.CodeOverloaded, "this node has too many watchers; try another, or give it more --memory")

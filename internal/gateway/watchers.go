@@ -3,7 +3,6 @@ package gateway
 import (
 	"container/list"
 	"context"
-	"hash/crc32"
 	"sync"
 	"time"
 )
@@ -15,7 +14,6 @@ type watchers struct {
 	taken   int
 	byToken map[string]*list.List // of context.CancelFunc, oldest first
 	hungUp  time.Time
-	refused [1 << 13]uint32 // by the hash of a connection, that of its latest refused watch
 }
 
 // hangUpGap spaces the refusals that end their connections. A client's sends share those,
@@ -23,17 +21,9 @@ type watchers struct {
 const hangUpGap = 500 * time.Millisecond
 
 // mayHangUp reports whether a refusal may end its connection now, and if so counts it.
-//
-// It always may if the connection's previous refusal was of the same watch. The more watches share a client's
-// connections, the rarer that is. So each client has some of its own ended, however many others are refused.
-func (ws *watchers) mayHangUp(now time.Time, connection, actor string) bool {
+func (ws *watchers) mayHangUp(now time.Time) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	latest, watch := &ws.refused[crc32.ChecksumIEEE([]byte(connection))%uint32(len(ws.refused))], crc32.ChecksumIEEE([]byte(connection+actor))
-	if *latest == watch {
-		return true
-	}
-	*latest = watch
 	if now.Sub(ws.hungUp) < hangUpGap {
 		return false
 	}

@@ -36,18 +36,16 @@ func TestBugWatchStaysOnAFullNode(t *testing.T) {
 				if !watch(t, c, c.Nodes[0], "", "").Close {
 					t.Error("a second later, the node still keeps the connection")
 				}
-				if !watchAgainOnItsConnection(t, c).Close {
-					t.Error("a watch that is refused twice keeps its connection, since others have just lost theirs")
+				for range 20 { // each on the connection of the last
+					s := watch(t, c, c.Nodes[0], "", "")
+					if _, _ = io.Copy(io.Discard, s.Body); s.Close {
+						t.Fatal("watches of one actor end their connections beyond the limit")
+					}
+					time.Sleep(time.Millisecond)
 				}
 				return
 			}
 		}
 		t.Fatal("there is no limit")
 	})
-}
-
-func watchAgainOnItsConnection(t *testing.T, c *nodes) *http.Response {
-	_, _ = io.Copy(io.Discard, watch(t, c, c.Nodes[0], "", "").Body)
-	time.Sleep(time.Millisecond)
-	return watch(t, c, c.Nodes[0], "", "").Response
 }
