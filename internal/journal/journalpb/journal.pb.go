@@ -191,7 +191,6 @@ const (
 	Catalog_VOID     Catalog_Stage = 0
 	Catalog_BUILDING Catalog_Stage = 1
 	Catalog_BUILT    Catalog_Stage = 2
-	Catalog_CHECKING Catalog_Stage = 3 // built by another program, whose function may have differed; from cluster version 12
 )
 
 // Enum value maps for Catalog_Stage.
@@ -200,13 +199,11 @@ var (
 		0: "VOID",
 		1: "BUILDING",
 		2: "BUILT",
-		3: "CHECKING",
 	}
 	Catalog_Stage_value = map[string]int32{
 		"VOID":     0,
 		"BUILDING": 1,
 		"BUILT":    2,
-		"CHECKING": 3,
 	}
 )
 
@@ -4290,19 +4287,18 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x01(\x04R\n" +
 	"unreadable\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\x04R\awaiting\x128\n" +
-	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"\xfc\x01\n" +
+	"\tleftovers\x18\x05 \x03(\v2\x1a.keelhaul.journal.LeftoverR\tleftovers\"\xee\x01\n" +
 	"\aCatalog\x129\n" +
 	"\aindexes\x18\x01 \x03(\v2\x1f.keelhaul.journal.Catalog.IndexR\aindexes\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\x06R\aprogram\x1ab\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x125\n" +
-	"\x05stage\x18\x03 \x01(\x0e2\x1f.keelhaul.journal.Catalog.StageR\x05stage\"8\n" +
+	"\x05stage\x18\x03 \x01(\x0e2\x1f.keelhaul.journal.Catalog.StageR\x05stage\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04VOID\x10\x00\x12\f\n" +
 	"\bBUILDING\x10\x01\x12\t\n" +
-	"\x05BUILT\x10\x02\x12\f\n" +
-	"\bCHECKING\x10\x03\"y\n" +
+	"\x05BUILT\x10\x02\"y\n" +
 	"\aIndexed\x129\n" +
 	"\aentries\x18\x01 \x03(\v2\x1f.keelhaul.journal.Indexed.EntryR\aentries\x1a3\n" +
 	"\x05Entry\x12\x14\n" +
