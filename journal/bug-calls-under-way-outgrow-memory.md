@@ -11,7 +11,7 @@
 **A failed attempt.** Each service got an equal part of a budget as large as the workspace. A call that did not fit let go of its row, waited, and read it again.
 That bounded the calls in a test. But by our reckoning it left each of the four services two such calls at a time, and in the tester's case they did not end within its two minutes. So it was taken out again.
 
-**The fix.** An attempt, also at a parked call, claims what it holds beyond 4 KiB from the budget for messages. A service may hold half as much as is still free there, and one that holds nothing may use the reserve. A call that does not fit lets go of its row, and waits in its service's own line.
+**The fix.** An attempt, also at a parked call, claims what it holds beyond 4 KiB from [a budget for calls](bug-large-calls-shut-out-all-clients.md). A service may hold half as much as is still free there, and one that holds nothing may use the reserve. A call that does not fit lets go of its row, and waits in its service's own line.
 
 **Test.** `TestLargeCallsWaitForMemory`. We ran the tester's script once with services of 15 s instead of 40, and a longer wait for the calls to end. The node peaked at 195 MiB, and 79a1140c at 271.
 

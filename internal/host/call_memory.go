@@ -7,18 +7,23 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// serviceShare is how much of [Config.Memory] that is free one service's calls may hold.
-const serviceShare = 1. / 2
+const (
+	// Calls have a budget of their own, of one part in so many of [Config.Memory]. They hold it too long to share one with messages.
+	callsPart = 2
+	// serviceShare is how much of what is free there one service's calls may hold.
+	serviceShare = 1. / 2
+)
 
-// callMemory is what one service's attempts have of [Config.Memory]. They may last for minutes,
+// callMemory is what one service's attempts have of that budget. They may last for minutes,
 // so each service waits in a line of its own, and one that is slow keeps no other waiting.
 type callMemory struct {
+	budget *admission.Budget
 	holder admission.Holder
 	line   chan struct{} // held by the call that is next, or small calls would pass a large one for ever
 }
 
-func newCallMemory() *callMemory {
-	return &callMemory{holder: admission.Holder{Share: serviceShare}, line: make(chan struct{}, 1)}
+func newCallMemory(budget *admission.Budget) *callMemory {
+	return &callMemory{budget: budget, holder: admission.Holder{Share: serviceShare}, line: make(chan struct{}, 1)}
 }
 
 // attemptBytes is what an attempt holds: the call's row, and its decoded request. The service's slots are bound enough for small ones.
@@ -28,12 +33,12 @@ func attemptBytes(call *pb.Timer) int {
 
 // claim takes so many bytes. If it must wait for them, it first calls letGo, since what waits must hold no row.
 // It reports false if ctx ends first.
-func (m *callMemory) claim(ctx context.Context, budget *admission.Budget, bytes int, letGo func()) (_ admission.Claim, ok bool) {
-	claim := budget.Claim(&m.holder)
+func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admission.Claim, ok bool) {
+	claim := m.budget.Claim(&m.holder)
 	if bytes == 0 {
 		return claim, true
 	}
-	fits := func() bool { return budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
+	fits := func() bool { return m.budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
 	select {
 	case m.line <- struct{}{}:
 		if ok = fits(); !ok {
@@ -45,7 +50,7 @@ func (m *callMemory) claim(ctx context.Context, budget *admission.Budget, bytes 
 		}
 	}
 	defer func() { <-m.line }()
-	if ok = ok || budget.Await(ctx, fits); ok {
+	if ok = ok || m.budget.Await(ctx, fits); ok {
 		claim.Set(bytes)
 	}
 	return claim, ok

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -33,8 +34,8 @@ type service struct {
 	memory       *callMemory
 }
 
-func newService(s *app.Service) service {
-	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1), newCallMemory()}
+func newService(s *app.Service, budget *admission.Budget) service {
+	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1), newCallMemory(budget)}
 }
 
 // service finds one by name. The calls of one that the program lacks fail, and so wait
@@ -43,7 +44,7 @@ func (h *Host) service(name string) service {
 	if s, ok := h.services[name]; ok {
 		return s
 	}
-	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory()}
+	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory(h.Memory)} // they end at once
 }
 
 // calls makes a shard's calls to the outside.
@@ -144,7 +145,7 @@ func (c *calls) firingOf(agenda journal.Agenda) *firing {
 	return c.agendas[agenda]
 }
 
-// attempt starts one once the service has a slot free, and the node has the memory.
+// attempt starts one once the service has a slot free. It waits for memory in that slot, so smaller calls pass it.
 func (c *caller) attempt(f journal.Firing, ended func()) {
 	if dueMs, _ := c.calls.underWay.Load(callID{f.Actor, f.Name}); dueMs == f.DueMs { // the agenda lists it until it is journaled
 		ended()
@@ -157,15 +158,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		return
 	}
 	call, end := c.claimCall(f)
-	memory, claimed := c.service.memory.claim(c.session.Context(), c.Memory, attemptBytes(call), func() {
-		end(false) // so that it can be ended meanwhile
-		call = nil
-	})
-	if claimed && call == nil && memory.Bytes() > 0 {
-		call, end = c.claimCall(f)
-	}
 	if call == nil {
-		memory.Release()
 		<-c.service.slots
 		ended()
 		return
@@ -173,7 +166,18 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		defer func() { <-c.service.slots }()
+		memory, claimed := c.service.memory.claim(c.session.Context(), attemptBytes(call), func() {
+			end(false) // so that it can be ended meanwhile
+			call = nil
+		})
 		defer memory.Release()
+		if claimed && call == nil && memory.Bytes() > 0 {
+			call, end = c.claimCall(f)
+		}
+		if call == nil {
+			ended()
+			return
+		}
 		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
 		if !call.Call.GetDoubtful() {
 			found = c.try(c.service, f.Actor, f.Name, call, false)

@@ -207,8 +207,9 @@ func New(c Config) *Host {
 			h.forecasts[handler].name = typ.Name + "/" + message
 		}
 	}
+	forCalls := admission.NewBudget(c.Memory.Limit() / callsPart)
 	for name, s := range c.Services {
-		h.services[name] = newService(s)
+		h.services[name] = newService(s, forCalls)
 	}
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan task)

@@ -102,7 +102,7 @@ func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*a
 	}
 	defer func() { <-s.slots }()
 	call, _ := sh.session.Timer(j.to.actor, j.timer) // only for its size; an error ends the session
-	memory, claimed := s.memory.claim(waiting, sh.Memory, attemptBytes(call), func() { call = nil })
+	memory, claimed := s.memory.claim(waiting, attemptBytes(call), func() { call = nil })
 	if !claimed {
 		return nil, errCalledOff
 	}

@@ -286,3 +286,31 @@ func TestLargeCallsWaitForMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeCallsHoldUpNeitherSmallOnesNorClients(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		services := make([]outside, 12)
+		name := func(i int) actor.Service[string, string] { return actor.Service[string, string](fmt.Sprint("s", i)) }
+		w.memory, w.providers = 4<<20, nil
+		for i := range services {
+			w.providers = append(w.providers, services[i].provide(name(i), actor.Limits{}, func(context.Context, int) error { time.Sleep(9 * time.Second); return nil }))
+		}
+		w.moveTo(w.Nodes[1])
+		for i := range 8 * len(services) {
+			w.run(fmt.Sprint(i), "call", errand{Call: name(i % len(services)), Request: strings.Repeat("x", 150<<10)})
+		}
+		time.Sleep(time.Second)
+		before, _, _ := services[0].seen()
+		w.run("other", "call", errand{Call: "s0", Request: "x"})
+		time.Sleep(time.Second)
+		if after, _, _ := services[0].seen(); after != before+1 {
+			t.Errorf("%d attempts began after a small call", after-before)
+		}
+		time.Sleep(20 * time.Minute)
+		for i := range services {
+			if attempts, _, _ := services[i].seen(); attempts < 8 {
+				t.Errorf("service %d got %d calls", i, attempts)
+			}
+		}
+	})
+}
