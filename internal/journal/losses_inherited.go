@@ -2,15 +2,18 @@ package journal
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Before numbersVersion a release left only a flag in the shard's meta, which no backup has, and which the next recovery clears.
 // So on reaching that version, a shard with the flag counts its losses once more, and records them as settled.
+// Nor did a listed loss have a number, by which a recovered sender learns that it has forgotten it. It gets one in the same pass.
 
 // owesRecord reports whether the shard has yet to do that, and may.
 func (s *Session) owesRecord() (bool, error) {
@@ -21,11 +24,24 @@ func (s *Session) owesRecord() (bool, error) {
 	return key == nil, err
 }
 
-// needRecordedReleases fails while the rows lack a release.
+// owesCount reports whether it has something to count for that record.
+func (s *Session) owesCount() (bool, error) {
+	if owes, err := s.owesRecord(); !owes || err != nil || s.released() {
+		return owes, err
+	}
+	unnumbered := false
+	_, err := s.eachTagged(CursorAt(s.desc.Range.Start), []byte{tagLost}, math.MaxInt, func(it *disk.Iterator) ([]byte, error) {
+		var lost pb.Forgotten
+		err := current(it, &lost)
+		unnumbered = unnumbered || lost.Number == 0
+		return nil, err
+	})
+	return unnumbered, err
+}
+
+// needRecordedReleases fails while the rows lack a release, or the number of a loss.
 func (s *Session) needRecordedReleases() error {
-	if !s.released() {
-		return nil
-	} else if owes, err := s.owesRecord(); !owes || err != nil {
+	if owes, err := s.owesCount(); !owes || err != nil {
 		return err
 	}
 	return ErrScanning
@@ -48,11 +64,15 @@ func (sc Scanner) recordReleases() error {
 	if owes, err := s.owesRecord(); !owes || err != nil {
 		return err
 	}
-	for at := CursorAt(0); s.released() && at.Slice() < ident.Slices; {
+	counts, err := s.owesCount()
+	if err != nil {
+		return err
+	}
+	for at := CursorAt(0); counts && at.Slice() < ident.Slices; {
 		page, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_SENT, Cursor: at})
 		if err != nil {
 			return err
-		} else if err := s.settleUnlisted(page.Pairs); err != nil {
+		} else if err := s.countInherited(page.Pairs); err != nil {
 			return err
 		}
 		at = page.Next
@@ -64,8 +84,8 @@ func (sc Scanner) recordReleases() error {
 	return s.commitScan(step)
 }
 
-// settleUnlisted leaves out the losses that a release which was interrupted has left on the list.
-func (s *Session) settleUnlisted(pairs []*pb.Pair) error {
+// countInherited numbers the listed losses. After a release, which may have been interrupted, it settles the others.
+func (s *Session) countInherited(pairs []*pb.Pair) error {
 	var rows []*pb.Row
 	for _, pair := range pairs {
 		to, _ := ident.ParseActor(pair.To)
@@ -74,12 +94,16 @@ func (s *Session) settleUnlisted(pairs []*pb.Pair) error {
 		_, noList := s.get(forgottenKey(to.Slice(), tagLost, digest), listed)
 		if err := s.checked(cmp.Or(noCount, noList)); err != nil {
 			return err
-		} else if pieces, judged := lostOf(pair, count, 0); pieces > listed.Pieces {
+		} else if pieces, judged := lostOf(pair, count, 0); s.released() && pieces > listed.Pieces {
 			settled := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: pieces - listed.Pieces, Judged: excess(judged, listed.Judged)}
 			if listed.Pieces == 0 {
 				settled.Number = pair.Number
 			}
 			rows = append(rows, &pb.Row{Key: forgottenKey(to.Slice(), tagSettled, digest), Value: codec.Encode(settled)})
+		}
+		if listed.Pieces > 0 && listed.Number == 0 {
+			listed.Number = pair.Number
+			rows = append(rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(listed)})
 		}
 	}
 	return s.commitRows(rows)
