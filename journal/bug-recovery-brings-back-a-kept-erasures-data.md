@@ -12,4 +12,4 @@
 
 **Test.** `TestRepeatOfErasedMailBringsNothingBack`.
 
-**Cost.** Such a skip shows no name or body, even of news. Erasures from before cluster version 12 are not known.
+**Cost.** Such a skip shows no body, even of news. Erasures from before cluster version 12 are not known.

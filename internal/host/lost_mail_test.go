@@ -264,6 +264,9 @@ func TestSkipHoldsBeforeItsSenderHearsOfItAndAfterItForgets(t *testing.T) {
 			"copy recover news skip back",
 			"recover copy news back skip",
 			"recover copy news skip expire back",
+			"erase recover copy news skip back",
+			"erase recover news copy skip back",
+			"erase copy recover news skip back",
 		} {
 			if c.news == "a" && strings.Contains(steps, "expire") {
 				continue // its timer would send the repeat meanwhile
@@ -271,6 +274,10 @@ func TestSkipHoldsBeforeItsSenderHearsOfItAndAfterItForgets(t *testing.T) {
 			t.Run(kin+": "+steps, func(t *testing.T) {
 				inStoryOf(t, 70*time.Second, func(s *story) {
 					s.set("a: x; b: x; toX: x")
+					steps, erased := strings.CutPrefix(steps, "erase ")
+					if erased { // long ago, and it is in use again
+						s.retry(func() error { return <-s.post(s.at("1"), api.EraseMessage, "erasure", struct{}{}) })
+					}
 					first := s.copyOf(shop)
 					s.play("a")
 					if c.news == "a" {
@@ -300,6 +307,12 @@ func TestSkipHoldsBeforeItsSenderHearsOfItAndAfterItForgets(t *testing.T) {
 							s.recover(second)
 							time.Sleep(3 * time.Second)
 						}
+					}
+					if erased && s.forgotten(pb.ScanQuestion_LIST)[1] != 0 {
+						t.Error("the skip is listed as untraced, which parks all mail")
+					}
+					if erased && c.news == "b" && steps == "recover news copy skip back" {
+						s.skipParked() // the shop has kept the news, and no body is left to know it by
 					}
 					s.set("a: x")
 					s.play(c.repeat)
@@ -349,19 +362,28 @@ func TestRepeatOfErasedMailBringsNothingBack(t *testing.T) {
 // The ledger loses x, and then the shop loses the turn that sent it.
 func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
 	for steps, want := range map[string]struct{ parked, lost int }{
-		"forget a":                           {1, 1},
-		"release forget a":                   {1, 0},
-		"forget forget a":                    {1, 1},
-		"forget restore a":                   {1, 1},
-		"forget rescan":                      {0, 1},
-		"release forget release lose":        {0, 1},
-		"forget release lose":                {0, 1},
-		"forget release lose release rescan": {0, 0},
+		"forget a":                                        {1, 1},
+		"release forget a":                                {1, 0},
+		"forget forget a":                                 {1, 1},
+		"forget restore a":                                {1, 1},
+		"upgrade forget a":                                {1, 1},
+		"upgrade release forget a":                        {1, 0},
+		"upgrade restore forget a":                        {1, 1},
+		"upgrade lose forget a":                           {1, 2},
+		"upgrade release lose":                            {0, 1},
+		"upgrade forget release lose":                     {0, 1},
+		"forget rescan":                                   {0, 1},
+		"release forget release lose":                     {0, 1},
+		"forget release lose":                             {0, 1},
+		"forget release lose release rescan":              {0, 0},
 		"forget release lose release forget release lose": {0, 1},
 	} {
 		t.Run(steps, func(t *testing.T) {
 			inStory(t, func(s *story) {
 				s.set("a: x; b: y")
+				if strings.Contains(steps, "upgrade") {
+					s.version.Store(journal.Baseline)
+				}
 				sender, next := s.copyOf(shop), "a"
 				for step := range strings.FieldsSeq("lose " + steps) {
 					switch step {
@@ -370,6 +392,11 @@ func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
 						s.play(next)
 						s.recover(receiver)
 						next = "b"
+					case "upgrade":
+						s.version.Store(journal.Version)
+						if !strings.Contains(steps, "upgrade release") {
+							time.Sleep(time.Second)
+						}
 					case "forget":
 						s.recover(sender)
 					case "rescan":

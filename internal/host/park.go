@@ -222,10 +222,8 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	if erased, err := a.journal.MayRepeatErased(p); err != nil {
+	if skipped.Erased, err = a.journal.MayRepeatErased(p); err != nil {
 		return false, err
-	} else if erased { // as with the sequel of an erased call, the turn shows nothing, and has the parked copy purged
-		skipped.Message = api.EraseMessage
 	}
 	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Scope: j.scope, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: true})
 }

@@ -30,6 +30,8 @@ import (
 //
 // A pending call goes on, since its service may have acted. But its sequel was written for a state that is gone, and would bring
 // some of that back. So the sequel becomes [api.EraseMessage], whose turn is skipped, and has the call's request purged.
+//
+// The skip of mail that may repeat erased mail comes with Erased set, and has its parked copy purged likewise.
 
 // erase adds to a turn the note of an end and the first stage, where they are due. It comes before all else that the turn writes, which may replace its rows.
 func (d *Draft) erase(t *Turn) error {
@@ -43,7 +45,7 @@ func (d *Draft) erase(t *Turn) error {
 		if all, err = d.dropPending(t.timerName()); !all {
 			d.size += limits.Change // for the rest, so that the turn is too large
 		}
-	case t.Record.Message == api.EraseMessage: // a call has ended, and the turns since its actor's erasure stay
+	case t.Record.Message == api.EraseMessage, t.Record.Erased: // a call has ended or mail is skipped, and the turns since its actor's erasure stay
 		upTo, err = d.actor.erasedUpTo()
 	default:
 		return nil
@@ -60,6 +62,9 @@ func (d *Draft) history(t *Turn) []byte {
 		r = proto.CloneOf(r)
 		redactRecord(r)
 		r.Erases = t.Output.Erases
+		if t.Record.Erased { // by which a scan traces the skip
+			r.Root = t.Record.Root
+		}
 	}
 	return d.forHistory(r)
 }

@@ -116,7 +116,7 @@ func redactRecord(r *pb.Record) {
 func redact(key, value []byte, upTo uint64) ([]byte, error) {
 	if historyRing.has(kind(key[0])) {
 		var r pb.Record
-		if err := decode(key, value, &r); err != nil || r.Erased || lastNumber(key) > upTo {
+		if err := decode(key, value, &r); err != nil || r.Erased && len(r.Root) == 0 || lastNumber(key) > upTo {
 			return nil, err
 		}
 		redactRecord(&r)

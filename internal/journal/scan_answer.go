@@ -128,7 +128,7 @@ func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64)
 	if r.Outcome == pb.Outcome_SKIPPED {
 		f.Judged = 1
 	}
-	if !r.Erased {
+	if !r.Erased || len(root) > 0 { // a skip may have kept its root and no body, and is then equal to no mail
 		f.Root, f.Likeness = root, likeness(pair.From, pair.To, r.Message, way, r.Body)
 		f.Content = contentOf(r.Body)
 	}
@@ -180,7 +180,9 @@ func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 			found, err = s.get(to.key(k, nil, be64(pair.Position)), r)
 		}
 		if found && r.From == pair.From && r.Number == pair.Number { // another recovery may have given the position to another turn
-			r.Erased = r.Erased || pair.Position <= erased.Position
+			if pair.Position <= erased.Position {
+				r.Erased, r.Root = true, nil
+			}
 			return r, s.checked(err)
 		}
 	}
