@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
@@ -108,11 +109,14 @@ keys rule out. So it also refuses until you have said that their folders are gon
 				if unchecked {
 					return nil
 				}
-				nodes, givenUp, err := c.surveyKeys(cmd.Context(), folder)
-				if err = errors.Join(err, nodes.err()); err != nil {
+				nodes, cluster, err := c.surveyKeys(cmd.Context(), folder)
+				if err = errors.Join(err, nodes.err()); err == nil {
+					err = c.needGivenUpListed(cmd.Context(), cluster)
+				}
+				if err != nil {
 					return fmt.Errorf("nothing was changed (--unchecked would go ahead): %w", err)
 				}
-				return needGone(folder, givenUp, gone)
+				return needGone(folder, cluster, gone)
 			})
 			if err != nil {
 				return err
@@ -127,14 +131,35 @@ keys rule out. So it also refuses until you have said that their folders are gon
 	return cmd
 }
 
+// givenUpVersion is spoken by the nodes that list the given-up disks.
+const givenUpVersion = 12
+
+// needGivenUpListed fails if the view is an earlier release's, and a recovery may have given up disks.
+// Such a recovery restarts the directory, which that release shows only in a metric.
+func (c *cli) needGivenUpListed(ctx context.Context, cluster api.Cluster) error {
+	if !cluster.Initialized || slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == cluster.Node && n.Speaks >= givenUpVersion }) {
+		return nil
+	}
+	var metrics plainText
+	if err := c.get(ctx, "/metrics", &metrics); err != nil {
+		return fmt.Errorf("node %s runs an earlier release, which tells of forced recoveries only at /metrics: %w", cluster.Node, err)
+	}
+	_, rest, _ := strings.Cut(string(metrics), "\nkeelhaul_cluster_table_version ")
+	var version float64
+	if _, err := fmt.Sscan(rest, &version); err != nil || placement.RestartOf(uint64(version)) != 0 {
+		return fmt.Errorf("node %s runs an earlier release, and cannot say which nodes a forced recovery gave up; ask an upgraded node with --url", cluster.Node)
+	}
+	return nil
+}
+
 // needGone fails unless the operator has said of each disk, now or at an earlier step, that it cannot start again.
-func needGone(folder keys.Folder, givenUp []api.GivenUpDisk, said []string) error {
+func needGone(folder keys.Folder, cluster api.Cluster, said []string) error {
 	known, err := folder.Gone()
 	if err != nil {
 		return err
 	}
 	var names, ids []string
-	for _, disk := range givenUp {
+	for _, disk := range cluster.GivenUp {
 		if !slices.Contains(known, disk.ID) {
 			names, ids = append(names, disk.Name), append(ids, disk.ID)
 		}
@@ -142,9 +167,15 @@ func needGone(folder keys.Folder, givenUp []api.GivenUpDisk, said []string) erro
 	if len(ids) == 0 {
 		return nil
 	} else if slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(said, id) }) {
+		var spared string
+		for _, n := range cluster.Nodes {
+			if slices.Contains(names, n.Name) && !slices.Contains(ids, n.ID) {
+				spared += fmt.Sprintf("\nThe present %s is another node, with the id %s: do not empty its folder.", n.Name, n.ID)
+			}
+		}
 		return fmt.Errorf("nothing was changed: a forced recovery gave up the data folders that %s had then. With the old keys they could never learn of that, "+
-			"and would serve and make calls if they started. Empty those folders, or make sure that they are lost for good, and rotate with --gone %s",
-			strings.Join(names, ", "), strings.Join(ids, ","))
+			"and would serve and make calls if they started. Once those old folders are emptied or lost for good, rotate with --gone %s%s",
+			strings.Join(names, ", "), strings.Join(ids, ","), spared)
 	}
 	return folder.SetGone(append(known, ids...))
 }
@@ -168,14 +199,14 @@ func (s keysSurvey) err() error {
 }
 
 // surveyKeys returns a survey together with an error if it may lack a node.
-func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, []api.GivenUpDisk, error) {
+func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, api.Cluster, error) {
 	want, err := folder.Fingerprint()
 	if err != nil {
-		return nil, nil, err
+		return nil, api.Cluster{}, err
 	}
 	cluster, err := c.view(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, api.Cluster{}, err
 	}
 	answers := c.askForKeys(ctx, cluster.Nodes)
 	survey := make(keysSurvey, len(cluster.Nodes))
@@ -198,9 +229,9 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, [
 		}
 	}
 	if cluster.Initialized && !cluster.InMajority || !cluster.Initialized && cluster.Awaited != "" {
-		return survey, cluster.GivenUp, fmt.Errorf("node %s is not with a majority of its cluster, and may not know every node; ask another with --url", cluster.Node)
+		return survey, cluster, fmt.Errorf("node %s is not with a majority of its cluster, and may not know every node; ask another with --url", cluster.Node)
 	}
-	return survey, cluster.GivenUp, nil
+	return survey, cluster, nil
 }
 
 // keysAnswer speaks for the node that it names, whichever was meant: an address may be a load balancer's, or reused.

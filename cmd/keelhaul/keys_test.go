@@ -129,4 +129,33 @@ func TestRotationWaitsForTheFoldersThatARecoveryGaveUp(t *testing.T) {
 	expect(t, afterAnotherRecovery+" --gone b2,c3", exitFailed, "--gone d2")
 	expect(t, afterAnotherRecovery+" --gone d2", exitOK, "Step 3")
 	expect(t, afterAnotherRecovery, exitOK, "Step 1")
+
+	expect(t, rotateWith(api.GivenUpDisk{Name: "n1", ID: "a1"}), exitFailed, "present n1 is another node.*do not empty")
+}
+
+func TestRotationTakesAnEarlierReleasesSilenceOnlyWithoutARecovery(t *testing.T) {
+	const version = "# TYPE keelhaul_cluster_table_version gauge\nkeelhaul_cluster_table_version "
+	for _, c := range []struct {
+		speaks  uint32
+		metrics string
+		exit    int
+		says    string
+	}{
+		{11, version + "17\n", exitOK, "Step 1"},
+		{11, version + "1.099511627776e+12\n", exitFailed, "nothing was changed.*earlier release"},
+		{11, "", exitFailed, "nothing was changed.*earlier release"},
+		{12, "", exitOK, "Step 1"},
+	} {
+		folder := keys.Folder(t.TempDir())
+		expect(t, "keys new "+string(folder), exitOK, "")
+		expect(t, "keys rotate "+string(folder)+" --url "+scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/metrics" {
+				_, _ = io.WriteString(w, c.metrics)
+				return
+			}
+			current, _ := folder.Fingerprint()
+			view := api.Cluster{Standing: api.Standing{ID: "c1", Node: "n1", InMajority: true}, Initialized: true, Nodes: []api.Node{{Name: "n1", URL: "http://" + r.Host, Speaks: c.speaks}}}
+			_ = json.NewEncoder(w).Encode(map[string]any{"/v1/keys": api.Keys{Fingerprint: current, Node: "n1", Cluster: "c1"}, "/v1/cluster": view}[r.URL.Path])
+		}), c.exit, c.says)
+	}
 }

@@ -189,6 +189,9 @@ func (c *cli) callWatched(ctx context.Context, watch arrival, method, base, path
 	return err
 }
 
+// plainText is an answer that is not JSON. Whoever asks for it must check it.
+type plainText string
+
 // readAnswer takes whatever is not surely a node's answer to this request for no answer.
 func readAnswer(base string, req *http.Request, resp *http.Response, out any) error {
 	if api.Crossed(req, resp) {
@@ -209,6 +212,9 @@ func readAnswer(base string, req *http.Request, resp *http.Response, out any) er
 		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	if out == nil {
+		return nil
+	} else if text, ok := out.(*plainText); ok {
+		*text = plainText(answer)
 		return nil
 	}
 	err = api.DecodeAnswer(answer, out)
