@@ -83,6 +83,7 @@ func newCalls(sh *shard) *calls {
 type caller struct {
 	*firing
 	service service
+	kept    atomic.Int64 // what an answered attempt may be expected to write
 }
 
 // attempt is what one try at a call found.
@@ -137,7 +138,7 @@ func (c *calls) firingOf(agenda journal.Agenda) *firing {
 		if agenda == journal.Endings {
 			f.begin = func(due journal.Firing, ended func()) { f.deliver(due, endingJob(due), func(error) { ended() }) }
 		} else {
-			f.begin = (&caller{f, c.service(string(agenda))}).attempt
+			f.begin = (&caller{firing: f, service: c.service(string(agenda))}).attempt
 		}
 		c.agendas[agenda] = f
 		c.running.Go(f.follow)
@@ -188,11 +189,12 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			c.fail(f) // it is looked at again, unless it has left the agenda by then
 			return
 		}
-		kept := 0
-		if found.err == nil { // a result and its sequel are kept whether or not they have room, so large ones make the allowances small
-			kept = len(found.result.Data) + len(call.Body)
+		result, sequel := 0, 0
+		if found.err == nil { // both are kept whether or not they have room, so large ones make the allowances small
+			result, sequel = len(found.result.Data), len(call.Body)
 		}
-		c.bulk.Store(max(2*int64(kept), c.bulk.Load()*7/8))
+		c.bulk.Store(max(2*int64(result), c.bulk.Load()*7/8))
+		c.kept.Store(max(int64(result+sequel), c.kept.Load()*7/8))
 		c.deliver(f, &job{kind: attemptJob, timer: f.Name, attempt: found}, func(err error) {
 			end(err != nil && !found.unsent)
 			ended()

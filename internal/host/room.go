@@ -117,7 +117,7 @@ func (a *activation) allowedAt(room ident.Room, j *job, out *app.Output, refused
 
 // hasRoomFor reports whether the disks can take what an attempt finds. That is kept whatever their room, so this is the last time to ask.
 func (c *caller) hasRoomFor(call *pb.Timer) bool {
-	room, ifFailed, ifAnswered := c.shard.disks(), call.SizeVT(), int(c.bulk.Load()/2)
+	room, ifFailed, ifAnswered := c.shard.disks(), call.SizeVT(), int(c.kept.Load())
 	if call.BulkApart {
 		ifFailed -= len(call.Request) + len(call.Body)
 	}

@@ -62,7 +62,8 @@ func (q query) Answer(t *actor.Turn[diary]) (string, error) {
 
 type sequel struct {
 	Panic  bool
-	Refuse bool `json:",omitzero"`
+	Refuse bool   `json:",omitzero"`
+	Pad    string `json:",omitzero"`
 }
 
 func (s sequel) Resume(t *actor.Turn[diary], reply string, err error) error {
@@ -311,6 +312,24 @@ func TestLargeCallsHoldUpNeitherSmallOnesNorClients(t *testing.T) {
 			if attempts, _, _ := services[i].seen(); attempts < 8 {
 				t.Errorf("service %d got %d calls", i, attempts)
 			}
+		}
+	})
+}
+
+func TestALargeSequelSlowsNoLaterCall(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const calls = 20
+		var slow outside
+		w.providers = []actor.Provider{slow.provide("slow", actor.Limits{}, func(context.Context, int) error { time.Sleep(8 * time.Second); return nil })}
+		w.moveTo(w.Nodes[1])
+		w.run("a", "large", errand{Call: "slow", Sequel: sequel{Pad: strings.Repeat("x", 900<<10)}})
+		time.Sleep(10 * time.Second)
+		for i := range calls {
+			w.run("a", fmt.Sprint(i), errand{Call: "slow"})
+		}
+		time.Sleep(5 * time.Minute)
+		if _, _, atOnce := slow.seen(); atOnce != calls {
+			t.Errorf("%d of %d calls were made at once", atOnce, calls)
 		}
 	})
 }
