@@ -162,12 +162,6 @@ func (n Node) Run(ctx context.Context) error {
 	if Sandboxed() {
 		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, sandboxMemory(n.Memory))
 	}
-	var launch sandbox.Launch
-	var executable uint64
-	if n.Isolate {
-		launch, executable, e.KeepCrash = sandbox.Self, sandbox.SelfDigest(), sandbox.KeepCrash
-		defer sandbox.BorrowStderr()()
-	}
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {
 	case err == nil:
@@ -176,6 +170,17 @@ func (n Node) Run(ctx context.Context) error {
 		return fmt.Errorf("--run-dir: %w", err)
 	default:
 		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
+	}
+	var launch sandbox.Launch
+	var executable uint64
+	if n.Isolate {
+		spool := ""
+		if page != "" {
+			spool = page + env.StderrSuffix
+		}
+		keepCrash, giveBack := sandbox.BorrowStderr(spool)
+		defer giveBack()
+		launch, executable, e.KeepCrash = sandbox.Self, sandbox.SelfDigest(), keepCrash
 	}
 	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
 		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")

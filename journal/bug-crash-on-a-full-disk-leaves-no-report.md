@@ -16,4 +16,4 @@
 
 **Cost.** 64 KiB of disk.
 
-**What is left.** The report is still lost on a disk that has failed or is read-only, or is full and could set no room aside at the start. That is the open bug [`crash_on_a_failed_disk_leaves_no_report`](bug-crash-on-a-failed-disk-leaves-no-report.md).
+**What that left.** The report was still lost on a disk that has failed or is read-only, or is full and could set no room aside at the start. That is [`crash_on_a_failed_disk_leaves_no_report`](bug-crash-on-a-failed-disk-leaves-no-report.md).

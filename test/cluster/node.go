@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 )
 
@@ -177,7 +178,7 @@ func (n *Node) logCrash() error {
 		return err
 	}
 	_, err = log.WriteString(report)
-	return errors.Join(err, log.Close(), os.Remove(n.report()))
+	return errors.Join(err, log.Close(), os.Remove(n.report()), env.DefaultRunDir.RemoveStderr(n.Data()))
 }
 
 // Crashed reports the first panic in the node's log that was not expected. No fault excuses one.

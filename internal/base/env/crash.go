@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 )
 
-// maxCrash is enough for the goroutine that crashed, which Go prints first.
-const maxCrash = 64 << 10
+// MaxCrash is enough for the goroutine that crashed, which Go prints first.
+const MaxCrash = 64 << 10
 
 // KeepCrash has Go copy its report to a file if it crashes this process. It returns the
 // start of the report that an earlier process left there, if any.
@@ -18,8 +18,8 @@ func KeepCrash(path string) (last string, err error) {
 		return "", err
 	}
 	defer f.Close() // the runtime keeps a descriptor of its own
-	report, err := io.ReadAll(io.LimitReader(f, maxCrash))
+	report, err := io.ReadAll(io.LimitReader(f, MaxCrash))
 	err = errors.Join(err, f.Truncate(0))
-	setAside(f, maxCrash) // the disk may be full by the time of a crash
+	setAside(f, MaxCrash) // the disk may be full by the time of a crash
 	return string(report), errors.Join(err, debug.SetCrashOutput(f, debug.CrashOptions{}))
 }

@@ -15,7 +15,7 @@ func TestACrashReportHasItsRoomBeforeTheDiskFills(t *testing.T) {
 			t.Fatalf("start %d found %q, %v", start, last, err)
 		}
 		var file syscall.Stat_t
-		if err := syscall.Stat(path, &file); err != nil || file.Blocks*512 < maxCrash {
+		if err := syscall.Stat(path, &file); err != nil || file.Blocks*512 < MaxCrash {
 			t.Errorf("after start %d the file has %d blocks: %v", start, file.Blocks, err)
 		}
 	}

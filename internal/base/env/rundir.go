@@ -25,6 +25,9 @@ const linkSuffix = ".data"
 // GenerationSuffix makes the name of a page into that of the file which keeps its [Env.Generation].
 const GenerationSuffix = ".generation"
 
+// StderrSuffix makes it into that of the file which keeps the report of a crash, should the disk fail to.
+const StderrSuffix = ".stderr"
+
 func (r RunDir) page(data string) string {
 	sum := sha256.Sum256([]byte(absolute(data)))
 	return filepath.Join(r.private(), fmt.Sprintf("%x", sum[:12]))
@@ -102,8 +105,11 @@ func (r RunDir) sweep() {
 // Remove deletes the page of a node that is not running, as a reboot would.
 func (r RunDir) Remove(data string) error { return remove(r.page(data)) }
 
+// RemoveStderr deletes only the file of [StderrSuffix].
+func (r RunDir) RemoveStderr(data string) error { return os.RemoveAll(r.page(data) + StderrSuffix) }
+
 func remove(page string) error {
-	return errors.Join(os.RemoveAll(page+linkSuffix), os.RemoveAll(page), os.RemoveAll(page+GenerationSuffix))
+	return errors.Join(os.RemoveAll(page+linkSuffix), os.RemoveAll(page), os.RemoveAll(page+GenerationSuffix), os.RemoveAll(page+StderrSuffix))
 }
 
 // lock creates a file if need be, and locks it until it is closed or the process ends.

@@ -2,7 +2,9 @@ package sandbox
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"regexp"
 	"strings"
@@ -16,6 +18,8 @@ import (
 // Go writes its report of a crash to descriptor 2, with a panic's value and each function's arguments, and so
 // a message's fields. Nothing turns that off, and no Go code runs after it. So a node takes that descriptor away
 // from its log, and the next process prints the report from a file, without those values.
+//
+// There are two such files. That in the data folder outlasts a reboot, and the spool in the run folder a failed disk.
 
 // formerStderr keeps the collector from closing descriptor 2.
 var formerStderr = new(os.File)
@@ -37,46 +41,80 @@ var moveStderr = sync.OnceValues(func() (*os.File, error) {
 var borrowers struct {
 	sync.Mutex
 	count int
+	end   func() // ends the reader of what is now at that descriptor; may be nil
 }
 
-// BorrowStderr lets [KeepCrash] take descriptor 2 until giveBack, after which a crash is the program's own.
+// BorrowStderr logs the report that the last process has left at spool, which may be "". Until giveBack, keepCrash may
+// then take descriptor 2: it is [env.KeepCrash], and also logs the last report. After giveBack a crash is the program's own.
 // It changes [os.Stderr] itself, which loggers hold already, and so comes before the node's goroutines.
-func BorrowStderr() (giveBack func()) {
-	place, err := moveStderr() // KeepCrash reports a failure
+func BorrowStderr(spool string) (keepCrash func(path string) (last string, err error), giveBack func()) {
+	place, err := moveStderr() // keepCrash reports a failure
+	logged := reportIn(takeSpool(spool, env.MaxCrash))
+	logReport(logged) // now, since the disk may not open
 	borrowers.Lock()
 	defer borrowers.Unlock()
 	borrowers.count++
-	return func() {
+	keepCrash = func(path string) (string, error) {
+		last, err := env.KeepCrash(path)
+		if len(last) > len(logged) {
+			logReport(last)
+		}
+		if err != nil {
+			return last, err
+		}
+		return last, withholdReports(spool)
+	}
+	return keepCrash, func() {
 		borrowers.Lock()
 		defer borrowers.Unlock()
 		if borrowers.count--; borrowers.count == 0 && err == nil {
-			_ = unix.Dup2(int(place.Fd()), 2) // fails only if the program has closed its standard error
+			_ = replaceStderr(int(place.Fd()), nil) // fails only if the program has closed its standard error
 		}
 	}
 }
 
+// replaceStderr needs the lock of [borrowers].
+func replaceStderr(fd int, end func()) error {
+	if borrowers.end != nil {
+		defer borrowers.end()
+	}
+	borrowers.end = end
+	return unix.Dup2(fd, 2)
+}
+
 // withholdReports passes on whatever else is written to descriptor 2, as by a library in C.
-func withholdReports() error {
+func withholdReports(spool string) error {
 	place, err := moveStderr()
 	if err != nil {
 		return err
 	}
+	r, fd, end, err := newSpool(spool)
+	if err != nil { // the data folder then has the only copy
+		if r, fd, end, err = newPipe(); err != nil {
+			return err
+		}
+	}
+	go passOn(r, place)
+	borrowers.Lock()
+	defer borrowers.Unlock()
+	return replaceStderr(fd, end)
+}
+
+func newPipe() (r io.ReadCloser, fd int, end func(), err error) {
 	r, w, err := os.Pipe()
 	if err != nil {
-		return err
+		return nil, 0, nil, err
 	}
-	defer w.Close()
-	go passOn(r, place)
-	fd := int(w.Fd())
+	fd = int(w.Fd())
 	if err := unix.SetNonblock(fd, true); err != nil { // nobody reads during a crash, and the process must end
-		return err
+		return nil, 0, nil, errors.Join(err, r.Close(), w.Close())
 	}
-	return unix.Dup2(fd, 2)
+	return r, fd, func() { w.Close() }, nil
 }
 
 // passOn copies all lines but those with which a report begins. Go stops every goroutine, and so
 // this one, before it prints the rest. Hence what follows such a line here is no part of a report.
-func passOn(from, to *os.File) {
+func passOn(from io.ReadCloser, to *os.File) {
 	defer from.Close()
 	for lines := bufio.NewReader(from); ; {
 		line, err := lines.ReadSlice('\n')
@@ -93,15 +131,26 @@ func beginsReport(line []byte) bool {
 	return hasPrefix(string(line), "fatal error: ", "panic: ", "runtime: ")
 }
 
-// KeepCrash is [env.KeepCrash], with the file in place of the standard error. It prints the last report there, without its values.
-func KeepCrash(path string) (last string, err error) {
-	if last, err = env.KeepCrash(path); last != "" {
-		fmt.Fprintf(os.Stderr, "This node's last process crashed. Go's report, without values:\n%s", WithoutArguments(last))
+// reportIn returns the report, if any, among the last bytes that a process wrote to descriptor 2.
+func reportIn(text string) string {
+	before, _, found := strings.Cut(text, "\ngoroutine ")
+	if !found {
+		return ""
 	}
-	if err != nil {
-		return last, err
+	at := 0
+	for line := range strings.Lines(before) {
+		if hasPrefix(line, "panic: ", "SIG") {
+			return text[at:]
+		}
+		at += len(line)
 	}
-	return last, withholdReports()
+	return text
+}
+
+func logReport(report string) {
+	if report != "" {
+		fmt.Fprintf(os.Stderr, "This node's last process crashed. Go's report, without values:\n%s", WithoutArguments(report))
+	}
 }
 
 var (
