@@ -656,6 +656,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`join_costs_a_slow_node_its_lease`](bug-join-costs-a-slow-node-its-lease.md) Join costs a slow node its lease.
 - [`joined_csv_swaps_columns`](bug-joined-csv-swaps-columns.md) Joined CSV files had their columns swapped.
 - [`joined_csv_with_other_names_fills_wrong_fields`](bug-joined-csv-with-other-names-fills-wrong-fields.md) Joined csv with other names fills wrong fields.
+- [`joined_sound_csv_files_are_misread`](bug-joined-sound-csv-files-are-misread.md) Joined CSV files that each import alone were misread.
 - [`kept_turns_call_is_not_marked`](bug-kept-turns-call-is-not-marked.md) A kept turn's call was not marked as possibly having another key.
 - [`kept_webhook_refuses_a_sound_event`](bug-kept-webhook-refuses-a-sound-event.md) A kept webhook called a sound event invalid after a deploy.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
@@ -672,6 +673,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`lagging_node_outlives_its_full_disk`](bug-lagging-node-outlives-its-full-disk.md) A node that lagged did not exit when its disk was full.
 - [`lagging_replica_fills_its_disk`](bug-lagging-replica-fills-its-disk.md) In a full cluster, a node that catches up can fill its disk and exit.
 - [`large_answer_never_crosses_a_slow_link`](bug-large-answer-never-crosses-a-slow-link.md) A large answer never crossed a slow link.
+- [`large_calls_shut_out_all_clients`](bug-large-calls-shut-out-all-clients.md) Nine large calls got every send to their node refused.
 - [`large_mail_is_resent_for_ever_on_a_narrow_link`](bug-large-mail-is-resent-for-ever-on-a-narrow-link.md) Large mail was sent again for ever on a narrow link.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
@@ -721,6 +723,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`long_text_is_repaired_before_it_is_cut`](bug-long-text-is-repaired-before-it-is-cut.md) A long text was repaired whole before it was cut.
 - [`long_value_under_an_index_stops_a_sink`](bug-long-value-under-an-index-stops-a-sink.md) One row that an index refused stopped every other.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
+- [`loss_listed_before_the_upgrade_is_applied_and_stays_listed`](bug-loss-listed-before-the-upgrade-is-applied-and-stays-listed.md) The repeat of a loss from before the upgrade was applied, and stayed listed.
 - [`losses_released_before_the_upgrade_return`](bug-losses-released-before-the-upgrade-return.md) Losses released before the upgrade return.
 - [`lost_mail_stays_listed_after_its_senders_loss`](bug-lost-mail-stays-listed-after-its-senders-loss.md) Mail that was listed as lost was also applied again.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
@@ -735,11 +738,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
+- [`many_erasures_stop_a_postgres_sink`](bug-many-erasures-stop-a-postgres-sink.md) Many erasures stopped a PostgreSQL sink.
 - [`many_refused_rows_stop_a_postgres_sink`](bug-many-refused-rows-stop-a-postgres-sink.md) Thousands of refused rows stopped a PostgreSQL sink.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
+- [`many_swaps_stay_refused`](bug-many-swaps-stay-refused.md) A cycle of over 200 unique values stayed refused.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
+- [`marked_foreign_header_is_a_row`](bug-marked-foreign-header-is-a-row.md) Foreign headers that could be told from rows were not.
 - [`mended_disk_stays_unreadable`](bug-mended-disk-stays-unreadable.md) A disk that was mended stayed unreadable.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
 - [`missed_split_is_not_replayed`](bug-missed-split-is-not-replayed.md) A recovery dropped the turns of a shard whose split the sound replica had missed.
@@ -817,6 +823,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`one_far_replica_outlasts_a_failover`](bug-one-far-replica-outlasts-a-failover.md) One far replica can make a failover outlast 15 s.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_kill_saves_a_turn_without_the_nodes_data`](bug-one-kill-saves-a-turn-without-the-nodes-data.md) After one kill, a sandbox accepted what every node refuses.
+- [`one_large_sequel_slows_later_calls`](bug-one-large-sequel-slows-later-calls.md) After one call with a large sequel, an actor's next calls left a few at a time.
 - [`one_line_mutes_descriptor_two`](bug-one-line-mutes-descriptor-two.md) One line muted descriptor 2 for good.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
@@ -911,6 +918,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
 - [`refused_state_keeps_an_erased_row`](bug-refused-state-keeps-an-erased-row.md) An erased actor kept its row in PostgreSQL if its next state was refused.
+- [`refused_watches_of_one_actor_stop_sends`](bug-refused-watches-of-one-actor-stop-sends.md) Refused watches of one actor stopped a client's sends.
 - [`refused_watches_stop_a_clients_sends`](bug-refused-watches-stop-a-clients-sends.md) Refused watches stopped a client's sends.
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
@@ -955,6 +963,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_lists_released_mail_as_lost`](bug-restore-lists-released-mail-as-lost.md) A restore listed released losses again.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
 - [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
+- [`restore_refuses_large_states_that_fit`](bug-restore-refuses-large-states-that-fit.md) Restore refuses large states that fit.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
 - [`restore_unmarks_a_kept_turns_call`](bug-restore-unmarks-a-kept-turns-call.md) A restore took the mark off a call that a recovery had kept.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
@@ -980,6 +989,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`rolling_id_change_buries_sound_records`](bug-rolling-id-change-buries-sound-records.md) A deploy that moved a message's id made dead letters of sound records.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
+- [`rotation_through_an_old_node_asks_for_no_gone`](bug-rotation-through-an-old-node-asks-for-no-gone.md) A rotation took an old node's silence for "nothing was given up".
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
@@ -1028,6 +1038,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
 - [`simulator_takes_an_old_roster_for_whole`](bug-simulator-takes-an-old-roster-for-whole.md) The simulator blamed a node for giving up a disk that it had emptied itself.
 - [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
+- [`skip_at_a_once_erased_actor_is_untraced`](bug-skip-at-a-once-erased-actor-is-untraced.md) A skip at an actor that was once erased lost its trace.
 - [`skip_drops_the_later_beats`](bug-skip-drops-the-later-beats.md) To skip one parked beat dropped all that had come due since.
 - [`skip_of_alike_mail_drops_the_true_repeat`](bug-skip-of-alike-mail-drops-the-true-repeat.md) A skip of new mail that was like listed mail let the true repeat be dropped too.
 - [`skip_on_parked_ends_a_call_unannounced`](bug-skip-on-parked-ends-a-call-unannounced.md) Skip on the Parked page ended a call unannounced, and dropped its sequel.
@@ -1060,6 +1071,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
 - [`slow_vote_is_thrown_away`](bug-slow-vote-is-thrown-away.md) Elections threw away the one vote that they needed, again and again.
 - [`small_body_with_vast_exponent_stops_nodes`](bug-small-body-with-vast-exponent-stops-nodes.md) A body of 24 bytes took a node past its memory.
+- [`small_calls_wait_behind_large_ones`](bug-small-calls-wait-behind-large-ones.md) Small calls waited behind large ones, though their service had slots free.
 - [`small_clients_never_get_past_a_backlog`](bug-small-clients-never-get-past-a-backlog.md) The Python and TypeScript clients never got past an actor's backlog.
 - [`small_disk_never_merges_again`](bug-small-disk-never-merges-again.md) A disk that was small for its memory never merged again.
 - [`small_tables_are_synced_in_turn`](bug-small-tables-are-synced-in-turn.md) A slow disk stopped all its replicas for half a minute after each snapshot.
