@@ -38,7 +38,8 @@ func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admi
 	if bytes == 0 {
 		return claim, true
 	}
-	fits := func() bool { return m.budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
+	// A service that holds nothing waits for no other.
+	fits := func() bool { return m.holder.Weight() == 0 || m.budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
 	select {
 	case m.line <- struct{}{}:
 		if ok = fits(); !ok {

@@ -301,6 +301,11 @@ func TestLargeCallsHoldUpNeitherSmallOnesNorClients(t *testing.T) {
 			w.run(fmt.Sprint(i), "call", errand{Call: name(i % len(services)), Request: strings.Repeat("x", 150<<10)})
 		}
 		time.Sleep(time.Second)
+		for i := range services {
+			if attempts, _, _ := services[i].seen(); attempts == 0 {
+				t.Errorf("service %d waits for the others' calls", i)
+			}
+		}
 		before, _, _ := services[0].seen()
 		w.run("other", "call", errand{Call: "s0", Request: "x"})
 		time.Sleep(time.Second)
