@@ -673,6 +673,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`lagging_node_outlives_its_full_disk`](bug-lagging-node-outlives-its-full-disk.md) A node that lagged did not exit when its disk was full.
 - [`lagging_replica_fills_its_disk`](bug-lagging-replica-fills-its-disk.md) In a full cluster, a node that catches up can fill its disk and exit.
 - [`large_answer_never_crosses_a_slow_link`](bug-large-answer-never-crosses-a-slow-link.md) A large answer never crossed a slow link.
+- [`large_calls_hold_up_another_service`](bug-large-calls-hold-up-another-service.md) Large calls hold up another service.
 - [`large_calls_shut_out_all_clients`](bug-large-calls-shut-out-all-clients.md) Nine large calls got every send to their node refused.
 - [`large_mail_is_resent_for_ever_on_a_narrow_link`](bug-large-mail-is-resent-for-ever-on-a-narrow-link.md) Large mail was sent again for ever on a narrow link.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
@@ -1064,6 +1065,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`slow_reading_refuses_every_plan`](bug-slow-reading-refuses-every-plan.md) An operator who waited never got a plan.
 - [`slow_receiver_stops_other_repairs`](bug-slow-receiver-stops-other-repairs.md) One slow receiver stopped the repair of other shards.
 - [`slow_sandbox_proves_nothing`](bug-slow-sandbox-proves-nothing.md) A deadly handler returned to the node, because its sandbox was too slow to crash.
+- [`slow_services_hold_up_a_quick_one`](bug-slow-services-hold-up-a-quick-one.md) Slow services' large calls kept an idle service's call from leaving.
 - [`slow_setup_renews_a_probation_for_ever`](bug-slow-setup-renews-a-probation-for-ever.md) A slow set-up renewed a sound handler's probation for ever.
 - [`slow_setup_stalls_a_handler_after_two_kills`](bug-slow-setup-stalls-a-handler-after-two-kills.md) After two kills, a busy handler waited for a sandbox to start.
 - [`slow_start_lets_a_handler_kill_for_ever`](bug-slow-start-lets-a-handler-kill-for-ever.md) In a program that was slow to start, a handler killed nodes for ever.

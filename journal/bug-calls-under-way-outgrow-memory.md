@@ -15,4 +15,4 @@ That bounded the calls in a test. But by our reckoning it left each of the four 
 
 **Test.** `TestLargeCallsWaitForMemory`. We ran the tester's script once with services of 15 s instead of 40, and a longer wait for the calls to end. The node peaked at 195 MiB, and 79a1140c at 271.
 
-**Cost.** Large calls to a slow service get less than its `Concurrency`. That run took 11 minutes, against 2. So the unchanged script, which waits two minutes for calls of 40 s, cannot pass, and was not run.
+**Cost.** Large calls to a slow service get less than its `Concurrency`. That run took 11 minutes, against 2. So the unchanged script, which waits two minutes for calls of 40 s, cannot pass. With the present budget, an independent tester's run of its load peaked at 182 MiB, but only 21 of 250 calls had ended after 125 s.

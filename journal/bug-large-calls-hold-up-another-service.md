@@ -1,6 +1,6 @@
 # Large calls hold up another service
 
-`large_calls_hold_up_another_service`. Open; no fix has been tried. [Its script](../test/bugs/real/large_calls_hold_up_another_service/run.py) shows it.
+`large_calls_hold_up_another_service`. Open. Since [each service may make one attempt](bug-slow-services-hold-up-a-quick-one.md), 12 of the 20 calls leave in time. [Its script](../test/bugs/real/large_calls_hold_up_another_service/run.py) shows it.
 
 **Who found it.** An independent tester, whose report follows.
 

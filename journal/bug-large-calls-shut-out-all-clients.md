@@ -12,4 +12,4 @@
 
 **Test.** `TestLargeCallsHoldUpNeitherSmallOnesNorClients`. The tester's script holds.
 
-**Cost.** Fewer large calls are made at once, and a service's call of over 4 KiB can wait for those of several other slow services.
+**Cost.** Fewer large calls are made at once, and those of several slow services [can slow another's](bug-large-calls-hold-up-another-service.md).

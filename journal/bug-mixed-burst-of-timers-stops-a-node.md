@@ -16,4 +16,4 @@
 
 **Test.** `TestAQuickRunLetsNoBurstOfSlowOnesPastTheQueue`. The tester's script held in 3 runs of 3.
 
-**Cost.** While a quick handler counts as slow, as for a moment after a pause, those of its runs that find no pass pay the queue as slow ones do. That was not measured.
+**Cost.** While a quick handler counts as slow, as for a moment after a pause, those of its runs that find no pass pay the queue as slow ones do. Beside sleeping runs of the same handler, a tester saw the rate of quick sends fall by 30 to 45%, against 0 to 20% at 79a1140c (two runs, on a busy machine).

@@ -274,7 +274,7 @@ func TestLargeCallsWaitForMemory(t *testing.T) {
 		w.moveTo(w.Nodes[1])
 		request := strings.Repeat("x", size)
 		for i := range calls {
-			w.run(fmt.Sprint(i), "call", errand{Call: "slow", Request: request})
+			w.run(fmt.Sprint(i), "call", errand{Call: "slow", Request: request, Sequel: sequel{Pad: request}})
 		}
 		w.run("other", "call", errand{Call: "quick", Request: request})
 		time.Sleep(time.Second)
@@ -282,7 +282,7 @@ func TestLargeCallsWaitForMemory(t *testing.T) {
 			t.Error("another service's call waits for the slow one's")
 		}
 		time.Sleep(5 * time.Minute)
-		if attempts, keys, atOnce := slow.seen(); attempts != calls || keys != calls || int64(2*size*atOnce) > w.memory {
+		if attempts, keys, atOnce := slow.seen(); attempts != calls || keys != calls || atOnce != 2 {
 			t.Errorf("%d attempts had %d keys, and %d were made at once", attempts, keys, atOnce)
 		}
 	})
