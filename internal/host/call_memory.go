@@ -39,7 +39,9 @@ func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admi
 		return claim, true
 	}
 	// A service that holds nothing waits for no other.
-	fits := func() bool { return m.holder.Weight() == 0 || m.budget.Fits(admission.Promised, m.holder.Weight(), bytes) }
+	fits := func() bool {
+		return m.holder.Weight() == 0 || m.budget.Fits(admission.Promised, m.holder.Weight(), bytes)
+	}
 	select {
 	case m.line <- struct{}{}:
 		if ok = fits(); !ok {
