@@ -50,7 +50,7 @@ func TestReturningNodeCatchesUpOnAFewShardsAtATime(t *testing.T) {
 			leaders := w.Nodes[0].Store.Replicas()
 			return slices.ContainsFunc(back.Store.Replicas(), func(r replication.Status) bool { return r.LastIndex == leaders[r.Shard-rig.Shard].LastIndex })
 		})
-		if left := logged(w.Nodes[0]) - logged(back); left < missed/2 {
+		if left := logged(w.Nodes[0]) - logged(back); left < missed*5/8 {
 			t.Errorf("the first shard was whole only when %d of %d entries were left", left, missed)
 		}
 	})
