@@ -502,6 +502,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`drain_waits_for_ever_after_a_resume`](bug-drain-waits-for-ever-after-a-resume.md) Drain waits for ever after a resume.
 - [`drained_node_never_says_one_replica`](bug-drained-node-never-says-one-replica.md) The steps for an upgrade with one replica had a wait that never ended.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
+- [`dry_run_stops_at_half_an_emoji`](bug-dry-run-stops-at-half-an-emoji.md) A dry run ended at half an emoji.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`embedded_pointer_sets_an_omitted_zero`](bug-embedded-pointer-sets-an-omitted-zero.md) An omitted zero behind an embedded pointer became a given one.
 - [`embedded_type_is_never_loaded`](bug-embedded-type-is-never-loaded.md) An embedded type's Loaded was not called.
@@ -986,6 +987,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`revoke_leaves_a_second_entry`](bug-revoke-leaves-a-second-entry.md) A revoked token went on working if the file had it twice.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
+- [`rewrite_runs_out_of_room`](bug-rewrite-runs-out-of-room.md) A rewrite used up a full disk's last room before it freed any.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`rolling_id_change_buries_sound_records`](bug-rolling-id-change-buries-sound-records.md) A deploy that moved a message's id made dead letters of sound records.
@@ -1081,6 +1083,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
+- [`sound_csv_row_is_taken_for_a_seam`](bug-sound-csv-row-is-taken-for-a-seam.md) Sound csv row is taken for a seam.
 - [`sound_settings_are_refused`](bug-sound-settings-are-refused.md) Stricter settings refused sound ones.
 - [`source_stays_with_a_cut_off_broker`](bug-source-stays-with-a-cut-off-broker.md) A source went on fetching from a leader that had been replaced.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
@@ -1115,6 +1118,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`stuck_actors_stop_a_go_client`](bug-stuck-actors-stop-a-go-client.md) Messages to stuck actors filled a Go client, and stopped its others.
 - [`successor_of_repeat_overtakes`](bug-successor-of-repeat-overtakes.md) A message that names only a repeat can overtake what that comes after.
 - [`successor_replays_backlog`](bug-successor-replays-backlog.md) A replica with much left to apply took over, and stopped its shard.
+- [`suddenly_full_disk_frees_no_items`](bug-suddenly-full-disk-frees-no-items.md) A disk that fills at once may not free its dead items and timers.
 - [`superseded_disk_keeps_a_rebuild_out`](bug-superseded-disk-keeps-a-rebuild-out.md) A superseded disk kept a later rebuild out.
 - [`survey_counts_unsynced_entries`](bug-survey-counts-unsynced-entries.md) A survivor offered a forced recovery entries that it had not synced.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.

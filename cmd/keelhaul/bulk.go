@@ -83,7 +83,7 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 func (j *bulkJob) show(ctx context.Context, items bulk.Items) (err error) {
 	out, stop := bufio.NewWriter(j.out), j.meter.Start()
 	defer func() { err = errors.Join(err, out.Flush(), failuresIn(stop())) }()
-	lines := jsontext.NewEncoder(out)
+	lines := jsontext.NewEncoder(out, jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true)) // half an emoji is for the node to judge
 	for item, err := range items {
 		if item.Flaw != nil {
 			j.meter.Fail(item.String(), item.Flaw)

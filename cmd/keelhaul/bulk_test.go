@@ -142,6 +142,7 @@ func TestBulkCommandsNameWhatFailsAndGoOn(t *testing.T) {
 		{"type":"order","key":"a","message":"open","id":"1","body":{}}`, exitFailed, "line 1: a line must be", "line 2: ", "unknown_message", "1 applied")
 	wantSaid(t, "import order event"+at, events, exitFailed, "line 3: not_yet", "3 applied")
 	wantSaid(t, "import order event"+at, `{"id":"e1","data":{"order":"a","cents":1},"more":null}`, exitOK, "1 applied before")
+	wantSaid(t, "import --dry-run"+at, `{"type":"order","key":"a","message":"open","id":"h","body":{"more":"\ud83d"}}`, exitOK, `"body":{"more":"\ud83d"}`)
 	wantSaid(t, "export order"+at, "", exitOK, `"events":["e1","e3","e4"]`)
 	wantSaid(t, "import crate pack --key-field key"+at, "", exitUsage, "--id-field")
 	wantSaid(t, "send-all order opne --id 1"+at, "", exitFailed, "unknown_message")
