@@ -60,26 +60,11 @@ func (d *Disk) mayRewrite(w weight) bool {
 		(w.dead >= w.size/soonAhead || usage.AvailBytes >= w.twice+stepsInRoom*d.rewriteStep())
 }
 
-// unwieldy reports whether a rewrite of the span may need more room than turns leave.
-func (d *Disk) unwieldy(w weight) bool { return w.twice > buffersInFloor*d.buffer }
-
-// mayFlatten reports whether to rewrite an unwieldy span while there is still room for that, though nothing of it need be dead.
-// It then is one layer of small tables, so that a later rewrite frees at each step what it has written.
-func (d *Disk) mayFlatten(w weight) bool {
-	usage, err := d.spare()
-	growth := w.live - min(w.live, w.size) // small tables take a little more
-	return err == nil && d.unwieldy(w) && w.live > 0 && growth <= d.buffer && usage.AvailBytes >= w.twice+growth+stepsInRoom*d.rewriteStep()
-}
-
 // rewrite stops early if the room stays short, or a snapshot stays open. The next try begins anew, so it then rests.
 func (d *Disk) rewrite(ctx context.Context, s Span, w weight, scales *scales) (err error) {
 	if !d.mayRewrite(w) {
-		if w, err = scales.correct(ctx, d, s, w); err != nil {
+		if w, err = scales.correct(ctx, d, s, w); err != nil || !d.mayRewrite(w) {
 			return err
-		} else if d.mayFlatten(w) {
-			defer scales.charge(time.Now())
-		} else if !d.mayRewrite(w) {
-			return nil
 		}
 	}
 	step, began := d.rewriteStep(), time.Now()

@@ -194,9 +194,3 @@ func freeLayeredRows(t *testing.T, used int64) {
 		awaitUsed(t, files, 15*time.Second, used*7/8)
 	})
 }
-
-func TestDiskThatItsOwnRowsHaveFilledFreesThemWithinItsFloor(t *testing.T) {
-	for _, ofReserve := range []int64{4 << 20, 6 << 20} {
-		freeLayeredRows(t, tightDisk-tightReserve+ofReserve)
-	}
-}

@@ -17,7 +17,6 @@ type weight struct {
 	size, dead uint64
 	twice      uint64 // the most that it has on the disk twice
 	tables     int
-	live       uint64 // what it would write; zero in an estimate
 }
 
 // estimate reads no row. Pebble takes each deleted one to be of the average size, and counts none that was replaced, so far more may be dead.
@@ -51,12 +50,9 @@ func (c *scales) nextRound() {
 	c.earlier, c.found, c.resting = c.found, map[weight]weight{}, time.Now().Before(c.rested)
 }
 
-// charge counts the time since then towards the next rest.
-func (c *scales) charge(began time.Time) { c.took += time.Since(began) }
-
-// correct replaces an estimate, if the span can have dead rows or is unwieldy, and the disk holds turns back.
+// correct replaces an estimate, if the span can have dead rows and the disk holds turns back.
 func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (weight, error) {
-	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 && !d.unwieldy(estimate) || estimate.size < d.buffer/8 {
+	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 || estimate.size < d.buffer/8 {
 		return estimate, nil
 	}
 	w, known := c.earlier[estimate]
@@ -68,9 +64,8 @@ func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) 
 		if err != nil {
 			return estimate, err
 		}
-		c.charge(began)
-		w = estimate
-		w.live, w.dead = live, w.size-min(w.size, live)
+		w, c.took = estimate, c.took+time.Since(began)
+		w.dead = w.size - min(w.size, live)
 	}
 	c.found[estimate] = w
 	return w, nil
