@@ -166,31 +166,3 @@ func TestFullDiskFreesAFewLargeRowsAmongManySmall(t *testing.T) {
 		awaitUsed(t, files, 15*time.Second, 16<<20)
 	})
 }
-
-// freeLayeredRows writes rows in no order until so much is used, and then deletes a quarter with no more room than turns leave.
-func freeLayeredRows(t *testing.T, used int64) {
-	synctest.Test(t, func(t *testing.T) {
-		files := onSmallDisk(vfs.NewMem())
-		d := openWatched(t, files, 1<<30)
-		order, rows := rand.New(rand.NewPCG(1, 2)).Perm(4000), 0
-		for ; files.Used() < used; rows += 25 {
-			writeOut(t, d, func(b *Batch) {
-				for _, i := range order[rows : rows+25] {
-					b.Set(rowOf(kindInPebble, i), freshNoise(32<<10))
-				}
-			})
-			time.Sleep(time.Second)
-		}
-		time.Sleep(time.Minute)
-		for range 2 { // the first time, the log gives some back
-			files.Resize(files.Used() + int64(buffersInFloor*d.buffer))
-			time.Sleep(time.Second)
-		}
-		writeOut(t, d, func(b *Batch) {
-			for _, i := range order[:rows/4] {
-				b.Delete(rowOf(kindInPebble, i))
-			}
-		})
-		awaitUsed(t, files, 15*time.Second, used*7/8)
-	})
-}
