@@ -741,6 +741,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
 - [`many_erasures_stop_a_postgres_sink`](bug-many-erasures-stop-a-postgres-sink.md) Many erasures stopped a PostgreSQL sink.
+- [`many_kills_hold_a_sound_provider`](bug-many-kills-hold-a-sound-provider.md) Many kills in a row had a sound provider held.
 - [`many_refused_rows_stop_a_postgres_sink`](bug-many-refused-rows-stop-a-postgres-sink.md) Thousands of refused rows stopped a PostgreSQL sink.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
