@@ -36,8 +36,8 @@ export interface Arrival {
   address?: { actor: string; id: string };
   /** If they are not: what equal calls have in common, as far as it has been read. */
   event?: { name: string; text?: string; mayHave(actor: string, id: string): boolean };
-  /** Is called if it gives up. It hears whether another arrival may be the same message, and says whether this one stays. */
-  doubted(alike: boolean): boolean;
+  /** Is called if it gives up. It can ask whether an arrival of that moment may be the same message, and says whether this one stays. */
+  doubted(alike: () => boolean): boolean;
   /** Takes it to its actor's line without its caller. */
   keep(limit: Limit): unknown;
 }
@@ -123,9 +123,8 @@ export class Lines {
       return joined;
     };
     const gaveUp = () => {
-      let alike = false;
-      for (const other of arrivals) if ((alike = other !== arrival && mayBe(arrival, other))) break;
-      if (!arrival.doubted(alike)) arrivals.delete(arrival);
+      const others = [...arrivals].filter((other) => other !== arrival);
+      if (!arrival.doubted(() => others.some((other) => mayBe(arrival, other)))) arrivals.delete(arrival);
     };
     return this.#inTurn(type, limit, inTurn, gaveUp).then(({ sent }) => sent);
   }
@@ -155,7 +154,8 @@ export class Lines {
     if (!type || !this.#lines.has(type)) return this.#send(actor, request, limit);
     const [repeat, came] = [this.unsettled(actor, [request.id]), moment()];
     const keep = () => this.keep(actor, request);
-    const doubted = (alike: boolean) => {
+    const doubted = (hasLike: () => boolean) => {
+      const alike = hasLike();
       [request.repeat, request.repeats] = [alike, came];
       const placed = repeat ?? this.unsettled(actor, [request.id]);
       if (placed) keep();

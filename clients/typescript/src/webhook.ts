@@ -107,8 +107,8 @@ export class Webhook {
     const reading = read(body).then((result) => ([event.text, tree] = result)[0]);
     reading.catch(() => {});
     let unknown: Promise<string | undefined> | undefined;
-    const doubted = (alike: boolean) => {
-      const judge = () => repeated() ?? (alike ? own : undefined);
+    const doubted = (alike: () => boolean) => {
+      const judge = () => repeated() ?? (alike() ? own : undefined);
       const verdict = tree === undefined ? reading.then(judge) : judge();
       unknown = Promise.resolve(verdict).catch(() => undefined);
       return verdict !== undefined;

@@ -109,6 +109,21 @@ test("every kind of repeat shares the doubt", async () => {
   }
 });
 
+test("a webhook that gives up before its body is read is judged by that body", async () => {
+  const [cluster, leave] = [new Cluster(), new AbortController()];
+  const client = cluster.client();
+  cluster.silent = () => true;
+  const patient = client.webhook("t", "other").send(event("a"), { signal: leave.signal }).catch(() => {});
+  const told = (id: string) => sends["gzipped"]!(client, id, { signal: AbortSignal.abort() }).catch((error) => error.name);
+  const answers = [await told("b"), await told("a")];
+  leave.abort();
+  await patient;
+  assert.deepEqual(answers, ["AbortError", "Unknown"]);
+  cluster.silent = () => false;
+  await sends["send"]!(client, "c");
+  assert.deepEqual(cluster.applied, ["a", "c"]);
+});
+
 test("a message keeps its place once a repeat is told Unknown", async () => {
   const [cluster, leave] = [new Cluster(), new AbortController()];
   const client = cluster.client();
