@@ -122,6 +122,9 @@ func (b bug) run(programs programs) (outcome, string) {
 		return otherwise, err.Error()
 	}
 	defer os.RemoveAll(scratch)
+	if err := os.Chmod(scratch, 0o711); err != nil { // PostgreSQL runs as a user of its own
+		return otherwise, err.Error()
+	}
 	dir, command := ".", []string{"python3", b.file}
 	switch {
 	case strings.HasSuffix(b.file, ".sh"):
