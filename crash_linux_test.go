@@ -26,7 +26,7 @@ func runAndPanic(dir string) {
 		defer stop()
 		until(func() bool {
 			place, _ := os.Readlink("/proc/self/fd/2")
-			return strings.HasPrefix(place, "pipe:")
+			return strings.HasPrefix(place, "pipe:") || strings.HasSuffix(place, env.StderrSuffix)
 		})
 		print("runtime: a library's own\npanic: and another\n", "a later line\n")
 		until(func() bool {

@@ -1,14 +1,15 @@
 package sandbox
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,12 @@ import (
 // from its log, and the next process prints the report from a file, without those values.
 //
 // There are two such files. That in the data folder outlasts a reboot, and the spool in the run folder a failed disk.
+
+// maxUnread is how much a spool keeps for a log that takes nothing. Older bytes are dropped.
+const maxUnread = 4 << 20
+
+// logPatience is how long a node that ends waits for such a log.
+const logPatience = 5 * time.Second
 
 // formerStderr keeps the collector from closing descriptor 2.
 var formerStderr = new(os.File)
@@ -44,12 +51,15 @@ var borrowers struct {
 	end   func() // ends the reader of what is now at that descriptor; may be nil
 }
 
-// BorrowStderr logs the report that the last process has left at spool, which may be "". Until giveBack, keepCrash may
+// BorrowStderr logs what the last process has left at spool, which may be "". Until giveBack, keepCrash may
 // then take descriptor 2: it is [env.KeepCrash], and also logs the last report. After giveBack a crash is the program's own.
 // It changes [os.Stderr] itself, which loggers hold already, and so comes before the node's goroutines.
 func BorrowStderr(spool string) (keepCrash func(path string) (last string, err error), giveBack func()) {
 	place, err := moveStderr() // keepCrash reports a failure
-	logged := reportIn(takeSpool(spool, env.MaxCrash))
+	others, logged := splitReport(takeSpool(spool, maxUnread+env.MaxCrash))
+	if others != "" {
+		fmt.Fprintf(os.Stderr, "This node's last process printed before it ended:\n%s\n", strings.TrimSuffix(others, "\n"))
+	}
 	logReport(logged) // now, since the disk may not open
 	borrowers.Lock()
 	defer borrowers.Unlock()
@@ -94,13 +104,23 @@ func withholdReports(spool string) error {
 			return err
 		}
 	}
-	go passOn(r, place)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		passOn(r, place)
+	}()
 	borrowers.Lock()
 	defer borrowers.Unlock()
-	return replaceStderr(fd, end)
+	return replaceStderr(fd, func() {
+		end()
+		select {
+		case <-done:
+		case <-time.After(logPatience):
+		}
+	})
 }
 
-func newPipe() (r io.ReadCloser, fd int, end func(), err error) {
+func newPipe() (_ io.ReadCloser, fd int, end func(), err error) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		return nil, 0, nil, err
@@ -109,19 +129,31 @@ func newPipe() (r io.ReadCloser, fd int, end func(), err error) {
 	if err := unix.SetNonblock(fd, true); err != nil { // nobody reads during a crash, and the process must end
 		return nil, 0, nil, errors.Join(err, r.Close(), w.Close())
 	}
-	return r, fd, func() { w.Close() }, nil
+	return pipe{r}, fd, func() { w.Close() }, nil
 }
 
-// passOn copies all lines but those with which a report begins. Go stops every goroutine, and so
-// this one, before it prints the rest. Hence what follows such a line here is no part of a report.
+// A pipe, like a spool, gives its reader no part of a report.
+type pipe struct{ io.ReadCloser }
+
+func (p pipe) Read(b []byte) (int, error) {
+	defer haltIfCrashing()
+	return p.ReadCloser.Read(b)
+}
+
+// haltIfCrashing never returns once Go has begun a report. So what was written to descriptor 2 before the call is no part of one.
+//
+// Go only asks other goroutines to stop before it prints, and one that is in a system call may run on.
+// But ReadMemStats stops the world, which waits for the thread that is crashing.
+func haltIfCrashing() { runtime.ReadMemStats(new(runtime.MemStats)) }
+
 func passOn(from io.ReadCloser, to *os.File) {
 	defer from.Close()
-	for lines := bufio.NewReader(from); ; {
-		line, err := lines.ReadSlice('\n')
-		if !beginsReport(line) {
-			_, _ = to.Write(line)
+	for text := make([]byte, 256<<10); ; {
+		n, err := from.Read(text)
+		if n > 0 {
+			_, _ = to.Write(text[:n]) // a log that fails may work again
 		}
-		if err != nil && err != bufio.ErrBufferFull {
+		if err != nil {
 			return
 		}
 	}
@@ -131,20 +163,30 @@ func beginsReport(line []byte) bool {
 	return hasPrefix(string(line), "fatal error: ", "panic: ", "runtime: ")
 }
 
-// reportIn returns the report, if any, among the last bytes that a process wrote to descriptor 2.
-func reportIn(text string) string {
-	before, _, found := strings.Cut(text, "\ngoroutine ")
+// reportStart is not tied to the start of a line, since a library may have left one unfinished.
+var reportStart = regexp.MustCompile(`fatal error: |panic: |runtime: |runtime stack:\n|SIG[A-Z0-9]+: |PC=0x|goroutine \d+ .*\[`)
+
+// splitReport divides the last bytes that a process wrote to descriptor 2 into what others wrote, and the start of Go's report.
+// A report that a kill has cut off before its stacks is in neither.
+func splitReport(text string) (others, report string) {
+	start := reportStart.FindStringIndex(text)
+	if start == nil {
+		return text, ""
+	}
+	others, report = text[:start[0]], text[start[0]:]
+	before, _, found := strings.Cut(report, "\ngoroutine ")
 	if !found {
-		return ""
+		return others, ""
 	}
 	at := 0
 	for line := range strings.Lines(before) {
 		if hasPrefix(line, "panic: ", "SIG") {
-			return text[at:]
+			report = report[at:]
+			break
 		}
 		at += len(line)
 	}
-	return text
+	return others, report[:min(len(report), env.MaxCrash)]
 }
 
 func logReport(report string) {

@@ -36,8 +36,29 @@ func liveOnce(t *testing.T, life, report, spool string) {
 		debug.SetTraceback("all")
 		go func() { panic("a secret") }()
 		select {}
+	case "crashes amid chatter": // which keeps the reader of descriptor 2 at work
+		debug.SetTraceback("all")
+		for range 2000 {
+			print("chatter\n")
+		}
+		print("an unfinished line, ")
+		go func() { panic("two lines of\na secret") }()
+		select {}
+	case "prints and exits":
+		print("its last words\n")
+		os.Exit(1)
+	case "prints and ends":
+		print("its last words\n")
 	}
 	giveBack()
+}
+
+// logOf runs [liveOnce] in a process of its own.
+func logOf(life, report, spool string) (string, error) {
+	node := exec.Command(os.Args[0], "-test.run=^TestACrashIsLoggedOnceIfEitherDiskOrMemoryKeepsIt$")
+	node.Env = append(os.Environ(), "LIFE="+life, "REPORT="+report, "SPOOL="+spool)
+	out, err := node.CombinedOutput()
+	return string(out), err
 }
 
 func TestACrashIsLoggedOnceIfEitherDiskOrMemoryKeepsIt(t *testing.T) {
@@ -56,15 +77,63 @@ func TestACrashIsLoggedOnceIfEitherDiskOrMemoryKeepsIt(t *testing.T) {
 			if life == "is rebooted" {
 				must.Do(t, os.RemoveAll(spool))
 			}
-			node := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-			node.Env = append(os.Environ(), "LIFE="+life, "REPORT="+report, "SPOOL="+spool)
-			out, err := node.CombinedOutput()
-			log, want := string(out), i%2
+			log, err := logOf(life, report, spool)
+			want := i % 2
 			if (err != nil) != (i == 0) || strings.Contains(log, "secret") || strings.Contains(log, "0x") ||
 				strings.Count(log, "panic: ") != want || strings.Count(log, "liveOnce.func1\n") != want {
 				t.Errorf("life %d of %q ended with %v, and logged:\n%s", i, lives, err, log)
 			}
 		}
+	}
+}
+
+func TestNoPartOfAReportIsPassedOn(t *testing.T) {
+	for _, spool := range []string{filepath.Join(runDir(t), "spool"), ""} {
+		report := filepath.Join(t.TempDir(), "crash")
+		for range 25 {
+			if log, _ := logOf("crashes amid chatter", report, spool); strings.Contains(log, "panic") || strings.Contains(log, "secret") || strings.Contains(log, "goroutine") {
+				t.Fatalf("with the spool %q, the crash logged:\n%s", spool, strings.ReplaceAll(log, "chatter\n", ""))
+			}
+			if log, _ := logOf("starts", report, spool); strings.Contains(log, "secret") || strings.Count(log, "\npanic: ") != 1 {
+				t.Fatalf("with the spool %q, the next start logged:\n%s", spool, strings.ReplaceAll(log, "chatter\n", ""))
+			}
+		}
+	}
+}
+
+func TestLastWordsOnDescriptorTwoAreLogged(t *testing.T) {
+	report, spool := filepath.Join(t.TempDir(), "crash"), filepath.Join(runDir(t), "spool")
+	for _, life := range []string{"prints and exits", "prints and ends"} {
+		log, _ := logOf(life, report, spool)
+		if log += must.Get(logOf("starts", report, spool)); !strings.Contains(log, "its last words\n") {
+			t.Errorf("a process that %s, and the next, logged:\n%s", life, log)
+		}
+	}
+}
+
+func TestAReportThatIsCutOffAnywhereShowsNoValue(t *testing.T) {
+	const stacks = "\n\ngoroutine 1 [running]:\nmain.pay(0x5ec2e7)\n\tmain.go:1 +0x1\n"
+	for _, cause := range []string{"panic: 5ec2e7", "fatal error: oh", "\nruntime stack:\nruntime.throw(0x5ec2e7)", "SIGQUIT: quit\nPC=0x5ec2e7"} {
+		for end := range len(cause + stacks) {
+			others, report := splitReport("a library's words" + (cause + stacks)[:end])
+			if log := others + WithoutArguments(report); !strings.HasPrefix(log, "a library's words") || strings.Contains(log, "5e") {
+				t.Errorf("%q is logged as %q", (cause + stacks)[:end], log)
+			}
+		}
+	}
+}
+
+func TestSpoolThatNobodyReadsIsBounded(t *testing.T) {
+	r, fd, end, err := newSpool(filepath.Join(runDir(t), "spool"))
+	must.Do(t, err)
+	defer r.Close()
+	must.Get(syscall.Write(fd, []byte(strings.Repeat("x", 2*maxUnread))))
+	end()
+	for range r.(*spool).grown {
+	}
+	var file syscall.Stat_t
+	if must.Do(t, syscall.Fstat(fd, &file)); file.Blocks*512 > maxUnread {
+		t.Errorf("it takes %d bytes", file.Blocks*512)
 	}
 }
 
