@@ -8,8 +8,8 @@
 
 **The cause.** The node used the relay of its sandboxes, which takes all that follows such a line for the report of a crash.
 
-**The fix.** The node drops only that line. Go stops all goroutines, the relay too, before it prints a panic's value or the stacks.
+**The fix.** At first the node dropped only that line. It now [tells a report from other text without reading it](bug-relay-takes-the-head-of-a-report.md).
 
 **Test.** `TestANodeWithholdsOnlyItsOwnCrashes`. `TestRealCrashesAreLoggedWithoutValues` shows that reports still stay out.
 
-**Cost.** A library's own line that begins so is still dropped. `GODEBUG=dontfreezetheworld=1` can let a report through.
+**Cost.** None.
