@@ -92,7 +92,10 @@ func cached(t testing.TB, name string, fill func(dir string)) string {
 	return dir
 }
 
-func root(t testing.TB) string { return filepath.Dir(run(t, "", "go", "env", "GOMOD")) }
+// root is the repository's, also for a test of the connector's module.
+func root(t testing.TB) string {
+	return run(t, "", "go", "list", "-m", "-f", "{{.Dir}}", "github.com/keelhaul/keelhaul")
+}
 
 func run(t testing.TB, dir string, command ...string) string {
 	t.Helper()
