@@ -308,6 +308,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [303](303-stored-values-attacked.md) Stored values and the upgrade, attacked.
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
+- [316](316-changed-fault-tests-reviewed.md) Changed fault tests, and four promises, as a reviewer sees them.
 
 ## Bugs
 
@@ -1184,6 +1185,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`unread_reports_shed_others`](bug-unread-reports-shed-others.md) Reports that nobody reads get others refused.
+- [`unread_webhook_is_told_unknown`](bug-unread-webhook-is-told-unknown.md) A webhook that gave up before its body was read was told Unknown.
 - [`unset_decimal_stops_being_zero`](bug-unset-decimal-stops-being-zero.md) A decimal that nobody set stopped being unset.
 - [`unset_enum_is_saved_and_never_shown`](bug-unset-enum-is-saved-and-never-shown.md) A state was saved that no reader could be given.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
