@@ -36,6 +36,15 @@ func NotStored[T any](field string) { values.DeclareNotStored(reflect.TypeFor[T]
 // is then read as 0, as long as 0 has this one. Otherwise it waits, since 0 may have become a real value. Call it from an init function.
 func UnsetName[T any](name string) { values.DeclareUnsetName(reflect.TypeFor[T](), name) }
 
+// SameMeaning declares that the [Convert] from Old to New gives no stored field another meaning: whichever release saved a value
+// with just New's fields meant by them what New does. The runtime cannot check it. Call it from an init function.
+//
+// It is needed only if an earlier release had those very fields. Then the deploy is refused without it, and says so.
+// If a meaning does change, give that field a new stored name instead.
+func SameMeaning[Old, New any]() {
+	values.DeclareSameMeaning(reflect.TypeFor[Old](), reflect.TypeFor[New]())
+}
+
 // UnchangedMarshalers declares that the marshalers of T, and the types that they store, have not changed since the oldest value
 // that is left from before cluster version 11 was saved. That is also so of a type that never wrote one. The runtime cannot check it.
 //

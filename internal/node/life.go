@@ -99,7 +99,7 @@ func begin(cfg Config) (*life, error) {
 	l.gate = gate.New(release, schemas{l}, e.Log)
 	l.unreadable = newUnreadable(l)
 	l.directory, err = directory.New(directory.Config{
-		Schemas: gate.Founding(release), MayJoin: schemas{l}.mayJoin,
+		Schemas: release.Founding, MayJoin: schemas{l}.mayJoin,
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,
 		MostReplicas: memory.replicas(), Baseline: journal.Baseline, Rewound: l.rewound,
 	})

@@ -45,8 +45,12 @@ func (l LeafTypes) Has(other LeafTypes) bool { return maps.EqualFunc(l, l.With(o
 // maxLeaves bounds the paths to a type's leaves, of which a type that shares its parts can have any number.
 const maxLeaves = 1 << 10
 
-// eachLeaf visits those within a node, the shallowest first. It does not enter a type within itself.
 func (n *node) eachLeaf(visit func(path string, leaf *node)) {
+	n.each(func(n *node) bool { return n.kind == kindWord || n.kind == kindSealed }, visit)
+}
+
+// each visits the wanted nodes within one, the shallowest first. It does not enter a type within itself.
+func (n *node) each(wanted func(*node) bool, visit func(path string, found *node)) {
 	type place struct {
 		*node
 		path  string
@@ -55,13 +59,13 @@ func (n *node) eachLeaf(visit func(path string, leaf *node)) {
 	queue, leads := []place{{node: n}}, map[*node]bool{}
 	for i, leaves := 0, 0; i < len(queue) && i < 16*maxLeaves && leaves < maxLeaves; i++ {
 		at := queue[i]
-		if at.kind == kindWord || at.kind == kindSealed {
+		if wanted(at.node) {
 			visit(at.path, at.node)
 			leaves++
 		}
 		at.eachPart(at.path, func(path string, part *node) {
 			if _, known := leads[part]; !known {
-				leads[part] = part.hasLeaves()
+				leads[part] = slices.ContainsFunc(part.all(), wanted)
 			}
 			if outer := append(slices.Clip(at.outer), at.node); leads[part] && !slices.Contains(outer, part) {
 				queue = append(queue, place{part, path, outer})

@@ -54,8 +54,8 @@ type Config struct {
 	// that of the node which leads the directory.
 	RepairAfter time.Duration
 	Load        Load // may be nil
-	// Schemas is the record of this program's schemas alone. A cluster that this node founds begins with it.
-	Schemas string
+	// Schemas gives the record of this program's schemas alone, for a cluster version. A cluster that this node founds begins with it. It may be nil.
+	Schemas func(version uint32) string
 	// MayJoin, unless nil, can keep the node from asking for a seat in a cluster with that table.
 	MayJoin func(*placement.Table) error
 	// Baseline is the cluster version that every node speaks which can still take part.

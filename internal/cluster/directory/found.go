@@ -73,7 +73,6 @@ func (d *Directory) release(ctx context.Context, c ident.Cluster) error {
 // returns once each has saved it. Its errors are [*api.Error].
 func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter := placement.Charter{Shards: request.Shards, Replicas: request.Replicas, Retention: time.Duration(request.RetentionMs) * time.Millisecond}
-	charter.Schemas = d.Schemas
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
@@ -171,6 +170,9 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	}
 	if charter.Backup == "" {
 		charter.Ancestor = cluster.ScopedLineage()
+		if d.Schemas != nil {
+			charter.Schemas = d.Schemas(version)
+		}
 	}
 	if charter.History = d.drawHistory(); charter.TokenFloor != 0 {
 		charter.TokenFloor = recovery.Stagger(charter.TokenFloor, charter.History)

@@ -48,6 +48,8 @@ func (fs Forms) Check(data []byte, read any) (err error) {
 	value, st := cutStamp(data)
 	if fs.isSuperseded(data) {
 		return values.Misfit{Why: "was saved by a release that converts from this one's type: keep every actor.Convert"}
+	} else if err := fs.checkFolded(data); err != nil {
+		return err
 	} else if (len(st.shape) == 0 || SurelyFits(data, fs.Type)) && !fs.omitEnums() {
 		return nil
 	}
@@ -72,6 +74,31 @@ func (fs Forms) isSuperseded(data []byte) bool {
 	}
 	readings, _ := fs.readings(data)
 	return !slices.ContainsFunc(fs.likeliest(readings, data), func(r fit) bool { return r.form > 0 })
+}
+
+// checkFolded fails for a value that is read as the present type, but may be from before a field that a conversion folds in.
+// As in the present form, the two must then come to the same, unless its writer had that conversion or the program has spoken.
+func (fs Forms) checkFolded(data []byte) error {
+	for _, c := range fs.Earlier {
+		if values.SameMeaning(c.From, c.To) || Supersedes(data, c.From) || !fs.mayPrecede(data, c.From) {
+			continue
+		}
+		readings, _ := fs.readings(data)
+		old, converted := reflect.New(c.From).Interface(), reflect.New(c.To).Interface()
+		if readings = fs.likeliest(readings, data); len(readings) == 0 || readings[0].form > 0 || Decode(data, old) != nil {
+			continue
+		} else if c.Apply(old, converted) != nil || !Equal(readings[0].value, converted) {
+			return values.Misfit{Why: fmt.Sprintf("was saved before cluster version 11, and does not say whether the actor.Convert from %v has been applied to it: %s", c.From, values.AskMeaning(c.From, c.To))}
+		}
+	}
+	return nil
+}
+
+// mayPrecede reports whether an earlier form has all the fields of a value's writer. Without a stamp, that is taken to have had the present ones.
+func (fs Forms) mayPrecede(data []byte, earlier reflect.Type) bool {
+	_, st := cutStamp(data)
+	writer, _ := st.writer(shapeOf(fs.Type))
+	return covers(shapeOf(earlier).shape, cmp.Or(writer, shapeOf(fs.Type).shape), map[[2]*shape]bool{})
 }
 
 func refuseIf(changed bool, v reflect.Value) error {

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/values/gate"
-	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // inUnit is a fee whose methods write it in units of so many cents as U has bytes.
@@ -26,8 +24,6 @@ type forgetful struct{ Amount int }
 
 func (forgetful) MarshalJSON() ([]byte, error) { return []byte("{}"), nil }
 func (*forgetful) UnmarshalJSON([]byte) error  { return nil }
-
-func before12(r gate.Release) gate.Record { return must.Get(gate.Parse(gate.Founding(r))) }
 
 func TestBugGateSeesEveryChangeOfMethods(t *testing.T) {
 	actor.ByMethods[inUnit[[1]byte]]("fee-1")

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package gate_test
 
 import "testing"

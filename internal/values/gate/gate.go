@@ -58,9 +58,12 @@ func New(release Release, cluster Cluster, log *slog.Logger) *Gate {
 	return &Gate{release: release, cluster: cluster, log: log, refusals: make(chan error, 1)}
 }
 
-// Founding is the record that a new cluster begins with, at whatever version.
-func Founding(release Release) string {
-	return Record{Swept: true}.With(release.withoutLeaves()).String()
+// Founding is the record that a new cluster begins with.
+func (r Release) Founding(version uint32) string {
+	if version < LeavesVersion || len(Record{}.With(r).String()) > api.MaxSchemasBytes {
+		r = r.withoutLeaves()
+	}
+	return Record{Swept: true}.With(r).String()
 }
 
 func (g *Gate) parse(text string) *parsedRecord {

@@ -74,7 +74,7 @@ func TestVerdictsOnTypesWithMethods(t *testing.T) {
 func TestTypesAreRecordedOnlyFromTheirClusterVersion(t *testing.T) {
 	for _, old := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			before := must.Get(gate.Parse(gate.Founding(state[stage]())))
+			before := before12(state[stage]())
 			r := &register{record: before.String(), old: old}
 			g, _ := r.start(t, before, state[stage]())
 			time.Sleep(time.Second)

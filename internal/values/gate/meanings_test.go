@@ -48,7 +48,9 @@ func (*tariff) UnmarshalJSON([]byte) error  { tariffCalls.Add(1); return nil }
 func TestGateGivesNoMadeUpValueToMethodsOrConversions(t *testing.T) {
 	actor.ByMethods[tariff]("tariff-1")
 	var conversions atomic.Int32
-	folded := converting(func(old taxed) cents { conversions.Add(1); return cents{old.Cents + old.Tax} })
+	type counted taxed
+	actor.SameMeaning[put[counted], put[cents]]()
+	folded := converting(func(old counted) cents { conversions.Add(1); return cents{old.Cents + old.Tax} })
 	checkVerdicts(t, []verdictCase{
 		{"a restart", history(state[tariff]()), state[tariff](), "admitted"},
 		{"a Convert that keeps its stored field", history(message[cents](), message[taxed]()), folded, "admitted"},

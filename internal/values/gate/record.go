@@ -27,7 +27,7 @@ import (
 // recordFormat changes if an earlier program could misjudge by a later record. It is part of the disk format, as is the JSON.
 const recordFormat = 1
 
-// LeavesVersion is the cluster version from which a cluster's record has [Entry.Leaves].
+// LeavesVersion is the cluster version from which a cluster's record has [Entry.Leaves], [Entry.Meaning] and [Entry.Unmarked].
 const LeavesVersion = 12
 
 // Record is the schemas that releases were admitted with. Its methods leave it as it is.
@@ -51,6 +51,10 @@ type Entry struct {
 	Schema []byte `json:"schema"`
 	// Leaves has the types with methods that releases have had in it. Builds before [LeavesVersion] recorded none.
 	Leaves values.LeafTypes `json:"leaves,omitempty"`
+	// Meaning is set if a conversion of it leaves just the fields of an earlier schema.
+	Meaning Meaning `json:"meaning,omitempty"`
+	// Unmarked is [values.Codec.Unmarked] of the first release that ran at that version. It is empty for a schema that came later.
+	Unmarked []string `json:"unmarked,omitzero"`
 
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
@@ -101,10 +105,11 @@ func (r Record) File() []byte {
 	return append(text, '\n')
 }
 
-// Lacks lists those of a release's schemas that are not recorded, or not with its types.
+// Lacks lists those of a release's schemas that are not recorded, or not with its types and facts.
 func (r Record) Lacks(release Release) []Entry {
 	return slices.DeleteFunc(slices.Clone(release), func(e Entry) bool {
-		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) })
+		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) }) &&
+			!slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { _, changed := r.informed(recorded, e); return changed })
 	})
 }
 
@@ -116,6 +121,9 @@ func (r Record) With(release Release) Record {
 			r.Schemas[i].Leaves = r.Schemas[i].Leaves.With(e.Leaves)
 		} else {
 			r.Schemas = append(r.Schemas, e)
+		}
+		for i, recorded := range r.Schemas {
+			r.Schemas[i], _ = r.informed(recorded, e)
 		}
 	}
 	slices.SortStableFunc(r.Schemas, func(a, b Entry) int { return strings.Compare(string(a.Place), string(b.Place)) })
@@ -147,6 +155,8 @@ func (r Record) at(p Place) (entries []Entry) {
 // The old type of a Migrate is new whenever the state that it leads to is.
 func (r Record) knows(release Release, own Entry) bool {
 	if present, _ := release.state(own.Place); own.ReadOnly && !r.knows(release, present) {
+		return false
+	} else if slices.ContainsFunc(r.at(own.Place), func(e Entry) bool { return r.meaningMisfits(e, own) != nil }) {
 		return false
 	}
 	forms := values.IDs(own.Schema)

@@ -55,14 +55,18 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 
 func entryOf(place Place, p app.Place, build string) Entry {
 	codec := p.Codec.(*values.Codec)
-	return Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
+	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
+	if p.Written {
+		e.Unmarked = codec.Unmarked(p.Schema)[:0:0] // it marks all that it writes itself
+	}
+	return e
 }
 
 // withoutLeaves is the release as a cluster records it before [LeavesVersion].
 func (r Release) withoutLeaves() Release {
 	r = slices.Clone(r)
 	for i := range r {
-		r[i].Leaves = nil
+		r[i].Leaves, r[i].Unmarked, r[i].codec = nil, nil, nil
 	}
 	return r
 }

@@ -68,7 +68,7 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 		}
 		own, misfits := release.misfits(recorded)
 		if own != nil && own.Place == recorded.Place {
-			misfits = append(misfits, r.leafMisfits(recorded, *own)...)
+			misfits = slices.Concat(misfits, r.leafMisfits(recorded, *own), r.meaningMisfits(recorded, *own))
 			if own.Place.isShown() && !own.ReadOnly {
 				misfits = append(misfits, own.codec.Unshowable(recorded.Schema)...)
 			}

@@ -1,0 +1,89 @@
+package values
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+)
+
+// A conversion may leave stored fields that earlier values have too, as when it folds a tax into a price. Whether
+// those fields then mean what they did is in no schema, so the program must say so, or give them new names.
+
+var sameMeanings sync.Map // by the old and the new reflect.Type
+
+// DeclareSameMeaning takes the program's word that a conversion gives no stored field another meaning.
+func DeclareSameMeaning(from, to reflect.Type) { sameMeanings.Store([2]reflect.Type{from, to}, true) }
+
+// SameMeaning reports whether that has been declared.
+func SameMeaning(from, to reflect.Type) bool {
+	_, ok := sameMeanings.Load([2]reflect.Type{from, to})
+	return ok
+}
+
+// AskMeaning is the remedy where it has not.
+func AskMeaning(from, to reflect.Type) string {
+	return fmt.Sprintf("give each field whose meaning changes a new stored name, or if none does, call actor.SameMeaning[%s, %s]() in an init function", shortName(from), shortName(to))
+}
+
+// Overlap says how near a conversion's result is to the earlier values that it takes.
+type Overlap int
+
+const (
+	// Apart values are not converted, or could not be read unconverted.
+	Apart Overlap = iota
+	// Readable ones would be read as they are, if the conversion were deleted.
+	Readable
+	// Alike ones would too, and the release that wrote them cannot be told from one that has deleted it.
+	Alike
+)
+
+// overlap also returns the form that takes the earlier values.
+func (s schema) overlap(earlier schema) (_ Overlap, form int) {
+	reads := s.resolutions(earlier.forms[0])
+	switch form = s.choose(earlier, reads)[0]; {
+	case form == 0 || reads[0].distance()[0] > 0:
+		return Apart, form
+	case s.forms[0].is(earlier.forms[0]) || !s.convertsFrom(earlier):
+		return Alike, form
+	}
+	return Readable, form
+}
+
+// Skipped is the [Overlap] of a converting schema with an earlier one, if a reader takes the values of both in one way. Otherwise it is Apart.
+func Skipped(earlier, converting []byte, reader *Codec) Overlap {
+	w, err := parseSchema(earlier)
+	s, otherErr := parseSchema(converting)
+	if err != nil || otherErr != nil || len(s.forms) == 1 {
+		return Apart
+	}
+	before, _ := reader.readingFor(earlier)
+	after, _ := reader.readingFor(converting)
+	if !slices.Equal(before.chosen, after.chosen) {
+		return Apart
+	}
+	if overlap, _ := s.overlap(w); overlap == Alike || before.chosen[0] == 0 { // a way back converts both
+		return overlap
+	}
+	return Apart
+}
+
+// Converts returns the codec's [Overlap] with an earlier schema and, unless that is Apart, the types of the conversion.
+// One that retypes a word does not count: [LeafTypes] tell its two sides apart.
+func (c *Codec) Converts(earlier []byte) (_ Overlap, from, to reflect.Type) {
+	if len(c.forms) == 1 {
+		return Apart, nil, nil
+	}
+	if w, err := parseSchema(earlier); err == nil {
+		if overlap, i := c.overlap(w); overlap != Apart && !resolve(c.forms[i].node, c.forms[0].node, "").retypesWord {
+			return overlap, c.forms[i].typ, c.forms[0].typ
+		}
+	}
+	return Apart, nil, nil
+}
+
+// Continues reports whether a schema has conversions, and the codec reads its values as its own.
+func (c *Codec) Continues(stored []byte) bool {
+	r, err := c.readingFor(stored)
+	return err == nil && len(c.forms) > 1 && r.chosen[0] == 0 && len(IDs(stored)) > 1
+}
