@@ -1,10 +1,10 @@
-//go:build openbugs
-
 package values
 
 import (
+	"encoding/json"
 	"net"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/test/must"
@@ -17,5 +17,52 @@ func TestBugAddressKeepsItsLengthWithinMethods(t *testing.T) {
 	saved := lease{of[net.IP]{net.IP{192, 0, 2, 1}}}
 	if data, err := codec.Encode(nil, &saved); err == nil && codec.Decode(data, 0, back) == nil && !reflect.DeepEqual(*back, saved) {
 		t.Errorf("four bytes come back as %#v", *back)
+	}
+}
+
+type peerTable struct {
+	First  net.IP
+	Spare  *net.IP
+	ByName map[string][2]net.IP
+}
+
+// packedPeers has a binary form, and routeWord is a word.
+type (
+	packedPeers struct{ All []net.IP }
+	routeWord   struct{ from, to net.IP }
+)
+
+func (p packedPeers) MarshalBinary() ([]byte, error)  { return json.Marshal(p.All) }
+func (p *packedPeers) UnmarshalBinary(b []byte) error { return json.Unmarshal(b, &p.All) }
+
+func (r routeWord) MarshalText() ([]byte, error) {
+	return []byte(r.from.String() + ">" + r.to.String()), nil
+}
+
+func (r *routeWord) UnmarshalText(b []byte) error {
+	from, to, _ := strings.Cut(string(b), ">")
+	*r = routeWord{net.ParseIP(from), net.ParseIP(to)}
+	return nil
+}
+
+func TestEachAddressWithinALeafKeepsItsLength(t *testing.T) {
+	ByMethods(reflect.TypeFor[wrapped[peerTable]](), "first")
+	ByMethods(reflect.TypeFor[packedPeers](), "first")
+	short, long, other, six := net.IP{192, 0, 2, 1}, net.IPv4(192, 0, 2, 1), net.IP{10, 0, 0, 1}, net.ParseIP("2001:db8::1")
+	for _, saved := range []any{
+		&wrapped[peerTable]{peerTable{long, &short, map[string][2]net.IP{"a": {short, long}, "b": {long, six}, "c": {other, short}}}},
+		&wrapped[peerTable]{peerTable{First: long}},
+		&routeWord{long, short},
+		&packedPeers{[]net.IP{short, six, other}},
+		&packedPeers{[]net.IP{long}},
+	} {
+		typ := reflect.TypeOf(saved).Elem()
+		codec, back := must.Get(ForState(typ)), reflect.New(typ).Interface()
+		if err := codec.Decode(must.Get(codec.Encode(nil, saved)), 0, back); err != nil || !reflect.DeepEqual(back, saved) {
+			t.Errorf("%#v comes back as %#v, %v", saved, back, err)
+		}
+	}
+	if _, err := must.Get(ForState(reflect.TypeFor[packedPeers]())).Encode(nil, &packedPeers{[]net.IP{short, long}}); err == nil {
+		t.Error("a binary form is saved with lengths that it cannot keep")
 	}
 }

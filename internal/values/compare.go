@@ -28,6 +28,8 @@ type comparison struct {
 	// seen ends cycles, which are sound inside a type that encodes itself.
 	seen  map[visit]bool
 	depth int
+	// resized says that some address has come back equal, but with another length.
+	resized bool
 }
 
 // maxCompareDepth keeps a long list inside such a type from overflowing the stack.
@@ -76,6 +78,7 @@ func (c *comparison) compare(was, is reflect.Value) *difference {
 		after, _ := json.Marshal(is.Addr().Interface())
 		return c.unequal(was.Type(), !bytes.Equal(before, after) && !(was.Type() == rawType && was.Len()+is.Len() == 0))
 	} else if equal := equalityOf(was.Type()); equal != nil {
+		c.resized = c.resized || was.Type() == ipType && was.Len() != is.Len()
 		return c.unequal(was.Type(), !equal(was, is))
 	}
 	if c.depth++; c.depth > maxCompareDepth {
@@ -135,10 +138,14 @@ func nilIsZero(was, is reflect.Value, field int) bool {
 	return equal != nil && equal(was, is) && !equal(was, other)
 }
 
+func (c *comparison) passesOver(owner reflect.Type, f reflect.StructField) bool {
+	return f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || isLetGo(owner, f) || slices.Contains(locks, f.Type))
+}
+
 func (c *comparison) compareFields(was, is reflect.Value) *difference {
 	for i := range was.NumField() {
 		f := was.Type().Field(i)
-		if f.Name == "_" || c.skips != nil && c.skips(f) || c.skips == nil && (f.Tag.Get("store") == "-" || isLetGo(was.Type(), f) || slices.Contains(locks, f.Type)) {
+		if c.passesOver(was.Type(), f) {
 			continue
 		}
 		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil && !nilIsZero(was, is, i) {

@@ -12,9 +12,12 @@
 //	resolve.go    the table
 //	leaf.go       words and sealed types, which their own methods write
 //	marks.go      what is stored of a word beside its text
+//	addresses.go  the lengths of the addresses within a leaf
 //	echo.go       whether a word is written again as it was read
 //	leaf_types.go what the gate records of those, which no schema says
 //	codec.go      a type with its earlier forms, and the choice among those
+//	meaning.go    conversions that leave the fields of an earlier form
+//	unmarked.go   the omitted zeros of cluster version 11
 //	beside.go     the fields of a message, beside its JSON
 //	digest.go     the fingerprint of a message
 //

@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"math/bits"
 	"net"
 	"reflect"
 	"slices"
@@ -47,9 +48,15 @@ func (n *node) unmarshal(data []byte, p unsafe.Pointer) error {
 	return json.Unmarshal(bytes.Clone(data), v)
 }
 
+// returned is a pointer to what an unmarshaler has made.
+type returned struct {
+	reflect.Value
+	resized bool // as in a [comparison]
+}
+
 // roundTrip returns what a leaf's marshaler writes, and what its unmarshaler makes of that, provided that it is equal.
-func (n *node) roundTrip(p unsafe.Pointer) ([]byte, reflect.Value, error) {
-	back := reflect.New(n.typ)
+func (n *node) roundTrip(p unsafe.Pointer) ([]byte, returned, error) {
+	back := returned{Value: reflect.New(n.typ)}
 	data, err := n.marshal(p)
 	if err != nil {
 		return nil, back, err
@@ -58,11 +65,13 @@ func (n *node) roundTrip(p unsafe.Pointer) ([]byte, reflect.Value, error) {
 	} else if err := n.unmarshal(data, back.UnsafePointer()); err != nil {
 		return nil, back, errors.New("it cannot be read back from what its marshaler wrote: " + err.Error())
 	}
-	return data, back, (&comparison{}).check(n.at(p), back.Elem())
+	var c comparison
+	err = c.check(n.at(p), back.Elem())
+	return data, returned{back.Value, c.resized}, err
 }
 
 // roundTripOfZero takes a panic for a refusal. Under omitempty nothing else ever gives the methods a zero, so they need not expect one.
-func (n *node) roundTripOfZero(p unsafe.Pointer) (data []byte, back reflect.Value, err error) {
+func (n *node) roundTripOfZero(p unsafe.Pointer) (data []byte, back returned, err error) {
 	defer func() {
 		if recover() != nil {
 			err = errors.New("it panicked")
@@ -136,7 +145,19 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 			e.repeat.try(n, data, p)
 		}
 	}
-	if short := !e.whole && n.isIP() && len(*(*net.IP)(p)) == net.IPv4len; short && flags&echoes != 0 {
+	var lengths []byte
+	if back.resized && !e.whole && !n.isIP() {
+		lengths = lengthsIn(n.at(p))
+	}
+	if lengths != nil && n.isBinary() {
+		e.uvarint(leafHead(data, flags))
+		e.padHead(slices.Compact(lengths))
+		e.b = append(e.b, data...)
+		return
+	} else if lengths != nil {
+		data = append(append(data, beforeLengths), lengths...)
+	}
+	if short := !e.whole && n.isIP() && len(*(*net.IP)(p)) == net.IPv4len || lengths != nil && n.kind == kindWord; short && flags&echoes != 0 {
 		data, flags = append(data, shortIP), flags&^echoes // a release that knows no marks would not write this one again
 	} else if short {
 		data = append(data, varyingIP)
@@ -144,18 +165,23 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	e.appendLeaf(data, flags)
 }
 
+func leafHead(data []byte, flags uint64) uint64 { return uint64(len(data)+1)<<2 | flags }
+
 func (e *encoder) appendLeaf(data []byte, flags uint64) {
-	e.uvarint(uint64(len(data)+1)<<2 | flags)
+	e.uvarint(leafHead(data, flags))
 	e.b = append(e.b, data...)
 }
 
-// leaf returns nil for a zero that has no bytes.
+// leaf returns nil for a zero that has no bytes. Above the flags is the padding of its head.
 func (d *decoder) leaf() (data []byte, flags uint64) {
+	start := d.at
 	head := d.uvarint()
 	if head == 0 {
 		return nil, 0
 	}
-	return d.take(head>>2 - 1), head & 3
+	padding := d.at - start - (bits.Len64(head)+6)/7
+	d.check(padding < len(lengthsByPadding))
+	return d.take(head>>2 - 1), head&3 | uint64(padding)<<2
 }
 
 func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer, path string) {
@@ -163,6 +189,10 @@ func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer,
 		return
 	}
 	data, mark := n.cutMark(data)
+	lengths := lengthsByPadding[flags>>2]
+	if !n.isBinary() {
+		data, lengths, _ = bytes.Cut(data, []byte{beforeLengths})
+	}
 	if mark == plainKey && n.readPlainKey(data, p) {
 		return
 	} else if n.unmarshal(data, p) != nil { // its error may quote the value
@@ -174,5 +204,7 @@ func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer,
 	}
 	if (mark == shortIP || mark == varyingIP) && n.isIP() {
 		*(*net.IP)(p) = (*net.IP)(p).To4()
+	} else if len(lengths) > 0 {
+		restoreLengths(n.at(p), lengths)
 	}
 }

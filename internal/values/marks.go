@@ -11,7 +11,7 @@ import (
 // A word's JSON is compact, so white space after it can say what its text does not. A release that knows
 // no marks passes over it: that reads a short address as a long one, and waits for a plain key, which it would not write again.
 const (
-	shortIP   = ' '  // a net.IP that has 4 bytes, where its unmarshaler gives 16; it stands for the flag echoes too
+	shortIP   = ' '  // a net.IP that has 4 bytes, where its unmarshaler gives 16, or a word with [lengthsIn] before this; it stands for the flag echoes too
 	varyingIP = '\n' // such an address, in a text that does not echo
 	plainKey  = '\t' // a map's key that is to be read without its methods
 )
