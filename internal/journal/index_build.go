@@ -81,6 +81,9 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 		} else if g.swept {
 			finishCatalog(old)
 		}
+		if kept := s.indexWork.recall(g.sliceCatalog); string(kept) != g.mended {
+			rows = append(rows, g.put(mendedName, kept))
+		}
 		inherited := occupied < s.desc.Range.End && slices.ContainsFunc(old.Indexes, func(x *pb.Catalog_Index) bool { return s.declares(x.Id) })
 		c, changed := redeclare(old, s.Indexes)
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
@@ -118,6 +121,9 @@ func (s *Session) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) erro
 type sliceCatalog struct {
 	row   string
 	swept bool
+	// mended is the row of that name, and unfinished has a bit for each job that has been opened and has not ended.
+	mended     string
+	unfinished uint
 }
 
 // catalogGroup is the slices that have the same. Nearly all of a shard's do, so a fence decodes only a few.
@@ -133,7 +139,7 @@ func (g catalogGroup) put(name, value []byte) *pb.SliceRow {
 
 // catalogs covers the shard's slices. It is empty if neither they nor the host know of any index.
 func (s *Session) catalogs() (groups []catalogGroup, _ error) {
-	all, progressName := s.desc.Range, s.progressOf(sweepIndexes).name()
+	all, progressName, checkName := s.desc.Range, s.progressOf(sweepIndexes).name(), s.progressOf(sweepIndexChecks).name()
 	err := walk(s.DB, span(kindSweep, all), func(it *disk.Iterator) error {
 		ok, last := it.First(), ""
 		if !ok && len(s.Indexes) == 0 {
@@ -152,11 +158,17 @@ func (s *Session) catalogs() (groups []catalogGroup, _ error) {
 						last = string(value)
 					}
 					c.row = last
-				case bytes.Equal(r.name, progressName):
+				case bytes.Equal(r.name, mendedName):
+					c.mended = string(value)
+				case bytes.Equal(r.name, progressName), bytes.Equal(r.name, checkName):
 					if progress.Reset(); decode(it.Key(), value, &progress) != nil {
 						return malformed(it.Key())
 					}
-					c.swept = progress.Passed && progress.Unreadable+progress.Waiting == 0
+					if !progress.Passed || progress.Unreadable+progress.Waiting > 0 {
+						c.unfinished |= 1 << r.name[0]
+					} else if bytes.Equal(r.name, progressName) {
+						c.swept = true
+					}
 				}
 			}
 			at := slices.IndexFunc(groups, func(g catalogGroup) bool { return g.sliceCatalog == c })
@@ -227,7 +239,9 @@ func (s *Session) mendingJob(id sweepID, types []string, index Indexer, passesOv
 			}
 			for _, e := range slices.Concat(old, entries) {
 				if !slices.ContainsFunc(old, e.Equal) || !slices.ContainsFunc(entries, e.Equal) {
-					s.indexWork.mended.Store(mendedBy{id, e.Index}, true)
+					if err := s.noteMended(mendedBy{id, e.Index}); err != nil {
+						return nil, err
+					}
 				}
 			}
 			return func(d *Draft) error { return d.setIndexed(entries) }, nil

@@ -68,6 +68,31 @@ func TestCheckedIndexAnswersUntilAnEntryDiffers(t *testing.T) {
 	})
 }
 
+func TestIndexThatWasFoundWrongWaitsUnderEveryLaterHost(t *testing.T) {
+	inYard(t, build{byPort, byKilos}, func(y *yard) {
+		var stuck atomic.Bool
+		stuck.Store(true)
+		changed := build{byKilos, actor.Index("port", 1, func(b box) (string, bool) {
+			if b.Port == "DEHAM" && stuck.Load() {
+				panic("no such port") // so their entries stay wrong, and all others are mended
+			}
+			return b.Port[:2], true
+		})}
+		y.fill(200, 0)
+		y.release(changed)
+		y.deploy(changed, y.Nodes...)
+		y.wantError(y.Nodes[0], "box/port?eq=DEHAM", http.StatusServiceUnavailable, "no such port")
+		y.want("kilos?", anyBox)
+		stuck.Store(false)
+		time.Sleep(30 * time.Second)
+		y.want("port?eq=DE", in("DE"))
+		stuck.Store(true) // the next check never ends either, but finds nothing wrong
+		y.release(changed)
+		y.deploy(changed, y.Nodes...)
+		y.want("port?eq=DE", in("DE"))
+	})
+}
+
 func TestNodeThatLacksAnIndexSaysToRetryWhileAHostHasIt(t *testing.T) {
 	inYard(t, nil, func(y *yard) {
 		old := y.Nodes[0]
