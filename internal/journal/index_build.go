@@ -110,7 +110,7 @@ func (s *Session) declares(index uint64) bool {
 }
 
 func (s *Session) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) error {
-	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = rows }) == nil {
+	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = append(e.SliceRows, rows...) }) == nil {
 		s.Close()
 		return ErrEnded
 	}
