@@ -5,6 +5,7 @@ package client_test
 import (
 	"encoding/json"
 	"net/http"
+	"reflect"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -20,17 +21,31 @@ func TestBugAnswerIsJudgedByItsOwnReleasesOutline(t *testing.T) {
 	}
 }
 
-// wired has no field that JSON would see.
-type wired[T any] struct {
-	is T `store:"is"`
+// spelt has the same fields for any Name, which only its methods use.
+type (
+	spelt[Name any] struct {
+		cents int `store:"cents"`
+	}
+	asCents   struct{}
+	asBalance struct{}
+)
+
+func (s spelt[Name]) MarshalJSON() ([]byte, error) {
+	if s.cents == 0 {
+		return []byte("{}"), nil
+	}
+	return json.Marshal(map[string]int{reflect.TypeFor[Name]().Name(): s.cents})
 }
 
-func (w wired[T]) MarshalJSON() ([]byte, error)     { return json.Marshal(w.is) }
-func (w *wired[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &w.is) }
+func (s *spelt[Name]) UnmarshalJSON(data []byte) error {
+	var all map[string]int
+	defer func() { s.cents = all[reflect.TypeFor[Name]().Name()] }()
+	return json.Unmarshal(data, &all)
+}
 
 func TestBugMemberThatAMarshalerRenamesIsMissed(t *testing.T) {
-	actor.ByFields[wired[int]]()
-	if got, err := readFrom[wired[firstLedger]](t, nodeShowing(wired[movedLedger]{movedLedger{Balance: 900}})); err == nil {
-		t.Errorf("900 cents are read as %d", got.is.Cents)
+	actor.ByFields[spelt[asCents]]()
+	if got, err := readFrom[spelt[asCents]](t, nodeShowing(spelt[asBalance]{900})); err == nil {
+		t.Errorf("900 cents are read as %d", got.cents)
 	}
 }

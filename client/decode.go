@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -67,9 +68,16 @@ func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) 
 // a field zero whose value the node keeps under another name: see package members.
 func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor, outline string, data []byte, into *T) error {
 	own := members.Of(reflect.TypeFor[T]())
-	if err := clientjson.DecodeResponse(data, into); err != nil || !own.Ambiguous(data) {
+	if err := clientjson.DecodeResponse(data, into); err != nil {
 		return err
-	} else if again, _ := clientjson.Show(into); members.Within(data, again) { // its own marshaler adds those members
+	}
+	ambiguous := own.Ambiguous(data)
+	if !ambiguous && !own.Hides() {
+		return nil
+	}
+	again := shownAgain(into) // its own marshaler may add members
+	passedOver := own.Hides() && !members.NamesWithin(data, again)
+	if !passedOver && (!ambiguous || members.Within(data, again)) {
 		return nil
 	}
 	check := func() error {
@@ -78,6 +86,10 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 			return err
 		case p.Outlines[outline] == nil:
 			return members.ErrOtherWriter
+		case !ambiguous:
+			return own.CheckHidden(p.Outlines[outline])
+		case passedOver:
+			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.Check(data, p.Outlines[outline]))
 		default:
 			return own.Check(data, p.Outlines[outline])
 		}
@@ -92,4 +104,11 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 		*into = none
 	}
 	return err
+}
+
+// shownAgain is nil if a marshaler fails or panics, as it may for want of what only a node has set up.
+func shownAgain(value any) (data []byte) {
+	defer func() { _ = recover() }()
+	data, _ = clientjson.Show(value)
+	return data
 }

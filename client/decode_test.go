@@ -117,6 +117,7 @@ func (d deriving[T]) MarshalJSON() ([]byte, error) {
 func init() {
 	actor.ByFields[defaulting[int]]()
 	actor.ByFields[deriving[int]]()
+	actor.ByFields[wired[int]]()
 }
 
 func TestNoTypedReadZeroesAMovedField(t *testing.T) {
@@ -165,5 +166,21 @@ func TestAliasHidesNoMovedField(t *testing.T) {
 	actor.ByFields[aliased]()
 	if got, err := readFrom[aliased](t, nodeShowing(firstLedger{Cents: 900})); !strings.Contains(fmt.Sprint(err), `no field "balance"`) {
 		t.Errorf("it reads %+v, %v", got, err)
+	}
+}
+
+// wired has no field that JSON would see.
+type wired[T any] struct {
+	is T `store:"is"`
+}
+
+func (w wired[T]) MarshalJSON() ([]byte, error)     { return json.Marshal(w.is) }
+func (w *wired[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &w.is) }
+
+func TestMarshalerHidesNoMovedField(t *testing.T) {
+	first := firstLedger{Cents: 900}
+	followReleases[wired[firstLedger]](t, wired[firstLedger]{first}, wired[doubleLedger]{doubleLedger{first, 900}}, wired[movedLedger]{movedLedger{Balance: 900}})
+	if got, err := readFrom[wired[doubleLedger]](t, nodeShowing(wired[firstLedger]{first})); err != nil || got.is.Cents != 900 {
+		t.Errorf("a newer client reads %+v, %v", got, err)
 	}
 }

@@ -34,6 +34,8 @@ type Part struct {
 	Elem    *int           `json:"elem,omitempty"`
 	// Fields takes the place of Members for a struct with its own MarshalJSON. That may write other members too, and these in another shape.
 	Fields map[string]int `json:"fields,omitempty"`
+	// Hidden has such a struct's unexported fields, by their stored names.
+	Hidden map[string]int `json:"hidden,omitzero"`
 	// Dropped marks a field that is read and discarded.
 	Dropped bool `json:"dropped,omitempty"`
 }
@@ -67,7 +69,7 @@ func (d *describer) describe(t reflect.Type) int {
 	d.at[t], d.parts = i, append(d.parts, p)
 	switch kind := t.Kind(); {
 	case has[json.Marshaler](t) && kind == reflect.Struct:
-		p.Fields = d.members(t)
+		p.Fields, p.Hidden = d.members(t), d.hidden(t)
 	case has[json.Marshaler](t), has[encoding.TextMarshaler](t):
 	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
 		p.Elem = new(d.describe(t.Elem()))
@@ -121,31 +123,36 @@ func (o Outline) Ambiguous(data []byte) bool {
 }
 
 // Within reports whether some JSON differs from another only by lacking members, at any depth.
-func Within(data, other []byte) bool {
+func Within(data, other []byte) bool { return within(data, other, true) }
+
+// NamesWithin is [Within] whatever texts and numbers the members have.
+func NamesWithin(data, other []byte) bool { return within(data, other, false) }
+
+func within(data, other []byte, exact bool) bool {
 	parse := func(data []byte, into *any) bool {
 		dec := json.NewDecoder(bytes.NewReader(data))
 		dec.UseNumber()
 		return dec.Decode(into) == nil
 	}
 	var a, b any
-	return bytes.Equal(data, other) || parse(data, &a) && parse(other, &b) && valueWithin(a, b)
+	return bytes.Equal(data, other) || parse(data, &a) && parse(other, &b) && valueWithin(a, b, exact)
 }
 
-func valueWithin(a, b any) bool {
+func valueWithin(a, b any, exact bool) bool {
 	switch a := a.(type) {
 	case map[string]any:
 		others, isObject := b.(map[string]any)
 		for name, member := range a {
-			if namesake, has := others[name]; !has || !valueWithin(member, namesake) {
+			if namesake, has := others[name]; !has || !valueWithin(member, namesake, exact) {
 				return false
 			}
 		}
 		return isObject
 	case []any:
 		others, isList := b.([]any)
-		return isList && slices.EqualFunc(a, others, valueWithin)
+		return isList && slices.EqualFunc(a, others, func(a, b any) bool { return valueWithin(a, b, exact) })
 	}
-	return a == b
+	return !exact || a == b
 }
 
 // ErrOtherWriter means that an outline is not that of the type that wrote the JSON.
@@ -155,11 +162,15 @@ var ErrOtherWriter = errors.New("it has a field that neither this program's type
 func (o Outline) Check(data []byte, writer Outline) error {
 	switch w := walk(data, o, writer); {
 	case w.moved != "":
-		return fmt.Errorf("the node's type has no field %q, and has others that this program's lacks, so it may have moved: build this program with the nodes' types", w.moved)
+		return errMoved(w.moved)
 	case w.foreign:
 		return ErrOtherWriter
 	}
 	return nil
+}
+
+func errMoved(field string) error {
+	return fmt.Errorf("the node's type has no field %q, and has others that this program's lacks, so it may have moved: build this program with the nodes' types", field)
 }
 
 // walker goes through JSON beside the outlines of its reader and its writer.
