@@ -1,7 +1,15 @@
 # Within a ByMethods type, an address of four bytes comes back in sixteen
 
-**Who found it.** A review, as `address_within_methods_grows`. It is open, and `internal/values/bug_address_within_methods_grows_test.go` shows it.
+**Who found it.** A review, as `address_within_methods_grows`.
+
+**How it showed.** `net.IP{192, 0, 2, 1}` came back with 16 bytes, so `ip[0]` was 0. So it did within a type with text methods.
 
 **The cause.** The type's own JSON has no length, and `net.IP.Equal` passes the round trip.
 
-**What was weighed.** To compare the lengths would fail the turns of every program that stores such an address and never looks at its bytes. A mark after the JSON, as a bare address has, could not say which address it means to a later form with other fields.
+**The fix.** If the round trip changes a length, that of each IPv4 address is stored as white space after the JSON, which earlier releases pass over.
+The lengths come in the order of the addresses' values, so they also hold for a later form with other fields. If that makes more addresses or fewer, it decides their lengths itself.
+Nothing can follow a binary form, so the number before it is padded to say that all have 4 bytes, or all 16.
+
+**Test.** `TestBugAddressKeepsItsLengthWithinMethods`, `TestEachAddressWithinALeafKeepsItsLength`.
+
+**Cost.** A byte for each address. A turn fails if it gives addresses of both lengths to a binary form that loses them. A type with its own method `Equal` still says itself what counts.

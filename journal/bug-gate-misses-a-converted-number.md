@@ -6,4 +6,4 @@
 
 **The cause.** The gate tried the `Convert` on 2,000 and 3,000, with all other fields 0. Both gave 0, which it took for a mere limit.
 
-**It is open,** as a case of [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md), which has the attempts and the test. That check is gone.
+**The fix** is that of [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md), which has the attempts and the test. It runs no `Convert`.

@@ -6,6 +6,9 @@
 
 **The cause.** [The bytes are those of a given 0](bug-omitted-zero-counts-as-given.md), and both releases have one schema. The upgraded nodes knew that the field was no pointer, and did not record it.
 
-**Left to try.** Record such fields, and refuse the change while a value of version 11 may remain. Or have the unchanged program rewrite those values. Neither has been tried.
+**The fix.** The first release that runs at cluster version 12 records, for each schema from before, the fields that it takes for omitted zeros. A later one that has a pointer there is refused.
+A cluster that is founded at version 12 records that it has none.
 
-**It is open.** `TestBugGateKeepsAnOmittedZeroFromBecomingAGivenOne` is expected to fail.
+**Test.** `TestBugGateKeepsAnOmittedZeroFromBecomingAGivenOne`, `TestOmittedZeroOfVersion11StaysOmitted`.
+
+**Cost.** In an upgraded cluster that change needs a `Migrate` or a `Convert` for good, since nothing says when the last value of version 11 has gone.

@@ -10,4 +10,4 @@
 
 **Test.** `TestGateGivesNoMadeUpValueToMethodsOrConversions`.
 
-**Cost.** [`gate_misses_changed_methods`](bug-changed-methods-misread-their-form.md) and [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) are open again in full.
+**Cost.** [`gate_misses_changed_methods`](bug-changed-methods-misread-their-form.md) and [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) were open again in full. The second has since been fixed.

@@ -6,3 +6,8 @@
 
 **A rename within a `MarshalJSON`, of a member that is omitted when empty.** We had the client compare the answer with what its own marshaler writes. That caught only members that are never omitted, which were caught already, so it was undone.
 A node could find its members by marshaling made-up values, but that would run the program's code outside the quarantine, at any client's request.
+
+**What is fixed.** An outline now has the unexported fields of a type with a `MarshalJSON`. If the client has passed over a member, and each type has a field that the other lacks, the read fails: `TestMarshalerHidesNoMovedField`.
+Each read of such a type costs one more marshaling.
+
+**What is left of that case** is a rename with the same stored fields. Answer and outline are then those of an unchanged marshaler that adds a member only on a node, as from a key that clients lack. To refuse both would leave that program no typed read.
