@@ -75,7 +75,7 @@ var _ = guard([]safeguard{
 	{
 		name: "typed read: a moved field is no zero",
 		file: "client",
-		find: "err != nil || !own.Ambiguous(data)", put: "err != nil || BROKEN || !own.Ambiguous(data)",
+		find: "!ambiguous && !own.Hides()", put: "BROKEN || !ambiguous && !own.Hides()",
 		pkg: "test/memcluster", test: "TestTypedReadFailsForAMovedFieldAndOutlivesAnAddedOne",
 		unseen: oneRelease,
 	},

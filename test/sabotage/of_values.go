@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a leaf must come back",
 		file: "internal/values",
-		find: "return data, back, (&comparison", put: "if BROKEN { return data, back, nil }\nreturn data, back, (&comparison",
+		find: "err = c.check(n.at(p)", put: "if BROKEN { return data, back, nil }\nerr = c.check(n.at(p)",
 		pkg: "test/roundtrip", test: "TestWhatWouldNotComeBackIsNotAcknowledged",
 		unseen: soundValues,
 	},
