@@ -16,7 +16,6 @@ type drawnBooks struct {
 	*rand.Rand
 	fees, amends int
 	receivers    []replica // that the ledger may go back to
-	released     int       // how many of those are from before the last release of a loss
 	senders      []pastShop
 }
 
@@ -42,7 +41,7 @@ func TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades(t *testing.T) {
 				for range 4 {
 					if b.draws("a restore", 3) {
 						b.restore()
-						b.receivers, b.senders, b.released = nil, nil, 0
+						b.receivers, b.senders = nil, nil
 					}
 					b.round()
 				}
@@ -62,7 +61,6 @@ func (b *drawnBooks) draws(what string, oneIn int) bool {
 func (b *drawnBooks) round() {
 	if b.senders = append(b.senders, pastShop{b.copyOf(shop), b.fees}); b.draws("an older copy of the shop", 2) {
 		b.senders = b.senders[:1+b.IntN(len(b.senders))]
-		b.receivers, b.released = b.receivers[b.released:], 0 // TestBugBothEndsForgetAListedLoss has the rest
 	}
 	past := b.senders[len(b.senders)-1]
 	sender, before := past.replica, past.fees
@@ -99,7 +97,6 @@ func (b *drawnBooks) charge() {
 
 func (b *drawnBooks) recoverLedger() {
 	b.receivers = b.receivers[:1+b.IntN(len(b.receivers))]
-	b.released = min(b.released, len(b.receivers))
 	b.recover(b.receivers[len(b.receivers)-1])
 }
 
@@ -111,7 +108,6 @@ func (b *drawnBooks) settle() {
 		return err
 	})
 	for _, lost := range list.Forgotten {
-		b.released = len(b.receivers)
 		for range int(lost.Pieces) - int(lost.Judged) {
 			b.amends++
 			b.Must(<-b.post(b.at("1"), "task", fmt.Sprint(b.amends), task{b.t.Name(), "amends"}))

@@ -18,12 +18,14 @@ import (
 //     that, and it knows which of the numbers since were repeats of those, or were left to an operator.
 //   - The receiver knows its last number, the one that is parked, those that it has gone past, and
 //     up to which number its losses have been listed or released. What was counted once is not counted again, since the sender may forget it.
+//   - The receiver may forget that count in its turn. So it keeps the numbers of each loss, and a sender that has forgotten them copies them.
 
 // What a row of tagNumbers says, after the pair's digest.
 const (
 	noteAbandoned = 'a' // the number before the first, and the last → Pair
 	noteDropped   = 'd' // a number
 	noteJudged    = 'j' // a number
+	noteLost      = 'l' // the number before the first, and the last → Loss
 )
 
 // numbersVersion is the cluster version from which those facts are recorded, and mail is doubted across roots.
@@ -35,20 +37,24 @@ func (s *Session) notesNumbers() bool {
 
 func pairDigest(from, to string) []byte { return likeness(from, to, "", 0, nil) }
 
+func noteKey(from owner, to string, what byte, numbers ...uint64) []byte {
+	key := append(forgottenKey(from.slice, tagNumbers, pairDigest(from.address, to)), what)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
 // note gives the row, if any, that records a fact about a pair's numbers.
 func (s *Session) note(from owner, to string, what byte, numbers ...uint64) []*pb.Row {
 	if !s.notesNumbers() {
 		return nil
 	}
-	key := append(forgottenKey(from.slice, tagNumbers, pairDigest(from.address, to)), what)
-	for _, n := range numbers {
-		key = binary.BigEndian.AppendUint64(key, n)
-	}
 	value := []byte{}
 	if what == noteAbandoned {
 		value = codec.Encode(&pb.Pair{From: from.address, To: to})
 	}
-	return []*pb.Row{{Key: key, Value: value}}
+	return []*pb.Row{{Key: noteKey(from, to, what, numbers...), Value: value}}
 }
 
 // noteAbandoned records that the receiver has had a piece under each number after one, and up to another.
@@ -120,6 +126,12 @@ func (s *Session) readNotes(from owner, pair *pb.Pair) error {
 				pair.Dropped = extend(pair.Dropped, lastNumber(note)%seriesNumbers)
 			case len(note) == 9 && note[0] == noteJudged:
 				pair.Judged = extend(pair.Judged, lastNumber(note)%seriesNumbers)
+			case len(note) == 17 && note[0] == noteLost:
+				loss := new(pb.Loss)
+				if err := current(it, loss); err != nil {
+					return err
+				}
+				pair.Losses = append(pair.Losses, loss)
 			default:
 				return malformed(it.Key())
 			}
@@ -160,24 +172,46 @@ func piecesUpTo(pair *pb.Pair, number uint64) (pieces, judged uint64) {
 }
 
 // lostOf is what a receiver has lost of a pair's mail above a number, or with 0 ever. pair.Number is the last that is known to be delivered, with its series.
-func lostOf(pair *pb.Pair, count *pb.Count, above uint64) (pieces, judged uint64) {
+func lostOf(pair *pb.Pair, count *pb.Count, above uint64) *pb.Forgotten {
 	lacked, last := slices.Clone(count.Passed), count.Last
 	if count.Parked { // its copy can still have its turn
 		last = max(count.ParkedNumber, count.Last+1)
 		lacked = append(lacked, &pb.Numbers{After: count.Last, Last: last - 1})
 	}
+	lost := &pb.Forgotten{From: pair.From, To: pair.To, Kind: pb.Forgotten_LOST}
 	if above == 0 {
-		pieces = count.Lost
+		lost.Pieces = count.Lost
 	}
 	for _, r := range append(lacked, &pb.Numbers{After: last, Last: pair.Number}) {
-		if r.Last <= above {
+		lost.Losses = append(lost.Losses, lossesBetween(pair, max(r.After, above), r.Last)...)
+	}
+	for _, loss := range lost.Losses {
+		lost.Pieces, lost.Judged = lost.Pieces+loss.Pieces, lost.Judged+loss.Judged
+	}
+	return lost
+}
+
+// lossesBetween counts the pieces among some numbers that a receiver lacks. Where the sender has copied an earlier count, that stands.
+func lossesBetween(pair *pb.Pair, after, last uint64) (losses []*pb.Loss) {
+	for _, copied := range pair.Losses {
+		loss := piecesBetween(pair, max(after, copied.After), min(last, copied.Last))
+		if loss.After >= loss.Last {
 			continue
 		}
-		before, judgedBefore := piecesUpTo(pair, max(r.After, above))
-		with, judgedWith := piecesUpTo(pair, r.Last)
-		pieces, judged = pieces+excess(with, before), judged+excess(judgedWith, judgedBefore)
+		// The receiver has some of these numbers if it was recovered from a replica that an earlier recovery had passed over.
+		had := missing(copied.After, loss.After+1) + missing(loss.Last, copied.Last+1)
+		if pieces := excess(copied.Pieces, had); pieces > loss.Pieces {
+			loss.Pieces, loss.Judged = pieces, min(pieces, copied.Judged)
+		}
+		losses, after = append(losses, piecesBetween(pair, after, loss.After), loss), loss.Last
 	}
-	return pieces, judged
+	return slices.DeleteFunc(append(losses, piecesBetween(pair, after, last)), func(l *pb.Loss) bool { return l.Pieces == 0 || l.After >= l.Last })
+}
+
+func piecesBetween(pair *pb.Pair, after, last uint64) *pb.Loss {
+	before, judgedBefore := piecesUpTo(pair, after)
+	with, judgedWith := piecesUpTo(pair, last)
+	return &pb.Loss{After: after, Last: last, Pieces: excess(with, before), Judged: excess(judgedWith, judgedBefore)}
 }
 
 // losses lists what the receivers of a page's pairs have lost, beyond what has been made up for.
@@ -189,7 +223,7 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
 			return s.checked(err)
 		}
-		if pieces, _ := lostOf(pair, &count, 0); pieces == 0 {
+		if lostOf(pair, &count, 0).Pieces == 0 {
 			continue
 		}
 		digest, listed, settled := pairDigest(pair.From, pair.To), new(pb.Forgotten), new(pb.Forgotten)
@@ -200,6 +234,8 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		} else if row := unsettled(pair, &count, listed, settled); row.Pieces > 0 {
 			if s.notesNumbers() {
 				row.Number = max(pair.Number, listed.Number, settled.Number)
+			} else {
+				row.Losses = nil
 			}
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(row)})
 		}
@@ -209,13 +245,13 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 
 // unsettled is a pair's row on the list. Rows that have no number were counted from the pair's beginning.
 func unsettled(pair *pb.Pair, count *pb.Count, listed, settled *pb.Forgotten) *pb.Forgotten {
-	pieces, judged := lostOf(pair, count, max(listed.Number, settled.Number))
+	row := lostOf(pair, count, max(listed.Number, settled.Number))
 	if listed.Number > 0 {
-		pieces, judged = pieces+listed.Pieces, judged+listed.Judged
+		row.Pieces, row.Judged, row.Losses = row.Pieces+listed.Pieces, row.Judged+listed.Judged, append(listed.Losses, row.Losses...)
 	} else if settled.Number == 0 {
-		pieces, judged = excess(pieces, settled.Pieces), excess(judged, settled.Judged)
+		row.Pieces, row.Judged = excess(row.Pieces, settled.Pieces), excess(row.Judged, settled.Judged)
 	}
-	return &pb.Forgotten{From: pair.From, To: pair.To, Kind: pb.Forgotten_LOST, Pieces: pieces, Judged: judged}
+	return row
 }
 
 // settleLoss gives the row, if any, that records the release of a listed loss. It reads by the iterator
@@ -235,6 +271,6 @@ func (s *Session) settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, 
 	}
 	it.SeekGE(at)
 	sum.From, sum.To, sum.Number = lost.From, lost.To, lost.Number
-	sum.Pieces, sum.Judged = sum.Pieces+lost.Pieces, sum.Judged+lost.Judged
+	sum.Pieces, sum.Judged, sum.Losses = sum.Pieces+lost.Pieces, sum.Judged+lost.Judged, append(sum.Losses, lost.Losses...)
 	return []*pb.Row{{Key: key, Value: codec.Encode(sum)}}, it.Error()
 }

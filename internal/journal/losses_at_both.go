@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -20,7 +21,7 @@ func (s *Session) countedLosses(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error
 		var lost pb.Forgotten
 		err := current(it, &lost)
 		if from, ok := ident.ParseActor(lost.From); ok && asker.Contains(from.Slice()) {
-			a.Pairs = append(a.Pairs, &pb.Pair{From: lost.From, To: lost.To, Above: lost.Number})
+			a.Pairs = append(a.Pairs, &pb.Pair{From: lost.From, To: lost.To, Above: lost.Number, Losses: lost.Losses})
 		}
 		return nil, err
 	})
@@ -52,6 +53,7 @@ func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) err
 		} else if pair.Above > delivered+series[from.Slice()] {
 			step.Scan.Series = max(step.Scan.Series, uint32(pair.Above/seriesNumbers)+1)
 			step.Rows = append(step.Rows, s.noteReturn(pair, delivered, pair.Above)...)
+			step.Rows = append(step.Rows, copyLosses(ownerOf(from), pair, delivered+series[from.Slice()])...)
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(from.Slice(), tagBlind, pairDigest(pair.From, pair.To)), Value: []byte{}})
 		}
 	}
@@ -59,6 +61,16 @@ func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) err
 		return nil
 	}
 	return s.commitScan(step)
+}
+
+// copyLosses notes those of a pair that reach beyond what its sender knows to be delivered.
+func copyLosses(from owner, pair *pb.Pair, delivered uint64) (rows []*pb.Row) {
+	for _, loss := range pair.Losses {
+		if loss.Last > delivered {
+			rows = append(rows, &pb.Row{Key: noteKey(from, pair.To, noteLost, loss.After, loss.Last), Value: codec.Encode(loss)})
+		}
+	}
+	return rows
 }
 
 func (s *Session) hasBlindRoutes() (found bool, err error) {

@@ -94,15 +94,17 @@ func (s *Session) countInherited(pairs []*pb.Pair) error {
 		_, noList := s.get(forgottenKey(to.Slice(), tagLost, digest), listed)
 		if err := s.checked(cmp.Or(noCount, noList)); err != nil {
 			return err
-		} else if pieces, judged := lostOf(pair, count, 0); s.released() && pieces > listed.Pieces {
-			settled := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: pieces - listed.Pieces, Judged: excess(judged, listed.Judged)}
+		}
+		lost := lostOf(pair, count, 0)
+		if s.released() && lost.Pieces > listed.Pieces {
+			settled := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: lost.Pieces - listed.Pieces, Judged: excess(lost.Judged, listed.Judged), Losses: lost.Losses}
 			if listed.Pieces == 0 {
 				settled.Number = pair.Number
 			}
 			rows = append(rows, &pb.Row{Key: forgottenKey(to.Slice(), tagSettled, digest), Value: codec.Encode(settled)})
 		}
 		if listed.Pieces > 0 && listed.Number == 0 {
-			listed.Number = pair.Number
+			listed.Number, listed.Losses = pair.Number, lost.Losses
 			rows = append(rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(listed)})
 		}
 	}

@@ -405,7 +405,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -3593,6 +3593,7 @@ type Forgotten struct {
 	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
 	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
 	Number  uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"` // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
+	Losses  []*Loss                `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"` // where the lost pieces lie; likewise
 	// In an answer.
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
@@ -3680,6 +3681,13 @@ func (x *Forgotten) GetNumber() uint64 {
 	return 0
 }
 
+func (x *Forgotten) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 func (x *Forgotten) GetRoot() []byte {
 	if x != nil {
 		return x.Root
@@ -3715,6 +3723,7 @@ type Pair struct {
 	Abandoned     []*Numbers `protobuf:"bytes,8,rep,name=abandoned,proto3" json:"abandoned,omitempty"` // that had come, and that a recovery made the sender forget
 	Dropped       []*Numbers `protobuf:"bytes,9,rep,name=dropped,proto3" json:"dropped,omitempty"`     // as repeats; without their series
 	Judged        []*Numbers `protobuf:"bytes,10,rep,name=judged,proto3" json:"judged,omitempty"`      // by an operator; likewise
+	Losses        []*Loss    `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`      // that the receiver had counted, and that the sender has copied after a recovery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3819,6 +3828,82 @@ func (x *Pair) GetJudged() []*Numbers {
 	return nil
 }
 
+func (x *Pair) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss is how many pieces a receiver has lost among some numbers in a row. From cluster version 12.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Pieces        uint64                 `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Judged        uint64                 `protobuf:"varint,4,opt,name=judged,proto3" json:"judged,omitempty"` // how many of them an operator had skipped or retried
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Loss) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Loss) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Loss) GetPieces() uint64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *Loss) GetJudged() uint64 {
+	if x != nil {
+		return x.Judged
+	}
+	return 0
+}
+
 // Numbers are those of some pieces of mail in a row.
 type Numbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3830,7 +3915,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +3927,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +3940,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Numbers) GetAfter() uint64 {
@@ -3892,7 +3977,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3989,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4002,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -3988,7 +4073,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4085,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4098,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -4055,7 +4140,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4152,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4199,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4211,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4571,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xbd\x02\n" +
+	"\x06_value\"\xed\x02\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -4494,7 +4579,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06pieces\x18\x04 \x01(\x04R\x06pieces\x124\n" +
 	"\x04kind\x18\x05 \x01(\x0e2 .keelhaul.journal.Forgotten.KindR\x04kind\x12\x16\n" +
 	"\x06judged\x18\t \x01(\x04R\x06judged\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x12\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12.\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x12\x12\n" +
 	"\x04root\x18\a \x01(\fR\x04root\x12\x1a\n" +
 	"\blikeness\x18\b \x01(\fR\blikeness\x12\x18\n" +
 	"\acontent\x18\n" +
@@ -4503,7 +4589,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"\x06TRACED\x10\x00\x12\f\n" +
 	"\bUNTRACED\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"\xde\x02\n" +
+	"\x04LOST\x10\x02\"\x8e\x03\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4515,7 +4601,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\tabandoned\x18\b \x03(\v2\x19.keelhaul.journal.NumbersR\tabandoned\x123\n" +
 	"\adropped\x18\t \x03(\v2\x19.keelhaul.journal.NumbersR\adropped\x121\n" +
 	"\x06judged\x18\n" +
-	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\"3\n" +
+	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\x12.\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\"`\n" +
+	"\x04Loss\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +
+	"\x06pieces\x18\x03 \x01(\x04R\x06pieces\x12\x16\n" +
+	"\x06judged\x18\x04 \x01(\x04R\x06judged\"3\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf6\x02\n" +
@@ -4580,7 +4672,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4624,11 +4716,12 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Row)(nil),           // 39: keelhaul.journal.Row
 	(*Forgotten)(nil),     // 40: keelhaul.journal.Forgotten
 	(*Pair)(nil),          // 41: keelhaul.journal.Pair
-	(*Numbers)(nil),       // 42: keelhaul.journal.Numbers
-	(*ScanQuestion)(nil),  // 43: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 44: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 45: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 46: keelhaul.journal.Indexed.Entry
+	(*Loss)(nil),          // 42: keelhaul.journal.Loss
+	(*Numbers)(nil),       // 43: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 44: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 45: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 46: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 47: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -4648,12 +4741,12 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	37, // 14: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
 	18, // 15: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
 	23, // 16: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	45, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	46, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	46, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	47, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
 	1,  // 19: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	26, // 20: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
 	2,  // 21: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	42, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	43, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
 	30, // 23: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
 	2,  // 24: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
 	31, // 25: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
@@ -4669,20 +4762,22 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	39, // 35: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
 	37, // 36: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
 	5,  // 37: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	40, // 38: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	42, // 39: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	42, // 40: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	42, // 41: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	6,  // 42: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	41, // 43: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	41, // 44: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	40, // 45: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 46: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	42, // 38: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	40, // 39: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	43, // 40: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	43, // 41: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	43, // 42: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	42, // 43: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	6,  // 44: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	41, // 45: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	41, // 46: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	40, // 47: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 48: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4698,7 +4793,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
