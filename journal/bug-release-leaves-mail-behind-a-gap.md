@@ -1,15 +1,15 @@
-# A release leaves mail parked behind a gap, if its sender was recovered since
+# A release left mail parked behind a gap, if its sender was recovered since
 
 `release_leaves_mail_behind_a_gap`.
 
 **Who found it.** A review.
 
-**How it showed.** A piece is parked behind its receiver's gap, and its sender's shard is recovered. After the release it stays parked until it is retried.
+**How it showed.** A piece was parked behind its receiver's gap, and its sender's shard was recovered. After the release it stayed parked until it was retried.
 
-**The cause.** The sender lists the parked piece as forgotten, and no longer asks about it under that number. Only pieces that the sender itself had doubted are withdrawn.
+**The cause.** Only the sender's inquiry ended the doubt. A recovered sender lists the parked piece as forgotten, and no longer asks about it under that number.
 
-**The fix.** None. The bug is **open**, and no fix has been tried. A withdrawal would have to differ from the inquiry that ends a doubt.
+**The fix.** The doubt is the receiver's own, so after a release the receiver gives its parked copy a turn. The sender's list already counts that copy as having come, so its repeat is dropped.
 
-**Test.** `TestBugReleaseLeavesMailBehindAGap`, which is expected to fail.
+**Test.** `TestBugReleaseLeavesMailBehindAGap`, with a sender that has kept the piece and one that has lost it.
 
 **Cost.** None.

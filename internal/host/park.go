@@ -188,6 +188,9 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		a.answerWhenConfirmed(j, errNotParked(a.actor, j.order.id))
 		return false, nil
 	}
+	if a.shard.gapReleased(p) { // it has its turn as if it were delivered anew
+		p.Doubtful, p.Doubt = false, pb.Doubt_NO_DOUBT
+	}
 	r := p.Record
 	if j.order.skip && a.shard.session.SkipNeedsLeave(p.Doubt) && !j.order.allowed {
 		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
@@ -228,6 +231,12 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Scope: j.scope, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: true})
 }
 
+// gapReleased reports whether mail is parked behind a gap that an operator has released. That doubt is the
+// receiver's own, so the receiver ends it: a sender that was recovered since may no longer ask about the piece.
+func (sh *shard) gapReleased(p *pb.Stuck) bool {
+	return p.Doubt == pb.Doubt_BEHIND_GAP && sh.session.Released()
+}
+
 func errNotParked(a ident.Actor, id string) error {
 	return api.Errorf(api.CodeNotFound, "%s has no parked message %.40q; if it had, its history shows what became of it", a, id)
 }
@@ -237,13 +246,20 @@ func errNotParked(a ident.Actor, id string) error {
 func (p *parking) run() {
 	turns := &retries{shard: p.shard, onNode: &p.nRetryingTurns}
 	calls := &retries{shard: p.shard, onNode: &p.nRetryingCalls, ofCalls: true}
+	gaps := &retries{shard: p.shard, onNode: &p.nRetryingTurns, ofGaps: true}
+	defer gaps.running.Wait()
 	defer turns.running.Wait()
 	defer calls.running.Wait()
 	ended := p.session.Context().Done()
 	for retryAt := time.Now(); ; {
-		var count int64
-		if p.eachParked(func(journal.Listed) bool { count++; return true }) != nil {
+		count, released := int64(0), false
+		if p.eachParked(func(item journal.Listed) bool {
+			count, released = count+1, released || p.gapReleased(item.Stuck)
+			return true
+		}) != nil {
 			return
+		} else if released {
+			gaps.beginPass()
 		}
 		p.count.Store(count)
 		if !time.Now().Before(retryAt) {

@@ -30,6 +30,7 @@ const (
 type retries struct {
 	*shard
 	ofCalls bool
+	ofGaps  bool          // only the mail of which [shard.gapReleased] is true
 	onNode  *atomic.Int64 // how many actors are at this kind of retries, in all shards
 
 	passing atomic.Bool
@@ -52,7 +53,7 @@ func (r *retries) pass() {
 	var last ident.Actor
 	ctx, pace := r.session.Context(), admission.Puller{Queue: r.Queue}
 	_ = r.eachParked(func(item journal.Listed) bool { // an error ends the session
-		if item.Actor == last || r.ofCalls && item.Record.Service == "" {
+		if item.Actor == last || r.ofCalls && item.Record.Service == "" || r.ofGaps && !r.gapReleased(item.Stuck) {
 			return true
 		}
 		last = item.Actor
@@ -92,7 +93,12 @@ func (r *retries) retry(actor ident.Actor) {
 	for from, more := "", true; more; more = from != "" {
 		var page []*pb.Stuck
 		page, from, _ = r.session.ParkedOf(actor, from, parkedPage) // an error ends the session
-		for _, stuck := range toRetry(page, r.ofCalls) {
+		if r.ofGaps {
+			page = slices.DeleteFunc(page, func(p *pb.Stuck) bool { return !r.gapReleased(p) })
+		} else {
+			page = toRetry(page, r.ofCalls)
+		}
+		for _, stuck := range page {
 			if !r.ofCalls && len(stuck.Timer) > 0 {
 				row, _ := r.session.Timer(actor, string(stuck.Timer)) // likewise
 				r.Memory.Force(parkedTimerCost)

@@ -253,7 +253,7 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 	for {
 		key, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot, root)))
 		if key == nil {
-			if other, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot))); other == nil && err == nil && (!f.blind || f.s.released()) {
+			if other, err := f.s.firstKey(prefixed(forgottenKey(at, tagRoot))); other == nil && err == nil && (!f.blind || f.s.Released()) {
 				f.empty.Store(true)
 			}
 			return false, err

@@ -26,7 +26,7 @@ func (s *Session) owesRecord() (bool, error) {
 
 // owesCount reports whether it has something to count for that record.
 func (s *Session) owesCount() (bool, error) {
-	if owes, err := s.owesRecord(); !owes || err != nil || s.released() {
+	if owes, err := s.owesRecord(); !owes || err != nil || s.Released() {
 		return owes, err
 	}
 	unnumbered := false
@@ -96,7 +96,7 @@ func (s *Session) countInherited(pairs []*pb.Pair) error {
 			return err
 		}
 		lost := lostOf(pair, count, 0)
-		if s.released() && lost.Pieces > listed.Pieces {
+		if s.Released() && lost.Pieces > listed.Pieces {
 			settled := &pb.Forgotten{From: pair.From, To: pair.To, Pieces: lost.Pieces - listed.Pieces, Judged: excess(lost.Judged, listed.Judged), Losses: lost.Losses}
 			if listed.Pieces == 0 {
 				settled.Number = pair.Number

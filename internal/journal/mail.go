@@ -175,7 +175,7 @@ func (a *Actor) DoubtOver(from string, number uint64) (bool, error) {
 	if _, err := a.lookup(kindReceived, from, &count); count.Doubt == pb.Doubt_NO_DOUBT || count.ParkedNumber != number {
 		return false, err
 	}
-	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.released(), nil
+	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.Released(), nil
 }
 
 // MayRepeatErased reports whether a parked message may be the repeat of mail that an erasure has taken from the actor.

@@ -36,8 +36,8 @@ const scanRetry = 250 * time.Millisecond
 
 func (s *Session) scan() *pb.Scan { return s.meta.Load().Scan }
 
-// released reports whether an operator has released the shard's mail since its last recovery.
-func (s *Session) released() bool { return s.scan().GetReleased() && s.scan().Epoch == s.desc.Epoch }
+// Released reports whether an operator has released the shard's mail since its last recovery.
+func (s *Session) Released() bool { return s.scan().GetReleased() && s.scan().Epoch == s.desc.Epoch }
 
 // scanned reports whether a shard has listed all the mail that it has sent and forgotten.
 func scanned(meta *pb.Meta, epoch uint32) bool {

@@ -95,7 +95,7 @@ func (a *Actor) gapBefore(p Piece, count *pb.Count) (gap uint64, doubt bool) {
 	if gap, doubt = count.Gap, count.BehindGap; missing(count.Last, p.Number) > 0 {
 		gap, doubt = p.Number, true
 	}
-	return gap, doubt && !p.News && !a.s.released()
+	return gap, doubt && !p.News && !a.s.Released()
 }
 
 // ScopeOf is the scope of a piece's turn, and says whether that turn must wait if it leads to anything.
