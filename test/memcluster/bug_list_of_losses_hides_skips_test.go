@@ -2,6 +2,7 @@ package memcluster_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -34,8 +35,13 @@ func TestBugListOfLossesHidesSkips(t *testing.T) {
 		f.laggard.PowerOff()
 		f.fee("second")
 		f.fee("first")
-		if skipped := f.skipParked(); skipped != 2 {
-			t.Fatalf("the story failed: %d skips", skipped)
+		for range 2 { // before the laggard's replica is rebuilt elsewhere
+			time.Sleep(5 * time.Second)
+			var parked api.StuckList
+			if _, body = f.through.Get("/v1/parked"); json.Unmarshal([]byte(body), &parked) != nil || len(parked.Messages) != 1 {
+				t.Fatalf("the story failed: %s is parked", body)
+			}
+			lastCopyAsk(f.Cluster, f.through, "POST", "/v1/parked/skip", "", fmt.Sprintf(`{"actor": %q, "id": %q}`, parked.Messages[0].Actor, parked.Messages[0].ID))
 		}
 		f.recover()
 		list := slices.DeleteFunc(f.releaseMail(), func(m api.Forgotten) bool { return m.Kind != api.Lost })
