@@ -38,18 +38,36 @@ func (d *Disk) rewriteLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		levels, err := d.db.SSTables()
-		scales.nextRound()
-		for _, pile := range pilesOf(slices.Concat(levels...)) { // across the levels, so that no table stays cut
-			if err == nil {
-				s := pile.widen(spanOf(pile[0]))
-				err = d.rewrite(ctx, s, estimate(s, levels), &scales)
-			}
-		}
-		if ctx.Err() == nil {
+		if err := d.rewritePiles(ctx, &scales); ctx.Err() == nil {
 			d.failStore(err)
 		}
 	}
+}
+
+// rewritePiles is one round. Its piles reach across the levels, so that no table stays cut.
+// A flush may join those that are left while one is read, so they are then listed anew.
+func (d *Disk) rewritePiles(ctx context.Context, scales *scales) error {
+	scales.nextRound()
+	for from := []byte{}; from != nil && ctx.Err() == nil; {
+		levels, err := d.db.SSTables()
+		if err != nil {
+			return err
+		}
+		rest, read := from, false
+		from = nil
+		for _, pile := range pilesOf(slices.Concat(levels...)) {
+			s := pile.widen(spanOf(pile[0]))
+			if read {
+				from = s.Start
+				break
+			} else if bytes.Compare(s.End, rest) <= 0 {
+				continue
+			} else if read, err = d.rewriteIfDue(ctx, s, estimate(s, levels), scales); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (d *Disk) rewriteStep() uint64 { return min(d.buffer/4, mostRewritten) }
@@ -60,13 +78,33 @@ func (d *Disk) mayRewrite(w weight) bool {
 		(w.dead >= w.size/soonAhead || usage.AvailBytes >= w.twice+stepsInRoom*d.rewriteStep())
 }
 
-// rewrite stops early if the room stays short, or a snapshot stays open. The next try begins anew, so it then rests.
-func (d *Disk) rewrite(ctx context.Context, s Span, w weight, scales *scales) (err error) {
+// unwieldy reports whether a rewrite of the span may need more room than turns leave.
+func (d *Disk) unwieldy(w weight) bool { return w.twice > buffersInFloor*d.buffer }
+
+// mayFlatten reports whether to rewrite an unwieldy span while there is still room for that, though nothing of it need be dead.
+// It then is one layer of small tables, so that a later rewrite frees at each step what it has written.
+func (d *Disk) mayFlatten(w weight) bool {
+	usage, err := d.spare()
+	growth := w.live - min(w.live, w.size) // small tables take a little more
+	return err == nil && d.unwieldy(w) && w.live > 0 && growth <= d.buffer && usage.AvailBytes >= w.twice+growth+stepsInRoom*d.rewriteStep()
+}
+
+// rewriteIfDue reports whether it has read the span, if only to weigh it.
+func (d *Disk) rewriteIfDue(ctx context.Context, s Span, w weight, scales *scales) (read bool, err error) {
 	if !d.mayRewrite(w) {
-		if w, err = scales.correct(ctx, d, s, w); err != nil || !d.mayRewrite(w) {
-			return err
+		if w, read, err = scales.correct(ctx, d, s, w); err != nil {
+			return read, err
+		} else if d.mayFlatten(w) {
+			defer scales.charge(time.Now())
+		} else if !d.mayRewrite(w) {
+			return read, nil
 		}
 	}
+	return true, d.rewrite(ctx, s)
+}
+
+// rewrite stops early if the room stays short, or a snapshot stays open. The next try begins anew, so it then rests.
+func (d *Disk) rewrite(ctx context.Context, s Span) error {
 	step, began := d.rewriteStep(), time.Now()
 	for advanced := began; s.Start != nil && ctx.Err() == nil; {
 		if usage, err := d.spare(); err != nil || time.Since(advanced) > reclaimEvery {

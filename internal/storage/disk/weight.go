@@ -17,6 +17,7 @@ type weight struct {
 	size, dead uint64
 	twice      uint64 // the most that it has on the disk twice
 	tables     int
+	live       uint64 // what it would write; zero in an estimate
 }
 
 // estimate reads no row. Pebble takes each deleted one to be of the average size, and counts none that was replaced, so far more may be dead.
@@ -50,25 +51,29 @@ func (c *scales) nextRound() {
 	c.earlier, c.found, c.resting = c.found, map[weight]weight{}, time.Now().Before(c.rested)
 }
 
-// correct replaces an estimate, if the span can have dead rows and the disk holds turns back.
-func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (weight, error) {
-	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 || estimate.size < d.buffer/8 {
-		return estimate, nil
+// charge counts the time since then towards the next rest.
+func (c *scales) charge(began time.Time) { c.took += time.Since(began) }
+
+// correct replaces an estimate, if the span can have dead rows or is unwieldy, and the disk holds turns back.
+func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (_ weight, read bool, _ error) {
+	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 && !d.unwieldy(estimate) || estimate.size < d.buffer/8 {
+		return estimate, false, nil
 	}
 	w, known := c.earlier[estimate]
 	if !known && c.resting {
-		return estimate, nil
+		return estimate, false, nil
 	} else if !known {
 		began := time.Now()
 		live, err := d.DB.tree.liveSize(ctx, s, d.rewriteStep())
 		if err != nil {
-			return estimate, err
+			return estimate, true, err
 		}
-		w, c.took = estimate, c.took+time.Since(began)
-		w.dead = w.size - min(w.size, live)
+		c.charge(began)
+		w = estimate
+		w.live, w.dead = live, w.size-min(w.size, live)
 	}
 	c.found[estimate] = w
-	return w, nil
+	return w, !known, nil
 }
 
 // liveSize makes the tables that a rewrite would, and only counts their bytes. It holds on to no file for long.
