@@ -18,4 +18,4 @@
 
 **What is left.** A folder has no ballast if it has used that and not had room since, or if its file system cannot set blocks aside. `TestBugLastByteKeepsANodeDown` is that case, and an expected failure.
 
-**Another way to it,** `catching_up_eats_the_ballast_on_ext4`, from an independent tester: a lagging node that runs as root on a full ext4 starts on its ballast, exits within seconds, and fails its later starts (4 of 4). Within root's reserve the free space reads as 0, which lifts the limit on catching up. With `mkfs.ext4 -m 0` it stays up.
+[A lagging node on ext4](bug-catching-up-eats-the-ballast-on-ext4.md) was another way to it.

@@ -1,21 +1,17 @@
-# Restore refuses large states that fit
+# Restore refused large states that fit
 
-`restore_refuses_large_states_that_fit`. Open; no fix has been tried. [Its script](../test/bugs/real/restore_refuses_large_states_that_fit/run.py) shows it.
+`restore_refuses_large_states_that_fit`. Fixed. It was a regression of 1ffc8afc.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-**Harm.** The restore gives up, and the cluster stays closed. Nothing is lost, and the error says to enlarge the disks.
+**How it showed.** 79a1140c stored 27 states of 7 MB on three disks of 256 MiB. A restore onto the same disks gave up after a minute, with 75 to 88 MiB free on each. The reserve is 64.
 
-**Needs.** States of megabytes, and small disks that end up near their reserve: by the formula, under about 400 MiB with three replicas, or 650 with five.
+**The cause.** A node takes rows only if its disk could hold as much from each of its peers too, four times over. That is 84 MB here, and waiting never changes it.
 
-**A regression** of 1ffc8afc: 79a1140c does not have it (`run --old`).
+**The fix.** Rows that have been refused for 5 s are sent alone. The command lets all other loads end, waits a second, asks each replica whether it has the room, and tells the host that nothing else is coming.
 
-**Promise.** docs/backup.md: "The nodes take no more once under a quarter of their reserve is free". docs/limits.md: whatever Keelhaul saves, it can restore.
+**A failed attempt.** At first only the host was asked. On disks that were too small, a node then died in 3 runs of 6.
 
-**Trigger.** 79a1140c stores 27 states of 7 MB on three disks of 256 MiB. Its backup is restored onto the same disks.
+**Test.** `TestRestoreTakesLargeStatesThatFitOneAtATime`.
 
-**Seen.** In 2 of 2 runs it gave up after a minute, with 75 to 88 MiB free on each disk. The reserve is 64, and the documented limit 16. 79a1140c restored it in 6 s. The control holds.
-
-**Cause** (read). `internal/node/room.go`, `roomToLoad`, uses `Spend`, which refuses anything of which `replicas*copiesOnDisk` times (84 MB here) is not free. Waiting never changes that.
-
-**Fix to try.** Ask a load for `copiesOnDisk` times its size only, and keep large loads from overlapping in another way, as by having the command send them one at a time after a 429.
+**Cost.** Such rows take a second or more each, and still need four times their size free. `POST /v1/restore/rows` has two more parameters. An older command sends neither, and is refused as before.

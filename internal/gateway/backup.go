@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -100,7 +101,8 @@ func (g *Gateway) loadRows(x *exchange) error {
 	query := x.r.URL.Query()
 	slice, badSlice := strconv.ParseUint(query.Get("slice"), 10, 14)
 	age, badAge := strconv.ParseUint(query.Get("age_ms"), 10, 42)
-	if errors.Join(badSlice, badAge) != nil {
+	coming, badComing := strconv.ParseUint(cmp.Or(query.Get("coming"), "0"), 10, 31)
+	if errors.Join(badSlice, badAge, badComing) != nil {
 		return invalid("%s takes ?backup=ID&slice=N&age_ms=N", x.r.URL.Path)
 	}
 	rows, bad := x.readBody(limits.Page)
@@ -109,7 +111,7 @@ func (g *Gateway) loadRows(x *exchange) error {
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	loaded, err := g.Backups.Load(ctx, api.Cargo{Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, Rows: rows})
+	loaded, err := g.Backups.Load(ctx, api.Cargo{Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, Rows: rows, Alone: query.Get("alone") == "true", Coming: int(coming)})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 )
 
 // runThreeAttics is [runAttics] with three nodes.
-func runThreeAttics(t *testing.T, story func(a *attics, disks []smalldisk.FS)) {
+func runThreeAttics(t *testing.T, shards int, story func(a *attics, disks []smalldisk.FS)) {
 	types := []actor.Definition{actor.Define("attic", actor.Holds(atticBoxes), actor.OnQuestion[hoardIn]("hoard"))}
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		disks := make([]smalldisk.FS, 3)
@@ -27,7 +28,7 @@ func runThreeAttics(t *testing.T, story func(a *attics, disks []smalldisk.FS)) {
 				e.FS = disks[i]
 			}
 		}
-		c.Found(len(disks), `"shards": 3`)
+		c.Found(len(disks), fmt.Sprintf(`"shards": %d`, shards))
 		story(&attics{Cluster: c, t: t, disk: disks[0]}, disks)
 	})
 }
@@ -49,7 +50,7 @@ func (a *attics) wantAllUp() {
 }
 
 func TestRestoreOntoSmallDisksStopsUntilTheyAreEnlarged(t *testing.T) {
-	runThreeAttics(t, func(a *attics, disks []smalldisk.FS) {
+	runThreeAttics(t, 3, func(a *attics, disks []smalldisk.FS) {
 		store, err := backup.OpenStore(a.t.TempDir())
 		a.Must(err)
 		a.hoard(32)
@@ -76,8 +77,53 @@ func TestRestoreOntoSmallDisksStopsUntilTheyAreEnlarged(t *testing.T) {
 	})
 }
 
+// The last states find less room than three of them would need at once, but far more than a quarter of the reserve.
+func TestRestoreTakesLargeStatesThatFitOneAtATime(t *testing.T) {
+	runThreeAttics(t, 3, func(a *attics, disks []smalldisk.FS) {
+		const states = 13
+		store, err := backup.OpenStore(a.t.TempDir())
+		a.Must(err)
+		for _, d := range disks {
+			d.Resize(1 << 30)
+		}
+		for i := range states {
+			time.Sleep(time.Second)
+			if a.send(fmt.Sprintf(`{"sends": [{"type": "attic", "key": %q, "message": "hoard", "id": "1", "body": {"Place": "state", "Bytes": %d}}]}`, atticKey(i), 3<<20)) != 1 {
+				a.t.Fatal("a send was refused")
+			}
+		}
+		a.BackUpAndStop(store)
+		for i, n := range a.Nodes {
+			disks[i].Resize(24 << 20)
+			n.FS = vfs.NewCrashableMem()
+			n.Start()
+		}
+		time.Sleep(time.Second)
+		if err := a.TryRestore(store, true); err == nil || !strings.Contains(err.Error(), "no room for more of the backup") {
+			a.t.Fatalf("on disks that are too small, the restore ended with %v", err)
+		}
+		a.wantAllUp()
+		for i, n := range a.Nodes {
+			a.Must(n.Stop())
+			disks[i].Resize(atticDisk)
+		}
+		for _, n := range a.Nodes {
+			n.FS = vfs.NewCrashableMem()
+			n.Start()
+		}
+		time.Sleep(time.Second)
+		a.Must(a.TryRestore(store, true))
+		for i := range states {
+			if status, body := a.Nodes[0].Get("/v1/actors/attic/" + atticKey(i)); status != http.StatusOK || len(body) < 3<<20 {
+				a.t.Fatalf("a read gets %d %.400s", status, body)
+			}
+		}
+		a.wantAllUp()
+	})
+}
+
 func TestReplicaCatchesUpOnlyAsFarAsItsDiskHasRoom(t *testing.T) {
-	runThreeAttics(t, func(a *attics, disks []smalldisk.FS) {
+	runThreeAttics(t, 3, func(a *attics, disks []smalldisk.FS) {
 		late := a.Nodes[2]
 		a.Must(late.Stop())
 		for _, d := range disks[:2] {
@@ -90,6 +136,26 @@ func TestReplicaCatchesUpOnlyAsFarAsItsDiskHasRoom(t *testing.T) {
 		a.wantAllUp()
 		disks[2].Resize(atticDisk)
 		if time.Sleep(time.Minute); disks[2].Used() < 16<<20 {
+			a.t.Errorf("with room again, the node has only %d MiB", disks[2].Used()>>20)
+		}
+		a.wantAllUp()
+	})
+}
+
+// Each copy is small enough to go through the log. Together they are far more than is free.
+func TestManySmallCopiesDoNotFillADisk(t *testing.T) {
+	runThreeAttics(t, 32, func(a *attics, disks []smalldisk.FS) {
+		late := a.Nodes[2]
+		a.hoard(16)
+		a.Must(late.Stop())
+		a.hoard(36)
+		time.Sleep(10 * time.Second) // the logs are cut
+		disks[2].Resize(disks[2].Used() + 6<<20)
+		late.Start()
+		time.Sleep(20 * time.Second)
+		a.wantAllUp()
+		disks[2].Resize(2 * atticDisk)
+		if time.Sleep(time.Minute); disks[2].Used() < 36<<20 {
 			a.t.Errorf("with room again, the node has only %d MiB", disks[2].Used()>>20)
 		}
 		a.wantAllUp()

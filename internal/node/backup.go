@@ -115,13 +115,18 @@ func (b *backups) Load(ctx context.Context, l api.Cargo) (api.Loaded, error) {
 	if !t.Restoring {
 		return api.Loaded{}, api.Errorf(api.CodeConflict, "the restore has been finished")
 	}
+	if l.Coming > 0 && !b.disk.Fits(l.Coming) {
+		return api.Loaded{}, b.noRoomToLoad()
+	} else if l.Coming > 0 {
+		return api.Loaded{}, nil
+	}
 	for key := range b.loading.Range {
 		lead := key.(*replication.Lead)
 		r := lead.Descriptor().Range
 		if !r.Contains(l.Slice) || lead.Over() {
 			continue
 		}
-		if err := b.roomToLoad(lead.Descriptor().Shard, len(l.Rows)); err != nil {
+		if err := b.roomToLoad(lead.Descriptor().Shard, l); err != nil {
 			return api.Loaded{}, err
 		}
 		switch err := journal.Load(ctx, lead, l); {

@@ -26,12 +26,21 @@ func (l *life) roomFor(id ident.Shard) host.Room {
 	return room
 }
 
-// roomToLoad says why a shard's disks cannot take so many bytes of a backup now. They
+// roomToLoad says why a shard's disks cannot take some rows of a backup now. They
 // may use most of the reserve, since the cluster that was backed up may have done so too.
-func (l *life) roomToLoad(id ident.Shard, bytes int) error {
-	if room := l.roomFor(id); bytes == 0 || room.Level < ident.RoomGone && !l.disk.AlmostFull() && l.disk.Spend(room.Level, room.Replicas, bytes, false) {
+func (l *life) roomToLoad(id ident.Shard, cargo api.Cargo) error {
+	room, bytes := l.roomFor(id), len(cargo.Rows)
+	hosts := room.Replicas // that may write to one disk at once
+	if cargo.Alone {
+		hosts = 1
+	}
+	if bytes == 0 || room.Level < ident.RoomGone && !l.disk.AlmostFull() && l.disk.Spend(room.Level, hosts, bytes, false) {
 		return nil
 	}
+	return l.noRoomToLoad()
+}
+
+func (l *life) noRoomToLoad() error {
 	return api.Errorf(api.CodeOverloaded, "the disks of node %s or its peers have no room for more of the backup now; if this lasts, enlarge them and run the restore again", l.cfg.Name)
 }
 

@@ -62,7 +62,8 @@ func FuzzSnapshot(f *testing.F) {
 			return
 		}
 		span := Span{Start: []byte("a"), End: []byte("m")}
-		if (&staging{spans: []Span{span}}).add(&chunk) != nil {
+		noRoom := func(int, bool) (func(), error) { return nil, errCramped }
+		if (&staging{spans: []Span{span}, claim: noRoom}).add(&chunk) != nil {
 			return
 		}
 		for _, key := range chunk.Keys {

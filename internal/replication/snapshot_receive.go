@@ -30,17 +30,21 @@ const roomEvery = 50 * time.Millisecond
 func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 	if d.votes(s.self) {
 		return s.roomForVoter(d.Shard, bytes)
-	} else if since := s.cramped.Load(); since == nil || time.Since(*since) >= crampedFor {
-		if !s.Disk.AlmostFull() {
-			return nil
-		}
-		s.cramped.Store(new(time.Now()))
-		s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", d.Shard)
-		aside, _ := s.Disk.SetAside() // it is only advice
-		for _, old := range aside {
-			s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; unless this node soon deletes it, move its folder to another disk",
-				"path", old.Path)
-		}
+	} else if since := s.cramped.Load(); since != nil && time.Since(*since) < crampedFor {
+		return errCramped
+	} else if s.Disk.AlmostFull() {
+		return s.refuseNewcomer(d.Shard)
+	}
+	return nil
+}
+
+func (s *Store) refuseNewcomer(shard ident.Shard) error {
+	s.cramped.Store(new(time.Now()))
+	s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", shard)
+	aside, _ := s.Disk.SetAside() // it is only advice
+	for _, old := range aside {
+		s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; unless this node soon deletes it, move its folder to another disk",
+			"path", old.Path)
 	}
 	return errCramped
 }
@@ -58,7 +62,7 @@ func (s *Store) Cramped() bool {
 }
 
 // roomForVoter is more lenient, since the shard may need its voter. The copy may take more
-// of the reserve, a small one is never stopped, and one that does not fit keeps no other out.
+// of the reserve, a small one all that is above the floor, and one that does not fit keeps no other out.
 func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
 	if since, ok := s.unfitting.Load(shard); ok && time.Since(since.(time.Time)) < crampedFor {
 		return errCramped
@@ -66,9 +70,29 @@ func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
 	if bytes <= smallSnapshot || !s.Disk.Brimming() {
 		return nil
 	}
+	return s.refuseVoter(shard, bytes)
+}
+
+func (s *Store) refuseVoter(shard ident.Shard, bytes int) error {
 	s.unfitting.Store(shard, time.Now())
 	s.Env.Log.Error("the disk has no room for a new copy of a shard beside the old one, so its replica stays behind; make room", "shard", shard, "copied_mib", bytes>>20)
 	return errCramped
+}
+
+// newStaging refuses a write for which the disk has no room. The directory is small, and a node needs it whatever else it lacks.
+func (s *Store) newStaging(d Descriptor) *staging {
+	stage := &staging{disk: s.Disk, spans: append([]Span{lineageSpan(d.Shard)}, s.machine(d.Shard).Spans(d)...)}
+	stage.claim = func(bytes int, logged bool) (func(), error) {
+		if d.Shard == ident.Directory {
+			return func() {}, nil
+		} else if written := s.Disk.ClaimForCopy(bytes, logged); written != nil {
+			return written, nil
+		} else if d.votes(s.self) {
+			return nil, s.refuseVoter(d.Shard, stage.heldBytes)
+		}
+		return nil, s.refuseNewcomer(d.Shard)
+	}
+	return stage
 }
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
@@ -145,7 +169,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 	shard := rows.desc.Shard
 	ancestors := ancestryFor(&offer, s.group(shard))
-	stage := &staging{disk: s.Disk, spans: append([]Span{lineageSpan(shard)}, s.machine(shard).Spans(rows.desc)...)}
+	stage := s.newStaging(rows.desc)
 	defer stage.discard()
 	if err := s.takeChunks(st, rows.desc, stage, ancestors); err != nil {
 		return err
@@ -261,6 +285,13 @@ func newer(epoch uint32, id uint64, thanEpoch uint32, thanID uint64) bool {
 
 // install replaces the shard's replica, if there is one, with the snapshot.
 func (s *Store) install(rows saved, stage *staging, ancestors *ancestry) error {
+	if stage.heldBytes <= smallSnapshot {
+		written, err := stage.claim(stage.heldBytes, true)
+		if err != nil {
+			return err
+		}
+		defer written()
+	}
 	d := rows.desc
 	old := s.group(d.Shard)
 	if old != nil {

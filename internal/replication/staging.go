@@ -21,7 +21,8 @@ const (
 // tables, each of which also deletes whatever the disk had in its key range.
 type staging struct {
 	disk    *disk.Disk
-	spans   []Span // from the one being filled; its Start is where the open table starts
+	claim   func(bytes int, logged bool) (written func(), _ error) // room on it
+	spans   []Span                                                 // from the one being filled; its Start is where the open table starts
 	lastKey []byte
 
 	held      []*pb.Chunk // while the snapshot is small
@@ -44,11 +45,20 @@ func (st *staging) add(c *pb.Chunk) error {
 		st.lastKey = key
 	}
 	st.lastKey = bytes.Clone(st.lastKey)
-	if st.heldBytes += c.SizeVT(); st.heldBytes <= smallSnapshot {
+	size := c.SizeVT()
+	if st.heldBytes += size; st.heldBytes <= smallSnapshot {
 		kept := new(pb.Chunk)
 		st.held = append(st.held, kept)
 		return kept.UnmarshalVTUnsafe(codec.Encode(c))
 	}
+	if len(st.held) > 0 {
+		size = st.heldBytes
+	}
+	written, err := st.claim(size, false)
+	if err != nil {
+		return err
+	}
+	defer written()
 	st.held = append(st.held, c)
 	return st.spill()
 }

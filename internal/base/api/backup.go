@@ -114,6 +114,8 @@ type Cargo struct {
 	Slice  ident.Slice
 	AgeMs  uint64 // the greatest of the backup's cuts
 	Rows   Rows
+	Alone  bool // no node is sent other rows meanwhile, or was in the last second
+	Coming int  // unless zero, nothing is loaded: any node says whether its own disk has room for so many bytes
 }
 
 // Loaded answers a [Cargo].

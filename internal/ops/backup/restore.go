@@ -3,15 +3,19 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // Verify reads a whole backup, and returns its manifest if nothing is amiss.
@@ -79,7 +83,7 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 		return nil, err
 	}
 
-	l := loader{Cluster: t.Cluster, backup: name}
+	l := loader{Cluster: t.Cluster, backup: name, lanes: semaphore.NewWeighted(allLanes)}
 	for _, s := range m.Shards {
 		l.ageMs = max(l.ageMs, s.AgeMs)
 	}
@@ -88,7 +92,7 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	}
 	// A shard that got no rows needs the age too.
 	if err := t.everyShard(ctx, func(ctx context.Context, url string, at ident.Slice) (ident.Slice, error) {
-		return l.load(ctx, url, at, nil)
+		return l.load(ctx, url, at, nil, false)
 	}); err != nil {
 		return nil, err
 	}
@@ -187,22 +191,77 @@ type loader struct {
 	*Cluster
 	backup string
 	ageMs  uint64
+	lanes  *semaphore.Weighted // a run takes one, or all if it is sent alone
 }
 
+// A node keeps room for as much from each of its peers as it is sent itself. So rows that have been refused
+// for crowdedFor are sent alone, once the nodes have had settleTime to measure what came before.
+const crowdedFor, settleTime = 5 * time.Second, time.Second
+
+// askTime is how long a node may take to say whether it has room.
+const askTime = 3 * time.Second
+
+// allLanes is the size of [loader.lanes].
+const allLanes = math.MaxInt32
+
 // deal sends each run of rows to the shard that it now belongs in. The rows must be whole.
-func (l loader) deal(ctx context.Context, rows api.Rows) (err error) {
-	for len(rows) > 0 && err == nil {
-		first, _, _ := rows.Next()
-		err = l.atHost(ctx, first.Slice(), func(url string, route api.Route) error {
-			run := leading(rows, ident.Range{Start: route.Start, End: route.End})
-			_, err := l.load(ctx, url, first.Slice(), run)
-			if err == nil {
-				rows = rows[len(run):]
-			}
+func (l loader) deal(ctx context.Context, rows api.Rows) error {
+	for alone := false; len(rows) > 0; {
+		sent, err := l.sendRun(ctx, rows, alone)
+		if err != nil {
 			return err
-		})
+		}
+		rows, alone = rows[sent:], sent == 0
 	}
-	return err
+	return nil
+}
+
+// sendRun returns how many bytes of the rows were taken, or zero if they should be sent alone.
+func (l loader) sendRun(ctx context.Context, rows api.Rows, alone bool) (sent int, err error) {
+	lanes := int64(1)
+	if alone {
+		lanes = allLanes
+	}
+	if err := l.lanes.Acquire(ctx, lanes); err != nil {
+		return 0, err
+	}
+	defer l.lanes.Release(lanes)
+	if alone && !wake.After(ctx, settleTime) {
+		return 0, context.Cause(ctx)
+	}
+	first, _, _ := rows.Next()
+	began := time.Now()
+	err = l.atHost(ctx, first.Slice(), func(url string, route api.Route) error {
+		run := leading(rows, ident.Range{Start: route.Start, End: route.End})
+		if alone {
+			if err := l.askForRoom(ctx, route, len(run)); err != nil {
+				return err
+			}
+		}
+		_, err := l.load(ctx, url, first.Slice(), run, alone)
+		if err == nil {
+			sent = len(run)
+		} else if !alone && api.HasCode(err, api.CodeOverloaded) && time.Since(began) > crowdedFor {
+			return nil
+		}
+		return err
+	})
+	return sent, err
+}
+
+// askForRoom fails if a replica says that it lacks the room, since the host knows only its own. One that is down has no say.
+func (l loader) askForRoom(ctx context.Context, route api.Route, bytes int) error {
+	for _, name := range route.Replicas {
+		url := fmt.Sprintf("%s&coming=%d", l.rowsURL(l.routes.Load().URLs[name], route.Start), bytes)
+		if err := l.request(ctx, askTime, http.MethodPost, url, api.Rows(nil), new(api.Loaded)); api.HasCode(err, api.CodeOverloaded) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l loader) rowsURL(node string, at ident.Slice) string {
+	return fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", node, l.backup, at, l.ageMs)
 }
 
 // leading returns up to a page of the first rows, as far as they are in r.
@@ -218,9 +277,12 @@ func leading(rows api.Rows, r ident.Range) api.Rows {
 	return rows[:len(rows)-len(rest)]
 }
 
-func (l loader) load(ctx context.Context, url string, at ident.Slice, rows api.Rows) (end ident.Slice, err error) {
+func (l loader) load(ctx context.Context, url string, at ident.Slice, rows api.Rows, alone bool) (end ident.Slice, err error) {
 	var loaded api.Loaded
-	url = fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", url, l.backup, at, l.ageMs)
+	url = l.rowsURL(url, at)
+	if alone {
+		url += "&alone=true"
+	}
 	for { // since only the host will do
 		doublings := l.doublings.Load()
 		slow, err := l.postRows(ctx, int(doublings), url, rows, &loaded)

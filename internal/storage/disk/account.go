@@ -15,6 +15,7 @@ import (
 //   - Whatever a host proposes must get past [space.Spend], which slows it as the room shrinks, and stops it at the floor.
 //     So must the rows of a restore.
 //   - A replica that catches up may be far faster than its hosts were, and so must get past [space.SpendOnBacklog].
+//   - Several copies of shards may come at once, so each of their writes must get past [space.ClaimForCopy].
 //   - Merges, compactions and copies of shards take a part of what [space.spare] or [space.idle] leaves, and are put off if that is too little.
 //     Only the first two may go below the floor, since they are what gives room back.
 
@@ -85,6 +86,7 @@ type spending struct {
 	unsaved  atomic.Int64 // see [space.NoteUnsaved]
 	fetched  atomic.Int64 // like recent, by replicas that catch up
 	logged   atomic.Int64 // likewise, by whoever has written to the log
+	copying  atomic.Int64 // see [space.ClaimForCopy]
 }
 
 // renew comes every [measureEvery], so that recent is about a second's worth.
@@ -128,6 +130,12 @@ func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) boo
 	return true
 }
 
+// Fits measures the disk, and reports whether a proposal of so many bytes would leave its floor free.
+func (s *space) Fits(bytes int) bool {
+	usage, err := s.spare()
+	return err != nil || copiesOnDisk*uint64(bytes)+buffersInFloor*s.buffer <= usage.AvailBytes
+}
+
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
 func (s *space) SpendOnBacklog(bytes int) bool {
@@ -143,4 +151,20 @@ func (s *space) SpendOnBacklog(bytes int) bool {
 			return true
 		}
 	}
+}
+
+// ClaimForCopy sets room above the floor aside for so many bytes of a shard's copy, which may go through the log.
+// Unless it returns nil, the caller writes them and then calls the result. Like [space.SpendOnBacklog], it does not spare a full disk.
+func (s *space) ClaimForCopy(bytes int, logged bool) (written func()) {
+	need := int64(bytes)
+	if logged {
+		need *= 2 // and then into the tree
+	}
+	claimed := uint64(s.spending.copying.Add(need)) // first, or a write that ends in between would count in neither
+	written = func() { s.spending.copying.Add(-need) }
+	if usage, err := s.idle(); s.alarmIf(err == nil && !s.full.Load() && usage.AvailBytes < claimed+buffersInFloor*s.buffer) {
+		written()
+		return nil
+	}
+	return written
 }

@@ -257,6 +257,19 @@ func TestTurnsAndBackgroundWorkDoNotStarveEachOther(t *testing.T) {
 	}
 }
 
+// For root, ext4 says that nothing is free while a twentieth is left.
+func TestCatchingUpIsPutOffOnADiskThatOnlySeemsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: tightDisk, UsedBytes: tightDisk * 19 / 20})
+		d := openWatched(t, files, 8<<20)
+		time.Sleep(2 * measureEvery)
+		if synctest.Wait(); d.SpendOnBacklog(4 << 10) {
+			t.Error("a replica's catching up goes on")
+		}
+	})
+}
+
 func TestCatchingUpIsNotPutOffOnADiskThatIsFullAlready(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := onSmallDisk(vfs.NewMem())

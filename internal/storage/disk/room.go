@@ -46,7 +46,7 @@ type space struct {
 	alarmed     atomic.Pointer[time.Time] // see [space.alarmIf]
 	forLogs     atomic.Int64              // see [space.RoomForLogs]; zero until it is measured
 	nearReserve atomic.Bool
-	full        atomic.Bool // not a byte was free
+	full        atomic.Bool // not a block could be written
 	spending    spending
 }
 
@@ -124,6 +124,17 @@ func nearReserve(usage vfs.DiskUsage, buffer uint64) bool {
 	return usage.AvailBytes < reserveOf(usage, buffer)/4*5
 }
 
+// takesABlock tries a write that the node can do without. A file system may report no room, and still have some for root.
+func (d *Disk) takesABlock() bool {
+	path := d.env.FS.PathJoin(d.folder.scratch, "probe")
+	file, err := d.env.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false
+	}
+	_, err = file.Write(make([]byte, 4<<10))
+	return errors.Join(err, file.Close(), d.env.FS.Remove(path)) == nil
+}
+
 // WatchRoom tells how much room there is, again and again until ctx ends, and has a disk that is
 // short give back what it can. It returns at once if the file system cannot say.
 func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
@@ -159,7 +170,7 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 			}
 			s.forLogs.Store(roomForLogs(usage, s.buffer))
 			s.nearReserve.Store(nearReserve(usage, s.buffer))
-			s.full.Store(usage.AvailBytes == 0)
+			s.full.Store(usage.AvailBytes == 0 && !d.takesABlock())
 			ballasted = ballasted || d.takeBallast(usage)
 			due := time.Since(flushed) >= flushEveryInDebt || time.Since(flushed) >= flushEvery && d.Debt() == 0 && d.DB.log.Written() > logged
 			if due && room != ident.RoomAmple && usage.AvailBytes > s.owed()+s.buffer/segmentsPerBuffer {
