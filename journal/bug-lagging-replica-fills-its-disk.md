@@ -1,13 +1,18 @@
 # In a full cluster, a node that catches up can fill its disk and exit
 
-`lagging_replica_fills_its_disk`. Open.
+`lagging_replica_fills_its_disk`. Fixed for copies of shards; open for entries.
 
-**Who found it.** A test, the simulator's seeds with small disks. It has not been tried on real processes, or on disks of over 18 MiB.
+**Who found it.** A test, the simulator's seeds with small disks. It has not been tried on real processes.
 
-**How it showed.** In 8 of the seeds 11000001 to 11000060 one node exited for want of room. No answer was wrong. Four were read: in three the node had installed a copy of a shard within the last seconds, and in one it had just restarted.
+**How it showed.** In 8 of the seeds 11000001 to 11000060 one node exited for want of room. Four were read: in three the node had installed a copy of a shard within the last seconds, and in one it had just restarted.
 
-**The cause,** in part. A voter's copy of up to 2 MiB is never stopped, goes through the log and the memtable, and several may come at once. Nor are the entries refused that a leader sends after it.
+**The cause,** for copies. A voter's copy of up to 2 MiB was never stopped, and went through the log and the memtable. A larger one asked for room only after each write, and four may come at once.
 
-**What failed.** To charge small copies to the disk's account refused two of three in seed 11000023, and the node still exited. That was taken out again.
+**The fix.** Each write of a copy first claims its room above the floor, in one account for them all. Only the directory's copy is exempt.
 
-**Test.** `TestBugLaggingReplicaFillsItsDisk`, expected to fail.
+**Test.** `TestManySmallCopiesDoNotFillADisk`.
+
+**Cost.** A small copy can now be refused for 30 s, even if its shard needs that replica.
+
+**What is left.** A follower takes every new entry, and a host knows the floor of its own disk only. So one with more room can fill a follower, as in seed 11000009. `TestBugLaggingReplicaFillsItsDisk` is expected to fail.
+A follower could close its window at the floor. But it must still take what a new leader needs in order to answer reads. That was not tried.

@@ -23,5 +23,5 @@ func playUntil(t *testing.T, symptom string, seeds ...uint64) {
 }
 
 func TestBugLaggingReplicaFillsItsDisk(t *testing.T) {
-	playUntil(t, "stopped by itself: .*no space left", 11000023, 11000034, 11000035, 11000031)
+	playUntil(t, "stopped by itself: .*no space left", 11000009, 11000023, 11000034, 11000035, 11000031)
 }
