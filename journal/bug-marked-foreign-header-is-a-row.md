@@ -10,8 +10,8 @@
 
 **The fix.** The import stops at each, and names `--one-header`. The fault model is narrowed.
 
-**What is left.** `rows_below_a_bad_header_are_sent` is open. An unmarked header of unknown names that is no sound row, as `crate,euros` below `box,cents`, is reported as a bad line, and the import goes on as after any other. To stop at every bad line would fix that, but would end each import at its first typing mistake, so it was not tried.
+A header of unknown names that is no sound row was [another bug](bug-rows-below-a-bad-header-are-sent.md).
 
-**Test.** `TestImportStopsWhereAnotherFileMayBegin`. `TestBugRowsBelowABadHeaderAreSent` is expected to fail.
+**Test.** `TestImportStopsWhereAnotherFileMayBegin`.
 
 **Cost.** Data with such a sign needs `--one-header`.

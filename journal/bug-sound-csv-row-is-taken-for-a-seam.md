@@ -1,19 +1,17 @@
-# Sound csv row is taken for a seam
+# A sound CSV row was taken for the start of another file
 
-`sound_csv_row_is_taken_for_a_seam`. Open; no fix has been tried. [Its script](../test/bugs/real/sound_csv_row_is_taken_for_a_seam/run.py) shows it.
+`sound_csv_row_is_taken_for_a_seam`. Fixed in part.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-- **Harm.** Small, and honest: exit 1, no row below is sent, and the error names `--one-header`. The journal has this as a cost.
+**How it showed.** With the key `email`, the import stopped at a row with the cell `post|email|phone`, or with `"post, email, phone"` in a file with semicolons. It also stopped at `bob,email,phone` under `user,prefers,fallback`. 79a1140c imports all three.
 
-- **Needs.** `bob,email,phone` under `user,prefers,fallback`; or, with the key `email`, one cell such as `post|email|phone`, or a quoted `"post, email, phone"` in a file with semicolons.
+**The cause.** [An earlier fix](bug-marked-foreign-header-is-a-row.md) split every row by the other separators, and looked for names. It also stops where all cells but one name fields.
 
-- **Promise.** Sound use is not refused. docs/bulk.md names "a row of names", but not names within one cell.
+**The fix.** A sound row is split by another separator only if its key has that in it, as a header with that separator would make it.
 
-- **79a1140c** (`--old`) imports all three. A **regression**. The first is `csv_row_is_taken_for_a_header` again, with three columns.
+**What is left.** `bob,email,phone` still stops the import, if `email` and `phone` are fields. The same bytes are a second file whose key's column is called `bob`, and to go on would fill the wrong fields. Only the user can say which, with `--one-header`.
 
-- **Seen.** Each of the three cases at de905df1. The control has `pigeon` for `phone`.
+**Test.** `TestImportStopsWhereAnotherFileMayBegin`. [The tester's script](../test/bugs/real/sound_csv_row_is_taken_for_a_seam/run.py) is expected to fail for the case that is left.
 
-- **Cause** (by reading). `mayBeHeader` (internal/ops/bulk/seam.go, 055d1b34) takes all cells but one for enough, and splits a sound row's raw text by the other separators, with its quotes removed.
-
-- **Fix to try.** Split only outside quotes, and for a row that reads soundly ask that all the pieces are names.
+**Cost.** None.

@@ -50,6 +50,8 @@ func (c cells) text(cell string) (string, error) {
 	return "", fmt.Errorf("%.40q has space at one end: use --spaces trim or --spaces keep", cell)
 }
 
+var errEmptyCell = errors.New("it is empty, and the field is not optional")
+
 // appendCell appends a cell as the JSON that its member takes.
 func (c *cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	isTime := m.schema.Format == "date-time"
@@ -60,7 +62,7 @@ func (c *cells) appendCell(out []byte, m *member, cell string) ([]byte, error) {
 	}
 	switch cell = strings.TrimSpace(cell); {
 	case cell == "":
-		return nil, errors.New("it is empty, and the field is not optional")
+		return nil, errEmptyCell
 	case isTime:
 		return appendTime(out, cell)
 	case m.kind == "integer":

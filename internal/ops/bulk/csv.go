@@ -96,6 +96,8 @@ func (f *File) rows(l *Layout, d Dialect, out *delay) error {
 		}
 		if !d.OneHeader && (marked || t.mayBeHeader(row, raw, item.Flaw != nil)) {
 			return cmp.Or(out.dropTitle(item.Line), fmt.Errorf("line %d may begin another file: %w", item.Line, errSeam))
+		} else if !d.OneHeader && item.Flaw != nil && t.mayHeadRows(row, raw, item.Flaw) {
+			return cmp.Or(out.dropTitle(item.Line), fmt.Errorf("line %d is bad (%v), and may be another file's header: mend it; or %w", item.Line, item.Flaw, errSeam))
 		}
 		more = out.add(item)
 	}

@@ -103,7 +103,7 @@ func TestCellsAreReadByTheirFieldsWithoutAGuess(t *testing.T) {
 		{"at", "2027-01-02 10:30:00.25+01", "", `"2027-01-02T10:30:00.25+01:00"`}, {"at", "2027-01-02 10:30:00", "", ""}, {"at", "01/02/2027", "", ""},
 		{"tags", "[1]", "", "[1]"}, {"tags", "a,b", "", ""},
 	} {
-		text, want := fmt.Sprintf("box;id;%s\nk;i;%s\n", c.column, c.cell), fmt.Sprintf("k i {%q:%s}", c.column, c.want)
+		text, want := fmt.Sprintf("box;id;%s\nk;7;%s\n", c.column, c.cell), fmt.Sprintf("k 7 {%q:%s}", c.column, c.want)
 		if c.want == "" {
 			want = "line 2: " + c.column
 		}
@@ -221,9 +221,19 @@ func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 		"box,note\nk,a\n\ufeff,\ncrate,harbour\nl,b\n":        "k load\nstop: line 4",
 		"box,note,to.port\nk,a,b\ncrate,paid,Kilos\nl,true,1": "k load\nstop: line 3",
 		"box,cents\nk,5\nbox,euros\nl,7\n":                    "k load\nstop: line 3",
+		"box,cents\nk,5\ncrate,euros\nl,7\n":                  "k load\nstop: line 3",
+		"box,cents,note\nk,5,\ncrate,euros,\nl,7,\n":          "k load\nstop: line 3",
+		"box,cents\nk,5crate,euros\nl,7\n":                    "stop: line 2",
+		"box,cents\nk,5\ncrate;euros\nl;7,5\n":                "k load\nstop: line 3",
+		"box,cents\nk,5\n\"crate\", \"euros\"\nl,7\n":         "k load\nstop: line 3",
+		"box,cents\nk,5\ncrate,\"euros, 2027\"\nl,7\n":        "k load\nstop: line 3",
+		"box,note\nk,a\ncrate, harbour\nl,b\n":                "k load\nstop: line 3",
 		// Nothing marks these.
+		"box,note\nk,post|box|paid\nl,b\n":                                   "k load\nl load",
+		"box;note\nk;\"post, box, paid\"\nl;b\n":                             "k load\nl load",
 		"box,note\nk,box;crate\ninbox,note\nl,a\ufeffb\nm,\"a\nbox;note\"\n": "k load\ninbox load\nl load\nm load",
-		"box,cents\ninbox,x\nk,1,2\nl,7\n":                                   "line 2: cents\nline 3: it has 3\nl load",
+		"box,cents\ninbox,$5\nk,1,2\nm,\nn\nl,7\n":                           "line 2: cents\nline 3: it has 3\nline 4: cents\nline 5: it has 1\nl load",
+		"box,note,cents\nk,a,\nl,b,7\n":                                      "line 2: cents\nl load",
 	} {
 		wantLines(t, text, transcript(text, l, Dialect{}), want)
 		if got := transcript(text, l, Dialect{OneHeader: true}); strings.Contains(got, "stop:") {

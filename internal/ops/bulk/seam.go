@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Where CSV files were joined, the rows of the second must not be read by the header of the first.
@@ -19,13 +20,13 @@ func isMarked(line []byte) bool {
 }
 
 // mayBeHeader takes a row both as it was read and as its text. It is true if all cells but one are names, and at least two;
-// if the row is bad and has the key's name; or if another separator gives it the key's name and one more.
+// if the row is bad and has the key's name; or if its key holds another separator, which gives it the key's name and one more.
 func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
 	if len(row) > 2 && (t.isName(row[0]) || t.isName(row[1])) && t.countNames(row) >= len(row)-1 {
 		return true
 	}
 	for _, separator := range separators {
-		if !bad && (separator == t.separator || !bytes.ContainsRune(text, separator)) {
+		if !bad && (separator == t.separator || !strings.ContainsRune(row[t.sources[0]], separator)) {
 			continue
 		}
 		cells := headings(strings.Split(strings.ReplaceAll(string(text), `"`, ""), string(separator)))
@@ -38,6 +39,40 @@ func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
 		}
 	}
 	return false
+}
+
+// mayHeadRows is true of a bad line that could be a header of unknown names, above rows that would fit this table.
+func (t *table) mayHeadRows(row []string, text []byte, flaw error) bool {
+	if errors.Is(flaw, errEmptyCell) { // as it would be in each row below a column without a name
+		return false
+	}
+	width, unquoted := len(t.header), strings.ReplaceAll(string(text), `"`, "")
+	if len(row) == width && couldBeNames(row) {
+		return true
+	}
+	return strings.ContainsFunc(separators, func(separator rune) bool {
+		cells := strings.Split(unquoted, string(separator))
+		if separator != t.separator {
+			return len(cells) > len(row) && couldBeNames(cells)
+		} else if len(cells) == 2*width-1 { // after a file without a last line break, one cell is of both
+			cells = append([]string{t.Key}, cells[width:]...)
+		}
+		return len(cells) == width && couldBeNames(cells)
+	})
+}
+
+// couldBeNames is true of two words or more, and no number or date.
+func couldBeNames(cells []string) bool {
+	words := 0
+	for _, cell := range cells {
+		letter, digit := strings.IndexFunc(cell, unicode.IsLetter), strings.IndexFunc(cell, unicode.IsDigit)
+		if digit >= 0 && (letter < 0 || digit < letter) {
+			return false
+		} else if strings.TrimSpace(cell) != "" {
+			words++
+		}
+	}
+	return words >= 2
 }
 
 // countNames counts each name once.
