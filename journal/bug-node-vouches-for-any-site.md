@@ -1,20 +1,22 @@
-# A node can vouch for any site to whoever trusts ca.crt
+# A node could vouch for any site to whoever trusted ca.crt
 
-`node_vouches_for_any_site`. **Open.**
+`node_vouches_for_any_site`. Fixed for new keys. Earlier ones need a rotation.
 
-**How it shows.** `cluster.key` holds the authority's key, and the authority is limited to no names. `TestBugNodeVouchesForAnySite` makes a certificate for a bank from a node's files, and `ca.crt` accepts it.
-It matters only where `ca.crt` is trusted for more than the cluster, as in a browser or a system's store.
+**Who found it.** A review.
 
-**Why it is not fixed.** An authority can be limited to some names, but [the keys are made before the nodes' names are known](70-keys-and-tokens.md), and a node may be given any name later.
-A fix needs the operator to state those when making or rotating keys, which is a new feature.
+**How it showed.** A certificate for a bank, made from a node's files, was accepted under `ca.crt`.
 
-**What was tried.** We limited new authorities to `keelhaul.invalid`, `localhost`, `local` and `internal`. The test passed, and two others of the package failed. Clients refused nodes named
-`harbour-1`, `node1.parcelwise.example` and `keelhaul-0.keelhaul.default.svc`, even when they called them by address, since one name outside the limits voids a whole certificate.
-An existing cluster would so lose its clients at the second step of its next rotation. A list of forbidden names fails in the same way for whoever has nodes under a public domain.
+**The cause.** `cluster.key` holds the authority's key, and the authority was limited to no names.
 
-The test's forgery is what a node does for `--api-hosts bank.example`. So while a node may be given any name, no limit can forbid the one and allow the other.
+**What failed.** Fixed limits. Clients refused nodes named `harbour-1` or `node1.parcelwise.example`, and an existing cluster would have lost its clients at its next rotation.
 
-**To avoid it,** give `ca.crt` only to the cluster's clients, and serve browsers with `api.crt`.
+**The fix.** The authority's certificate has name constraints, which the operator states with `--hosts`. By default they allow only private addresses and names.
+A rotation keeps the old authority's limits, or its lack of them, unless it is given `--hosts`.
+One name beyond the limits voids a whole certificate. So a node refuses keys that lack one of its hosts, even before they are in use, and a rotation then stops at its first step, which can be taken again.
+
+**Test.** `TestBugNodeVouchesForAnySite`, `TestAuthorityVouchesOnlyForItsHosts` and `TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode`.
+
+**Cost.** A new cluster with other names or with public addresses needs `--hosts`, and a later node beyond those needs a rotation. A node can still pose as any host within the limits.
 
 **One node can be revoked,** though not in one step: rotate the keys, and give it none of the three. `TestANodeThatIsLeftOutOfARotationIsRevoked` shows that its gossip,
 its proofs and both of its certificates are good until the third step, and refused from then on.

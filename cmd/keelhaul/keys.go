@@ -37,7 +37,8 @@ func completeFolder(_ *cobra.Command, args []string, _ string) ([]string, cobra.
 }
 
 func (c *cli) newKeysCommand() *cobra.Command {
-	return &cobra.Command{
+	var hosts []string
+	cmd := &cobra.Command{
 		Use:               "new DIR",
 		Short:             "Make everything that a new cluster needs",
 		Annotations:       map[string]string{offline: "yes"},
@@ -45,7 +46,7 @@ func (c *cli) newKeysCommand() *cobra.Command {
 		ValidArgsFunction: completeFolder,
 		RunE: func(_ *cobra.Command, args []string) error {
 			folder := keys.Folder(args[0])
-			if err := folder.Create(); err != nil {
+			if err := folder.Create(hosts...); err != nil {
 				return err
 			}
 			cluster, tokens := folder.Path(keys.ClusterFile), folder.Path(keys.TokensFile)
@@ -60,6 +61,8 @@ func (c *cli) newKeysCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `domains`, addresses and ranges that nodes may have (default: private addresses, and names in internal, local and svc)")
+	return cmd
 }
 
 func (c *cli) checkKeysCommand() *cobra.Command {
@@ -91,7 +94,7 @@ var afterStep = map[keys.Step]string{
 
 func (c *cli) rotateKeysCommand() *cobra.Command {
 	var unchecked bool
-	var gone []string
+	var gone, hosts []string
 	cmd := &cobra.Command{
 		Use:   "rotate DIR",
 		Short: "Take the next of three steps to new keys",
@@ -117,7 +120,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 					return fmt.Errorf("nothing was changed (--unchecked would go ahead): %w", err)
 				}
 				return needGone(folder, cluster, gone)
-			})
+			}, hosts...)
 			if err != nil {
 				return err
 			}
@@ -127,6 +130,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 		},
 	}
 	cmd.Flags().BoolVar(&unchecked, "unchecked", false, "ask no node, as when one is down and will get the files before it starts")
+	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `domains`, addresses and ranges that nodes may have under the new keys (default: as under the old)")
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "the `ids` of given-up nodes whose data folders are emptied or lost for good")
 	return cmd
 }

@@ -134,7 +134,7 @@ func TestCommandLines(t *testing.T) {
 					t.Fatalf("keelhaul %s: %v\n%s", line, err, output)
 				}
 			}
-			operate("keys new " + m.keys)
+			operate("keys new " + m.keys + map[string]string{"kubernetes": " --hosts parcelwise,parcelwise.default,parcelwise.default.svc,parcelwise.default.svc.cluster.local"}[name])
 
 			var first launch
 			for m.number = 3; m.number >= 1; m.number-- {

@@ -37,7 +37,7 @@ const (
 // Keys are P-256, since browsers take no Ed25519.
 func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
-func newAuthority(number int) (certificate, key []byte, err error) {
+func newAuthority(number int, limits hostLimits) (certificate, key []byte, err error) {
 	private, err := newKey()
 	if err != nil {
 		return nil, nil, err
@@ -46,6 +46,7 @@ func newAuthority(number int) (certificate, key []byte, err error) {
 		Subject:   pkix.Name{CommonName: fmt.Sprintf("Keelhaul cluster %.8s, generation %d", rand.Text(), number)},
 		NotBefore: always, NotAfter: forever,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		PermittedDNSDomains: limits.names, PermittedIPRanges: limits.ranges, PermittedDNSDomainsCritical: true,
 	}
 	if certificate, err = x509.CreateCertificate(rand.Reader, template, template, private.Public(), private); err != nil {
 		return nil, nil, err
@@ -88,7 +89,7 @@ func (a authority) issueAPI(hosts []string, now time.Time) (tls.Certificate, err
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
+		} else if host != "" {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

@@ -49,8 +49,12 @@ type Folder string
 // Path is that of one of the folder's files.
 func (f Folder) Path(file string) string { return filepath.Join(string(f), file) }
 
-// Create makes the keys of a new cluster, and a token named "admin".
-func (f Folder) Create() error {
+// Create makes the keys of a new cluster, and a token named "admin". The hosts are as for [limitsFor].
+func (f Folder) Create(hosts ...string) error {
+	limits, err := limitsFor(hosts)
+	if err != nil {
+		return err
+	}
 	for _, file := range []string{ClusterFile, TokensFile} {
 		if _, err := os.Stat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s may hold a cluster's keys already, and new ones would lock its nodes out; rotate them, or choose another folder", f)
@@ -59,7 +63,7 @@ func (f Folder) Create() error {
 	if err := os.MkdirAll(string(f), 0o700); err != nil {
 		return err
 	}
-	first, err := newGeneration(1)
+	first, err := newGeneration(1, limits)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 
 func create(t testing.TB) (Folder, *Ring) {
 	f := Folder(t.TempDir() + "/keys")
-	if err := f.Create(); err != nil {
+	if err := f.Create("n1.example", "n2.example"); err != nil {
 		t.Fatal(err)
 	}
 	return f, must.Get(Open(env.System(slog.New(slog.DiscardHandler)), f, []string{"n1.example", "10.0.0.1"}))

@@ -171,6 +171,9 @@ func (s *state) load(hosts []string) error {
 	trusted := x509.NewCertPool()
 	for _, g := range secret.Generations {
 		a, err := g.authority()
+		if err == nil && s.apiCert == "" { // also one that is not in use yet, so that a rotation stops before it cuts clients off
+			err = a.covers(hosts)
+		}
 		if err != nil {
 			return err
 		}

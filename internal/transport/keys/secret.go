@@ -26,10 +26,10 @@ type generation struct {
 	Gossip      []byte `json:"gossip"`
 }
 
-func newGeneration(number int) (g generation, err error) {
+func newGeneration(number int, limits hostLimits) (g generation, err error) {
 	g = generation{Number: number, Gossip: make([]byte, chacha20poly1305.KeySize)}
 	rand.Read(g.Gossip)
-	g.Certificate, g.Key, err = newAuthority(number)
+	g.Certificate, g.Key, err = newAuthority(number, limits)
 	return g, err
 }
 
@@ -70,15 +70,13 @@ const (
 func (f Folder) Rotate() (Step, error) { return f.RotateIf(func() error { return nil }) }
 
 // RotateIf is [Folder.Rotate] after a check, from whose start nobody else can change the folder.
-func (f Folder) RotateIf(check func() error) (Step, error) {
+// Hosts, if any, are those of the new keys. Other ones than step 1 was given have that step taken again.
+func (f Folder) RotateIf(check func() error, hosts ...string) (Step, error) {
 	unlock, err := f.lock()
 	if err != nil {
 		return 0, err
 	}
 	defer unlock()
-	if err := check(); err != nil {
-		return 0, err
-	}
 	text, err := os.ReadFile(f.Path(ClusterFile))
 	if err != nil {
 		return 0, err
@@ -87,10 +85,27 @@ func (f Folder) RotateIf(check func() error) (Step, error) {
 	if err != nil {
 		return 0, fmt.Errorf("in %s, %w", f, err)
 	}
+	same, err := s.Generations[len(s.Generations)-1].isFor(hosts)
+	switch {
+	case err != nil:
+	case same || len(s.Generations) == 1:
+		err = check()
+	case s.Use == s.Generations[0].Number: // no node uses the new keys, and one that lacks its hosts there has refused them
+		s.Generations = s.Generations[:1]
+	default:
+		err = errors.New("the new keys are in use already, and are for other hosts; finish this rotation without --hosts, and begin another")
+	}
+	if err != nil {
+		return 0, err
+	}
 	var step Step
 	switch newest := s.Generations[len(s.Generations)-1]; {
 	case len(s.Generations) == 1:
-		next, err := newGeneration(newest.Number + 1)
+		limits, err := newest.limitsAfter(hosts)
+		if err != nil {
+			return 0, err
+		}
+		next, err := newGeneration(newest.Number+1, limits)
 		if err != nil {
 			return 0, err
 		}

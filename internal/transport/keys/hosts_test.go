@@ -1,0 +1,75 @@
+package keys
+
+import (
+	"crypto/x509"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+func openAs(f Folder, hosts ...string) (*Ring, error) {
+	return Open(env.System(slog.New(slog.DiscardHandler)), f, hosts)
+}
+
+// wantHosts checks that a node may be each of some hosts, and neither be nor pose as any of the others.
+func wantHosts(t *testing.T, f Folder, within, beyond string) {
+	t.Helper()
+	a := must.Get(openAs(f)).state.Load().authorities[0]
+	for want, hosts := range map[bool]string{true: within + " localhost 127.0.0.1 ::1", false: beyond} {
+		for host := range strings.FieldsSeq(hosts) {
+			_, distrust := must.Get(a.issueAPI([]string{host}, time.Now())).Leaf.Verify(x509.VerifyOptions{Roots: must.Get(f.Admin()).TLS.RootCAs, DNSName: host})
+			if _, refusal := openAs(f, host); (distrust == nil) != want || (refusal == nil) != want {
+				t.Errorf("as %s, a client says %v, and a node %v", host, distrust, refusal)
+			}
+		}
+	}
+}
+
+func TestAuthorityVouchesOnlyForItsHosts(t *testing.T) {
+	for _, c := range []struct{ stated, within, beyond string }{
+		{"", "10.0.0.1 fd00::1 n1.internal a.default.svc a.default.svc.cluster.local", "bank.example 203.0.113.1 2001:db8::1"},
+		{"Freight.example harbour-1", "freight.example n1.freight.example harbour-1 10.0.0.1", "airfreight.example wiki.internal 203.0.113.1"},
+		{"203.0.113.1 10.1.0.0/16", "203.0.113.1 10.1.2.3 n1.internal", "203.0.113.2 10.2.0.1 fd00::1 bank.example"},
+	} {
+		f := Folder(t.TempDir())
+		must.Do(t, f.Create(strings.Fields(c.stated)...))
+		for range Done + 1 {
+			wantHosts(t, f, c.within, c.beyond)
+			must.Get(f.Rotate())
+		}
+	}
+	for _, host := range []string{"", ".", "*.example", "n1:7700", "https://n1", "10.0.0.256", "10.0.0.0/33"} {
+		if Folder(t.TempDir()).Create(host) == nil {
+			t.Errorf("%q is taken for a host", host)
+		}
+	}
+}
+
+func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
+	f, _ := create(t)
+	must.Do(t, f.writeSecret(secret{Use: 1, Generations: []generation{must.Get(newGeneration(1, hostLimits{}))}}))
+	ring := must.Get(openAs(f, "n1.example", "harbour-1"))
+	taken := func() error { return ring.reread() }
+	for range Done {
+		must.Get(f.RotateIf(taken))
+		wantHosts(t, f, "harbour-2 203.0.113.1", "")
+	}
+	must.Get(f.RotateIf(taken, "n1.example"))
+	if _, err := f.RotateIf(taken); err == nil || !strings.Contains(err.Error(), "harbour-1") {
+		t.Fatalf("the step that would cut clients off gave %v", err)
+	}
+	for _, want := range []Step{Accepted, Used, Done} {
+		if step := must.Get(f.RotateIf(taken, "n1.example", "harbour-1")); step != want {
+			t.Fatalf("took step %d, want %d", step, want)
+		} else if step != Used {
+			continue
+		} else if _, err := f.RotateIf(taken, "n2.example"); err == nil {
+			t.Fatal("the hosts of keys in use were changed")
+		}
+	}
+	wantHosts(t, f, "n1.example harbour-1", "bank.example")
+}
