@@ -22,7 +22,7 @@ const (
 // batches and slow readers leave room for its small requests.
 type account struct {
 	small, bulk admission.Holder
-	reports     admission.Holder
+	reports     reports
 	refused     admission.LastRefusal
 	excess      excess
 	wants       atomic.Pointer[want] // see [shares]
@@ -33,22 +33,23 @@ type account struct {
 // footprint is the memory of one request. Nothing waits for it: a queue in front of an
 // overloaded node would only make every answer late.
 type footprint struct {
-	queue   *admission.Queue // is told of refusals
-	shares  *shares
-	account *account
-	small   admission.Claim
+	queue    *admission.Queue // is told of refusals
+	shares   *shares
+	account  *account
+	small    admission.Claim
+	report   admission.Claim // empty unless room has been made; takes bulk's place in holdReport
+	isReport bool            // it has
 
-	mu     sync.Mutex // answers arrive on other goroutines, and perhaps too late
-	bulk   admission.Claim
-	report admission.Claim // empty; takes bulk's place in holdReport
-	over   bool
+	mu   sync.Mutex // answers arrive on other goroutines, and perhaps too late
+	bulk admission.Claim
+	over bool
 }
 
 func (g *Gateway) openFootprint(x *exchange) {
 	a := g.accounts.Of(x.caller.Token)
 	x.memory.queue, x.memory.small, x.memory.bulk = g.Queue, g.Memory.Claim(&a.small), g.Memory.Claim(&a.bulk)
 	x.memory.shares, x.memory.account = &g.shares, a
-	x.memory.report = g.reports.Claim(&a.reports)
+	x.memory.report = g.reports.Claim(&a.reports.Holder)
 }
 
 // grow claims n bytes for the request itself.
@@ -68,14 +69,16 @@ func (f *footprint) growBulk(n int) *api.Error {
 func (f *footprint) hasRoom(n int) bool { return n <= smallResponse || f.growBulk(n) == nil }
 
 // holdReport claims room for an answer of n bytes, unless that was claimed as its parts arrived.
-func (f *footprint) holdReport(n int) *api.Error {
+func (f *footprint) holdReport(n int) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n <= smallResponse || f.bulk.Bytes() > 0 {
 		return nil
+	} else if f.report.Bytes() == 0 && !f.report.Grow(n) {
+		return noRoomForReport(n)
 	}
-	f.bulk = f.report
-	return f.judge(f.bulk.Grow(n))
+	f.bulk, f.report, f.isReport = f.report, admission.Claim{}, f.account != nil
+	return nil
 }
 
 // setBulk says what is in use now.
@@ -95,6 +98,7 @@ func (f *footprint) judge(fits bool) *api.Error {
 
 func (f *footprint) release() {
 	f.small.Release()
+	f.report.Release()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.bulk.Release()

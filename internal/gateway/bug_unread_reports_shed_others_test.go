@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package gateway_test
 
 import (
@@ -20,7 +18,7 @@ func TestBugUnreadReportsShedOthers(t *testing.T) {
 		c.Memory = admission.NewBudget(256 << 10)
 		h := gateway.New(c)
 		for range 40 {
-			go h.ServeHTTP(&idleReader{httptest.NewRecorder(), time.Now().Add(time.Hour), new(atomic.Int32)}, httptest.NewRequest("GET", "/metrics", nil))
+			go h.ServeHTTP(newIdleReader(new(atomic.Int32)), httptest.NewRequest("GET", "/metrics", nil))
 			synctest.Wait()
 		}
 		if w := call(h, "GET /metrics", ""); w.Code != http.StatusOK {

@@ -261,7 +261,7 @@ func (x *exchange) respond(document any) error {
 			return err
 		}
 	}
-	x.write(http.StatusOK, typeJSON, body)
+	x.writeReport(http.StatusOK, typeJSON, body)
 	return nil
 }
 

@@ -128,7 +128,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	}
 	if err == nil {
 		g.openFootprint(x)
-		err = route.serve(x)
+		err = g.serveWithRoom(x, route)
 	}
 	if err != nil {
 		x.fail(err)

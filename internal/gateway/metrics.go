@@ -74,7 +74,7 @@ func (g *Gateway) export(x *exchange, exporter http.Handler) error {
 		return err
 	}
 	maps.Copy(x.w.Header(), page.header)
-	x.write(cmp.Or(page.status, http.StatusOK), page.header["Content-Type"], bytes.Clone(page.Bytes()))
+	x.writeReport(cmp.Or(page.status, http.StatusOK), page.header["Content-Type"], bytes.Clone(page.Bytes()))
 	return nil
 }
 

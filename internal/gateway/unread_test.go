@@ -15,19 +15,23 @@ import (
 // idleReader takes no answer of 200. A write waits for its deadline, or an hour.
 type idleReader struct {
 	*httptest.ResponseRecorder
-	deadline time.Time
+	deadline *time.Timer
 	waiting  *atomic.Int32
 }
 
+func newIdleReader(waiting *atomic.Int32) *idleReader {
+	return &idleReader{httptest.NewRecorder(), time.NewTimer(time.Hour), waiting}
+}
+
 func (r *idleReader) SetWriteDeadline(t time.Time) error {
-	r.deadline = t
+	r.deadline.Reset(time.Until(t)) // as on a connection, it also holds for a write that is waiting
 	return nil
 }
 
 func (r *idleReader) Write(p []byte) (int, error) {
 	if r.Code == http.StatusOK {
 		r.waiting.Add(1)
-		time.Sleep(time.Until(r.deadline))
+		<-r.deadline.C
 		r.waiting.Add(-1)
 	}
 	return len(p), nil
@@ -41,7 +45,7 @@ func TestUnreadMetricsAreBoundedAndCrowdOutNoSend(t *testing.T) {
 		h := gateway.New(c)
 		var waiting atomic.Int32
 		for range scrapes {
-			go h.ServeHTTP(&idleReader{httptest.NewRecorder(), time.Now().Add(time.Hour), &waiting}, httptest.NewRequest("GET", "/metrics", nil))
+			go h.ServeHTTP(newIdleReader(&waiting), httptest.NewRequest("GET", "/metrics", nil))
 			synctest.Wait()
 		}
 		if n := waiting.Load(); n == 0 || n > scrapes/4 {
