@@ -9,18 +9,10 @@ import (
 
 func TestBugSwapInAStrictTableStaysRefused(t *testing.T) {
 	w := newWorld(t)
-	w.keelhaul("send", "gate/a", "open", `{"sign": 1}`)
-	w.keelhaul("send", "gate/b", "open", `{"sign": 2}`)
-	w.configure(servers + "sinks:\n" + toPostgres)
-	c := w.run()
-	w.wantRows("SELECT count(*) FROM keelhaul.gate", "[[2]]")
-	c.stop()
-	w.wantRows("ALTER TABLE keelhaul.gate ADD sign text NOT NULL UNIQUE GENERATED ALWAYS AS (state->>'sign') STORED", "[]")
-	w.keelhaul("send", "gate/a", "open", `{"sign": 2}`)
-	w.keelhaul("send", "gate/b", "open", `{"sign": 1}`)
-	w.pay("later", 1)
-	c.start()
-	w.wantRows(paid, "[[later 1]]")
+	w.passSignsRound(1, strictSign, "CREATE TABLE notes AS SELECT key FROM keelhaul.gate", "ALTER TABLE notes ADD FOREIGN KEY (key) REFERENCES keelhaul.gate ON DELETE CASCADE")
+	w.wantRows(gatesDealtWith, "[[8]]")
+	w.wantRows("CREATE TABLE seen AS SELECT now() AS at", "[]") // to wait for a retry of them all
+	w.wantRows("SELECT count(*) FROM keelhaul._refused, seen WHERE tried < at", "[[0]]")
 	if rows := fmt.Sprint(w.sql("SELECT key FROM keelhaul._refused")); rows != "[]" {
 		t.Errorf("the swapped rows stay refused: %s", rows)
 	}

@@ -2,18 +2,22 @@
 --
 -- Rows that swap the values of a unique index each clash with another's old state. So later passes blank the rows that
 -- have clashed, and write them again. Such a pass is undone unless all get through, and the next goes without those that did not.
+-- If the table takes no blank state, the rows are deleted instead, provided that nothing of the user's would go with them.
 #variable_conflict use_variable
 DECLARE
 	keys text[] := ARRAY(SELECT key FROM {refused} WHERE type = {type} AND reason = '');
 	failed text[];
 	clashed text[];
 	one record;
+	deleting boolean := false;
 BEGIN
-	FOR pass IN 0..4 LOOP
+	FOR pass IN 0..5 LOOP
 		failed := '{}';
 		clashed := '{}';
 		BEGIN
-			IF pass > 0 THEN
+			IF deleting THEN
+				DELETE FROM {table} WHERE key = ANY (keys);
+			ELSIF pass > 0 THEN
 				UPDATE {table} SET state = '{}' WHERE key = ANY (keys);
 			END IF;
 			FOR one IN SELECT key, position, state FROM {refused} WHERE type = {type} AND key = ANY (keys) ORDER BY key LOOP
@@ -41,7 +45,15 @@ BEGIN
 			IF pass = 0 THEN
 				RAISE;
 			END IF;
-			EXIT WHEN failed = '{}'; -- the table takes no blank state
+			IF failed = '{}' THEN -- the rows could not be blanked, or not be deleted
+				EXIT WHEN deleting
+					OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {name}::regclass AND NOT tgisinternal)
+					OR EXISTS (SELECT FROM pg_constraint WHERE confrelid = {name}::regclass)
+					OR EXISTS (SELECT FROM pg_class WHERE oid = {name}::regclass AND (relhasrules OR relhassubclass))
+					OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = {name}::regclass AND attnum > 0 AND NOT attisdropped
+						AND attgenerated = '' AND attname NOT IN ('key', 'position', 'state'));
+				deleting := true;
+			END IF;
 			keys := ARRAY(SELECT unnest(keys) EXCEPT SELECT unnest(failed));
 		END;
 		-- A foreign key that follows updates would carry the blanks into another table.
