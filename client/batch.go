@@ -39,9 +39,11 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 	}
 	path, body, decode, framed := "/v1/batch", []byte(nil), decodeResults, false
 	if k := calls[0]; k.goesBare() {
-		header.Set(api.HeaderID, k.ID)
+		if header.Set(api.HeaderID, k.ID); k.Producer != nil {
+			header.Set(api.HeaderProducer, k.Producer.String())
+		}
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
-	} else if framed = q.frames.Load() && !n.onlyJSON.Load(); framed {
+	} else if framed = q.frames.Load() && !n.onlyJSON.Load() && fitFrame(calls); framed {
 		header.Set("Content-Type", api.FrameType)
 		body, decode = encodeFrame(calls), decodeFrame
 	} else {
@@ -118,6 +120,11 @@ func uncertain(err error) bool {
 	return !errors.As(err, new(dialError)) && !errors.As(err, new(strangerError))
 }
 
+// fitFrame is false if a call has a producer, for which a frame has no field.
+func fitFrame(calls []*call) bool {
+	return !slices.ContainsFunc(calls, func(k *call) bool { return k.Producer != nil })
+}
+
 func encodeFrame(calls []*call) []byte {
 	frame := api.BeginFrame(make([]byte, 0, encodedSize(calls, 12)), len(calls))
 	for _, k := range calls {
@@ -158,6 +165,9 @@ func encodeBatch(calls []*call) []byte {
 		b = appendField(b, `,"id":`, k.ID)
 		if k.after != "" {
 			b = appendField(b, `,"after":`, k.after)
+		}
+		if k.Producer != nil {
+			b = appendField(b, `,"producer":`, k.Producer.String())
 		}
 		b = append(append(append(b, `,"body":`...), k.Body...), '}')
 	}

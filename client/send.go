@@ -26,6 +26,8 @@ type Message struct {
 	// Body is JSON, which may be gzipped or have a byte-order mark. It must not be changed once the Client has it.
 	Body     json.RawMessage
 	Ordering Ordering
+	// Producer is for keelhaul-connect, which fences a partition's earlier owners with it. Leave it nil.
+	Producer *api.Producer
 }
 
 // Ordering says how a message stands to the others for the same actor.

@@ -8,7 +8,7 @@
 
 **The cause.** Order rested on all members reading the same records, and a member went on sending those of a partition that it had lost.
 
-**The fix.** In part. On a compacted topic a member writes to the cluster only within 4 s of a heartbeat that its group took, and ends its run if it loses a partition with unanswered records. Its connections discard their unsent bytes when they close. That covers a cut and a pause of the connector. **Still open,** as `paused_node_reorders_a_compacted_topic`: a request that a paused node or a proxy already holds can be applied late. `TestBugPausedNodeReordersACompactedTopic` shows it with a real broker's compaction, and is expected to fail. The next owner cannot bar that record's id, since it no longer knows which key had it. The cluster would need a stored fence for each partition, checked at each send, and that has not been tried.
+**The fix.** In part. On a compacted topic a member writes to the cluster only within 4 s of a heartbeat that its group took, and ends its run if it loses a partition with unanswered records. Its connections discard their unsent bytes when they close. That covers a cut and a pause of the connector. A request that a paused node or a proxy already holds needed [a fence in the cluster](bug-paused-node-reorders-a-compacted-topic.md).
 
 **Test.** `TestConnectorSendsNothingThatItHeldOfACompactedPartitionThatItHasLost`, and the tester's script on real processes.
 

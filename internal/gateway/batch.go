@@ -122,10 +122,11 @@ var (
 )
 
 type batchParser struct {
-	dec     *jsontext.Decoder
-	sends   []*api.Send
-	results []api.Result
-	text    []byte // scratch space for unquoting
+	dec      *jsontext.Decoder
+	sends    []*api.Send
+	results  []api.Result
+	text     []byte // scratch space for unquoting
+	producer string // of the entry that is being read
 }
 
 func (p *batchParser) document() error {
@@ -174,10 +175,10 @@ func (p *batchParser) entry() (s *api.Send, flaw *api.Error, err error) {
 	if p.dec.PeekKind() != '{' {
 		return nil, errNotObject, p.dec.SkipValue()
 	}
-	s = new(api.Send)
+	s, p.producer = new(api.Send), ""
 	seen := make([]*string, 0, 8) // nil stands for the body
 	err = p.object(func(name []byte) error {
-		field, isBody := textField(s, name), string(name) == "body"
+		field, isBody := p.textField(s, name), string(name) == "body"
 		switch {
 		case flaw != nil:
 		case field == nil && !isBody: // a misspelt "after" would cost the send its order
@@ -204,6 +205,9 @@ func (p *batchParser) entry() (s *api.Send, flaw *api.Error, err error) {
 		}
 		return nil
 	})
+	if flaw == nil {
+		s.Producer, flaw = api.ParseProducer(p.producer)
+	}
 	return s, flaw, err
 }
 
@@ -222,7 +226,7 @@ func setAfterList(s *api.Send, list jsontext.Value) *api.Error {
 	return setAfter(s, ids)
 }
 
-func textField(s *api.Send, name []byte) *string {
+func (p *batchParser) textField(s *api.Send, name []byte) *string {
 	switch string(name) {
 	case "type":
 		return &s.Type
@@ -236,6 +240,8 @@ func textField(s *api.Send, name []byte) *string {
 		return &s.After
 	case "traceparent":
 		return &s.Trace
+	case "producer":
+		return &p.producer
 	}
 	return nil
 }

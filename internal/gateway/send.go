@@ -46,8 +46,9 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 		return nil, err
 	}
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
-	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent")}
-	if err := cmp.Or(idErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
+	producer, producerErr := producerOf(x)
+	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent"), Producer: producer}
+	if err := cmp.Or(idErr, producerErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
 		return nil, err
 	} else if x.webhook || g.webhooks.has(s) {
 		return g.parseWebhook(x, s)
@@ -153,6 +154,14 @@ func attemptOf(x *exchange) (api.Attempt, *api.Error) {
 		return api.Attempt{}, err
 	}
 	return api.ParseAttempt(text)
+}
+
+func producerOf(x *exchange) (api.Producer, *api.Error) {
+	text, err := optionalHeader(x.r.Header, api.HeaderProducer)
+	if err != nil {
+		return api.Producer{}, err
+	}
+	return api.ParseProducer(text)
 }
 
 func ifStateOf(x *exchange) (bool, *api.Error) {

@@ -68,6 +68,14 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	if barred, err := a.journal.Barred(j.id, j.send.Attempt); barred || err != nil {
 		return false, cmp.Or(err, errBarred)
 	}
+	if p := j.send.Producer; p.Epoch != 0 {
+		if latest, err := a.journal.ProducerEpoch(p.Stream); err != nil {
+			return false, err
+		} else if p.Epoch < latest {
+			a.answerWhenConfirmed(j, api.ErrProducerFenced)
+			return false, nil
+		}
+	}
 	missing, linked, err := a.firstMissing(j)
 	if missing == "" && err == nil && j.send.IfState && a.journal.State().Version == 0 {
 		a.tellFailure(j, errNoState)

@@ -83,6 +83,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	if j.kind == sendJob {
 		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
+		t.Producer = j.send.Producer
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason

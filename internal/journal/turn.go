@@ -3,6 +3,7 @@ package journal
 import (
 	"errors"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -33,6 +34,7 @@ type Turn struct {
 	Identity    Identity
 	Request     uint64
 	KeepID      bool
+	Producer    api.Producer
 	// For mail.
 	Number    uint64
 	MailCause app.Cause // as it came
@@ -84,7 +86,7 @@ func (d *Draft) consume(t *Turn) error {
 		if !t.KeepID {
 			d.waive(r.Message)
 		}
-		return nil
+		return d.raiseEpoch(t.Producer)
 	case r.From != "":
 		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Position, t.Parked); err != nil {
 			return err

@@ -32,6 +32,7 @@ type Session struct {
 	http     *http.Client
 	answered atomic.Int64              // which URL last did
 	until    atomic.Pointer[time.Time] // see [Session.SendUntil]
+	fences   atomic.Bool               // see [Session.FencesProducers]
 	watching sync.WaitGroup
 	stop     context.CancelCauseFunc
 }
@@ -67,6 +68,9 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 // Fail ends the session's context, with err as the cause unless it has one.
 func (s *Session) Fail(err error) { s.stop(err) }
 
+// FencesProducers reports whether the cluster has reached the version in which a send may have an [api.Producer].
+func (s *Session) FencesProducers() bool { return s.fences.Load() }
+
 // Close fails whatever is unanswered.
 func (s *Session) Close() {
 	s.stop(nil)
@@ -97,6 +101,8 @@ func (s *Session) view(ctx context.Context) (view api.Cluster, err error) {
 			return err
 		} else if !view.InMajority || view.Waiting != "" || view.History == "" {
 			return fmt.Errorf("it is not ready: %s", view.Waiting)
+		} else if view.Version >= api.ProducerVersion {
+			s.fences.Store(true)
 		}
 		return nil
 	})

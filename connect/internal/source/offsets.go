@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // offsets is one member's part in the consumer group: where its partitions begin, and what is committed for them.
@@ -31,6 +32,7 @@ type offsets struct {
 type partition struct {
 	progress
 	owned     bool
+	producer  *api.Producer // new with each assignment; nil unless the topic is compacted
 	entry     entry
 	copied    bool             // the ledger has the entry
 	bare      bool             // Kafka's tools have set the group's offset, which has yet to get its bookmark back
@@ -90,12 +92,16 @@ func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.
 	} else if err := o.writeLedger(ctx, o.kafka, entries); err != nil {
 		return nil, err
 	}
+	producers, err := o.newProducers(ctx, entries)
+	if err != nil {
+		return nil, err
+	}
 	for number, entry := range entries {
 		p := o.partition(number)
 		o.mu.Lock()
 		p.committed, _ = p.reached() // what it finished while another member had it may be far behind
 		p.owned, p.entry, p.copied, p.inherited, p.refused = true, entry, true, all[number].unsent, refused[number]
-		p.bare = all[number].moved
+		p.bare, p.producer = all[number].moved, producers[number]
 		o.mu.Unlock()
 	}
 	o.renewLease(ctx)

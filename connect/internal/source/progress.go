@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // progress knows how far a partition's records have all been dealt with, while their answers come in any order.
@@ -34,15 +36,16 @@ type batch struct {
 type item struct {
 	*kgo.Record
 	batch    *batch
-	answered atomic.Bool // though it may yet be sent again, or be on its way to the dead letters
-	risked   atomic.Bool // it has been sent, and may have been applied
+	producer *api.Producer // under which it was read; nil unless the topic is compacted
+	answered atomic.Bool   // though it may yet be sent again, or be on its way to the dead letters
+	risked   atomic.Bool   // it has been sent, and may have been applied
 }
 
-func (p *progress) add(records []*kgo.Record) []item {
+func (p *progress) add(records []*kgo.Record, producer *api.Producer) []item {
 	last := records[len(records)-1]
 	b := &batch{progress: p, fetched: time.Now(), items: make([]item, len(records)), end: kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}}
 	for i, r := range records {
-		b.items[i].Record, b.items[i].batch = r, b
+		b.items[i].Record, b.items[i].batch, b.items[i].producer = r, b, producer
 	}
 	b.left.Store(int64(len(records)))
 	p.mu.Lock()

@@ -9,7 +9,7 @@
 //   - An offset says of which topic and which history of the cluster it is true (bookmark.go).
 //   - A source goes on only from a record of its own, which outlasts the group's offsets (ledger.go, saved.go).
 //
-// Members may read different records of a compacted topic. Only there does order rest on the group (compacted.go).
+// Members may read different records of a compacted topic. There the cluster fences a partition's earlier owners (compacted.go).
 package source
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
 	"github.com/keelhaul/keelhaul/connect/internal/topics"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 const (
@@ -111,6 +112,7 @@ func (c *consumer) read(ctx context.Context) error {
 		for c.rejected.full() && job.Sleep(ctx, 10*time.Millisecond) {
 		}
 		fetches := c.group.PollRecords(ctx, pollRecords)
+		producers := c.offsets.producers()
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -121,7 +123,7 @@ func (c *consumer) read(ctx context.Context) error {
 		}
 		for _, fetch := range fetches {
 			for _, topic := range fetch.Topics {
-				if err := c.take(topic); err != nil {
+				if err := c.take(topic, producers); err != nil {
 					return err
 				}
 			}
@@ -140,7 +142,7 @@ func (c *consumer) judge(failure kgo.FetchError) error {
 	return fmt.Errorf("reading %s: %w", c.Topic, failure.Err)
 }
 
-func (c *consumer) take(topic kgo.FetchTopic) error {
+func (c *consumer) take(topic kgo.FetchTopic, producers map[int32]*api.Producer) error {
 	for _, fetched := range topic.Partitions {
 		if len(fetched.Records) == 0 {
 			continue
@@ -148,8 +150,8 @@ func (c *consumer) take(topic kgo.FetchTopic) error {
 			return errNewTopic
 		}
 		p := c.offsets.partition(fetched.Partition)
-		items, refused := p.add(fetched.Records), c.offsets.refusedIn(p)
-		if err := c.offsets.mayHold(p); err != nil {
+		items, refused := p.add(fetched.Records, producers[fetched.Partition]), c.offsets.refusedIn(p)
+		if err := c.offsets.mayHold(p, producers[fetched.Partition]); err != nil {
 			return err
 		}
 		for i := range items {
@@ -181,6 +183,7 @@ func (c *consumer) take(topic kgo.FetchTopic) error {
 // the messages of one that did in any order, and a later one could leave meanwhile.
 func (c *consumer) send(it *item, m client.Message, earlySince time.Time) error {
 	it.risked.Store(true)
+	m.Producer = c.producerOf(it)
 	answer := c.underWay.join(m, func(err error) { c.answered(it, err, earlySince) })
 	if answer == nil {
 		return nil
@@ -214,6 +217,9 @@ func (c *consumer) answered(it *item, err error, earlySince time.Time) {
 	}
 	if it.risked.Store(errors.Is(err, client.ErrUnknown)); declaresOtherwise(problem) {
 		c.keelhaul.Fail(fmt.Errorf("%w on some node, as during a deploy", errNewDeclaration))
+		return
+	} else if err := c.producerFault(problem); err != nil {
+		c.keelhaul.Fail(err)
 		return
 	}
 	c.rejected.add(rejection{it, problem, earlySince})
@@ -250,7 +256,7 @@ func (c *consumer) delay(ctx context.Context) error {
 		return nil
 	}
 	m, bad := c.message(it.Record)
-	if m.Ordering = client.AnyOrder; bad != nil {
+	if m.Ordering, m.Producer = client.AnyOrder, c.producerOf(it); bad != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)

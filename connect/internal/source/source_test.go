@@ -18,7 +18,7 @@ func TestOffsetIsReachedWhenAllBatchesBeforeItAreDone(t *testing.T) {
 		var p progress
 		var items []*item
 		for offset := int64(0); offset < 20; offset += 2 {
-			batch := p.add([]*kgo.Record{{Offset: offset}, {Offset: offset + 1}})
+			batch := p.add([]*kgo.Record{{Offset: offset}, {Offset: offset + 1}}, nil)
 			items = append(items, &batch[0], &batch[1])
 		}
 		done := make([]bool, len(items)+1)

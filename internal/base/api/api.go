@@ -119,6 +119,8 @@ type Send struct {
 	Body    json.RawMessage `json:"body"`
 	// Trace is the W3C traceparent that came with the send, if any.
 	Trace string `json:"traceparent,omitempty"`
+	// Producer is the one that came with it, if any.
+	Producer Producer `json:"-"`
 	// Caller is the gateway's to set.
 	Caller Caller `json:"-"`
 	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.

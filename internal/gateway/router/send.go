@@ -24,6 +24,9 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 		} else if s.IfState && !r.speaks(api.IfStateVersion) { // an older host would apply it to any actor
 			done(i, api.Result{Err: cmp.Or(r.Ready(), errIfStateTooEarly)})
 			continue
+		} else if s.Producer.Epoch != 0 && !r.speaks(api.ProducerVersion) {
+			done(i, api.Result{Err: cmp.Or(r.Ready(), errProducerTooEarly)})
+			continue
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
 		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
@@ -40,7 +43,14 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	}
 }
 
-var errIfStateTooEarly = api.Errorf(api.CodeUnavailable, "%s needs cluster version %d, so the message is not applied; finish the upgrade, and retry", api.HeaderIfState, api.IfStateVersion)
+var (
+	errIfStateTooEarly  = errHeaderTooEarly(api.HeaderIfState, api.IfStateVersion)
+	errProducerTooEarly = errHeaderTooEarly(api.HeaderProducer, api.ProducerVersion)
+)
+
+func errHeaderTooEarly(header string, version uint32) *api.Error {
+	return api.Errorf(api.CodeUnavailable, "%s needs cluster version %d, so the message is not applied; finish the upgrade, and retry", header, version)
+}
 
 // speaks reports whether every member knows a cluster version.
 func (r *Router) speaks(version uint32) bool {
@@ -93,6 +103,7 @@ func encodeSend(s *api.Send) *pb.Request {
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle, History: uint64(s.History),
 		OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), IfState: s.IfState,
+		ProducerStream: s.Producer.Stream, ProducerEpoch: s.Producer.Epoch,
 	}
 	return &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 }
@@ -105,5 +116,6 @@ func decodeSend(request *pb.Request) *api.Send {
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Attempt:  api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle},
 		OldDoubt: time.Duration(s.OldDoubtSeconds) * time.Second, IfState: s.IfState,
+		Producer: api.Producer{Stream: s.ProducerStream, Epoch: s.ProducerEpoch},
 	}
 }

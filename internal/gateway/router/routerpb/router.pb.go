@@ -553,8 +553,11 @@ type Send struct {
 	OldDoubtSeconds uint32 `protobuf:"varint,13,opt,name=old_doubt_seconds,json=oldDoubtSeconds,proto3" json:"old_doubt_seconds,omitempty"` // api.Send.OldDoubt, which an earlier release passes over
 	History         uint64 `protobuf:"fixed64,275,opt,name=history,proto3" json:"history,omitempty"`                                        // api.Send.History
 	IfState         bool   `protobuf:"varint,276,opt,name=if_state,json=ifState,proto3" json:"if_state,omitempty"`                          // api.Send.IfState, which a release before cluster version 12 passes over
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An api.Producer, from cluster version 12.
+	ProducerStream uint64 `protobuf:"fixed64,277,opt,name=producer_stream,json=producerStream,proto3" json:"producer_stream,omitempty"`
+	ProducerEpoch  uint64 `protobuf:"varint,278,opt,name=producer_epoch,json=producerEpoch,proto3" json:"producer_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Send) Reset() {
@@ -690,6 +693,20 @@ func (x *Send) GetIfState() bool {
 		return x.IfState
 	}
 	return false
+}
+
+func (x *Send) GetProducerStream() uint64 {
+	if x != nil {
+		return x.ProducerStream
+	}
+	return 0
+}
+
+func (x *Send) GetProducerEpoch() uint64 {
+	if x != nil {
+		return x.ProducerEpoch
+	}
+	return 0
 }
 
 type Delivery struct {
@@ -2433,7 +2450,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	" \x01(\bR\x05batch\x12\x19\n" +
 	"\avisible\x18\xff\x01 \x03(\tR\avisibleB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xa2\x03\n" +
+	"\x06_slice\"\xf4\x03\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -2451,7 +2468,9 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
 	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\x12\x19\n" +
 	"\ahistory\x18\x93\x02 \x01(\x06R\ahistory\x12\x1a\n" +
-	"\bif_state\x18\x94\x02 \x01(\bR\aifState\"\xe0\x01\n" +
+	"\bif_state\x18\x94\x02 \x01(\bR\aifState\x12(\n" +
+	"\x0fproducer_stream\x18\x95\x02 \x01(\x06R\x0eproducerStream\x12&\n" +
+	"\x0eproducer_epoch\x18\x96\x02 \x01(\x04R\rproducerEpoch\"\xe0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +

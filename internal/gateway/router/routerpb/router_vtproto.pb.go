@@ -549,6 +549,21 @@ func (m *Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProducerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProducerEpoch))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ProducerStream != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProducerStream))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.IfState {
 		i--
 		if m.IfState {
@@ -2595,6 +2610,12 @@ func (m *Send) SizeVT() (n int) {
 	}
 	if m.IfState {
 		n += 3
+	}
+	if m.ProducerStream != 0 {
+		n += 10
+	}
+	if m.ProducerEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProducerEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4681,6 +4702,35 @@ func (m *Send) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfState = bool(v != 0)
+		case 277:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerStream", wireType)
+			}
+			m.ProducerStream = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProducerStream = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 278:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerEpoch", wireType)
+			}
+			m.ProducerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProducerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10008,6 +10058,35 @@ func (m *Send) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IfState = bool(v != 0)
+		case 277:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerStream", wireType)
+			}
+			m.ProducerStream = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProducerStream = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 278:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerEpoch", wireType)
+			}
+			m.ProducerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProducerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
