@@ -40,7 +40,7 @@ func (a *archive) save(present func() *pb.History) {
 	a.busy <- struct{}{}
 	defer func() { <-a.busy }()
 	h := present()
-	if a.file == "" || a.closed || sameDeaths(h, a.saved) {
+	if a.file == "" || a.closed || sameDeaths(h, a.saved) && len(h.Answered) == len(a.saved.Answered) {
 		return
 	}
 	stored := make([]byte, historyHeader+h.SizeVT())

@@ -25,7 +25,8 @@ func (q *Quarantine) Listen(t *transport.Transport) {
 		// The peer takes the answer to mean that this node will never trust the culprit.
 		go func() {
 			q.archive.save(q.history)
-			answer(codec.Encode(&pb.History{Deaths: q.history().Deaths, Hangs: q.knownHangs()}))
+			h := q.history()
+			answer(codec.Encode(&pb.History{Deaths: h.Deaths, Answered: h.Answered, Hangs: q.knownHangs()}))
 		}()
 	})
 }
@@ -82,7 +83,7 @@ func (q *Quarantine) warning() []byte {
 	return codec.Encode(history)
 }
 
-// Proved signals when code has been proven deadly. Peers should then be warned, since
+// Proved signals when code has been proven deadly, or a suspect call answered. Peers should then be warned, since
 // they host other actors that run it, and this one after the next handover.
 func (q *Quarantine) Proved() <-chan struct{} { return q.proved }
 
@@ -102,7 +103,7 @@ func (q *Quarantine) merge(encoded []byte) (deaths int) {
 		q.learnHangs(theirs.Hangs...)
 	}
 	if len(theirs.Deaths) > 0 {
-		q.learn(theirs.Deaths...)
+		q.learnHistory(&theirs)
 	}
 	return len(theirs.Deaths)
 }

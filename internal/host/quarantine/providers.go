@@ -16,11 +16,12 @@ import (
 // the process without a report, as log.Fatal does. But if every call does that, each would first take its three deaths.
 //
 // Kills look the same. So the deaths of the call that has met most do not count, and the others only
-// once a second call has met three. A sound provider has those only if its service leaves calls waiting through many kills.
+// once a second call has met three. A sound provider has those only if its service leaves calls waiting through many kills,
+// and only until they are answered.
 func (s *suspects) holdsProvider(code uint64, now time.Time) *sandbox.Failure {
 	metMost := func(d *pb.Death) (most []*pb.Death) { // the deaths of one of its calls
 		for i, call := range d.Calls {
-			if d.Codes[i] == code && call != code && len(s.calls[call]) > len(most) {
+			if d.Codes[i] == code && call != code && !s.answered[call] && len(s.calls[call]) > len(most) {
 				most = s.calls[call]
 			}
 		}
@@ -41,6 +42,24 @@ func (s *suspects) holdsProvider(code uint64, now time.Time) *sandbox.Failure {
 		return sandbox.Failuref(sandbox.Held, "several calls of its provider were each running at %d deaths of a node, and all are held for now", refuseDeaths)
 	}
 	return nil
+}
+
+// noteAnswered records that some calls of providers have returned an answer in a node. Such a call does not end
+// its process, so the deaths that it has met say nothing against its provider. The result is whether that is news.
+func (s *suspects) noteAnswered(calls ...uint64) (news bool) {
+	h := s.history
+	list := slices.Clip(h.Answered)
+	for _, call := range calls {
+		if s.calls[call] != nil && !s.answered[call] {
+			s.answered[call], list, news = true, append(list, call), true
+		}
+	}
+	if news {
+		s.history = &pb.History{Deaths: h.Deaths, Executable: h.Executable, Life: h.Life}
+		room := max(0, (historyBytes-s.history.SizeVT())/8-1) // one is for the list's tag and length
+		s.history.Answered = list[:min(len(list), room)]
+	}
+	return news
 }
 
 // Executable is [Config.Executable]. The journal keeps it with a call that has crashed, since a node forgets its holds.

@@ -26,6 +26,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -102,6 +103,8 @@ func appendText(b []byte, text string) []byte {
 type Config struct {
 	Env     env.Env
 	Program sandbox.Program
+	// Name is the node's.
+	Name string
 	// File is the recorder's, which no other process may be using. Without one, or without
 	// Env.Map, the node learns nothing from its own death.
 	File string
@@ -177,10 +180,11 @@ func Open(c Config) *Quarantine {
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
-	last := q.recorder.load()
-	deaths := append(q.archive.load().Deaths, last.Deaths...)
+	last, archived := q.recorder.load(), q.archive.load()
+	deaths := slices.Concat(archived.Deaths, last.Deaths)
 	d := q.recorder.running()
 	d.Executable, q.suspects.executable = last.Executable, c.Executable
+	q.suspects.life = last.Life // for as long as the recorder has its calls
 	report, stack := lastCrash(c)
 	if d.Crashed = stack != ""; d.Crashed && !inCall(stack) {
 		// A call may have started that goroutine and returned.
@@ -194,15 +198,26 @@ func Open(c Config) *Quarantine {
 		q.suspects.sinceMs = max(q.suspects.sinceMs, ms) // a kill does not bring back what a deploy has ended
 	}
 	if len(d.Calls) > 0 {
-		d.Id, d.TimeMs = c.Env.Rand.Uint64(), c.Env.Now().UnixMilli()
+		d.Id, d.TimeMs = cmp.Or(deathID(last.Life, d), c.Env.Rand.Uint64()), c.Env.Now().UnixMilli()
 		deaths = append(deaths, d)
 		c.Env.Log.Warn("this node died while it ran the application's code; those calls are now suspects", "calls", len(d.Calls), "sandbox", q.pool != nil)
 	}
-	q.learn(deaths...)
+	q.learnHistory(&pb.History{Deaths: deaths, Answered: slices.Concat(archived.Answered, last.Answered)})
 	q.archive.save(q.history)
 	q.firstWarning = q.warning()
 	q.recorder.clear()
+	q.suspects.life = xxhash.Sum64(fmt.Appendln(nil, c.Name, now.UnixNano(), last.Life))
+	q.learn() // which saves that
 	return q
+}
+
+// deathID is the same each time that one record is read, as it is again from an old copy of a disk.
+// It is zero if the record does not say whose it is.
+func deathID(life uint64, d *pb.Death) uint64 {
+	if life == 0 {
+		return 0
+	}
+	return xxhash.Sum64(fmt.Appendln(nil, life, d.Crashed, d.Calls))
 }
 
 // mapFile never unmaps, since an abandoned call may return at any time and free its slot.
@@ -234,10 +249,13 @@ func (q *Quarantine) Close() {
 	}
 }
 
-func (q *Quarantine) learn(deaths ...*pb.Death) {
+func (q *Quarantine) learn(deaths ...*pb.Death) { q.learnHistory(&pb.History{Deaths: deaths}) }
+
+func (q *Quarantine) learnHistory(h *pb.History) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.suspects.learn(deaths, q.env.Now())
+	q.suspects.learn(h.Deaths, q.env.Now())
+	q.suspects.noteAnswered(h.Answered...)
 	q.recorder.save(q.suspects.history)
 	q.closeEmptyGroups()
 	q.wary.Store(q.suspects.any())
@@ -273,6 +291,9 @@ func (n Note) Run(ctx context.Context) (sandbox.Return, error) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.suspects.breakers[id.code].reset()
+		if err == nil && c.Role == sandbox.Provider && q.suspects.noteAnswered(id.call) {
+			wake.Up(q.proved) // the warning saves it too
+		}
 	}
 	return r, err
 }

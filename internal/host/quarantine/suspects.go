@@ -2,6 +2,7 @@ package quarantine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type suspects struct {
 	codes     map[uint64][]*pb.Death
 	crashes   map[uint64][]*pb.Death // those of codes that were surely no kills
 	explained map[*pb.Death]bool     // a rehearsal has found its culprit
+	answered  map[uint64]bool        // see [suspects.noteAnswered]
 	repeated  map[uint64]*pb.Death   // by code, the older of two deaths that one of its calls was running at
 	groups    map[uint64]groupID     // by code; see groups.go
 	alone     map[uint64]*pb.Death   // by code, the oldest clue that names no other
@@ -57,12 +59,13 @@ type suspects struct {
 	sinceMs   int64 // no call is held for a death before this; see [suspects.begin]
 
 	executable uint64 // see [Config.Executable]
+	life       uint64 // see [deathID]
 }
 
 func newSuspects() *suspects {
 	return &suspects{
 		history: new(pb.History), onTrial: map[uint64]time.Time{}, postponed: map[uint64]time.Time{},
-		killed: map[uint64]bool{}, abandoned: map[uint64]int{}, breakers: map[uint64]*breaker{},
+		killed: map[uint64]bool{}, answered: map[uint64]bool{}, abandoned: map[uint64]int{}, breakers: map[uint64]*breaker{},
 	}
 }
 
@@ -83,7 +86,7 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 		}
 	}
 	slices.SortStableFunc(deaths, func(a, b *pb.Death) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
-	s.history = &pb.History{Deaths: deaths[:min(len(deaths), maxDeaths)], Executable: s.executable}
+	s.history = &pb.History{Deaths: deaths[:min(len(deaths), maxDeaths)], Executable: s.executable, Life: s.life}
 	for s.history.SizeVT() > historyBytes {
 		s.history.Deaths = s.history.Deaths[:len(s.history.Deaths)-1]
 	}
@@ -101,6 +104,9 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 			}
 		}
 	}
+	answered := slices.Sorted(maps.Keys(s.answered))
+	clear(s.answered) // of calls whose deaths have been dropped
+	s.noteAnswered(answered...)
 	s.explained, s.repeated = map[*pb.Death]bool{}, map[uint64]*pb.Death{}
 	for _, d := range slices.Backward(s.history.Deaths) {
 		s.explained[d] = slices.ContainsFunc(s.history.Deaths, func(proof *pb.Death) bool { return explains(proof, d) })

@@ -29,7 +29,12 @@ type History struct {
 	// The calls that have overrun in some processes, one list for each. It is never saved. Since cluster version 4.
 	Hangs []*Death `protobuf:"bytes,2,rep,name=hangs,proto3" json:"hangs,omitempty"`
 	// The digest of the executable that wrote this, or zero. An earlier release drops it when it starts.
-	Executable    uint64 `protobuf:"fixed64,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	Executable uint64 `protobuf:"fixed64,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	// The calls of providers, among those in deaths, that have returned an answer in a node.
+	// Earlier releases ignore this field and the next, so neither need wait for cluster version 12.
+	Answered []uint64 `protobuf:"fixed64,4,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	// Tells the process that wrote this from all others, or is zero.
+	Life          uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +86,20 @@ func (x *History) GetHangs() []*Death {
 func (x *History) GetExecutable() uint64 {
 	if x != nil {
 		return x.Executable
+	}
+	return 0
+}
+
+func (x *History) GetAnswered() []uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *History) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -188,13 +207,15 @@ var File_internal_host_quarantine_quarantinepb_quarantine_proto protoreflect.Fil
 
 const file_internal_host_quarantine_quarantinepb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"6internal/host/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"\x8f\x01\n" +
+	"6internal/host/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"\xbf\x01\n" +
 	"\aHistory\x122\n" +
 	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\x120\n" +
 	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\x06R\n" +
-	"executable\"\xae\x01\n" +
+	"executable\x12\x1a\n" +
+	"\banswered\x18\x04 \x03(\x06R\banswered\x12\x12\n" +
+	"\x04life\x18\x05 \x01(\x06R\x04life\"\xae\x01\n" +
 	"\x05Death\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
