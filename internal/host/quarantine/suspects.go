@@ -198,7 +198,13 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 }
 
 // servesForCrashes reports whether some code is still rehearsed for the crashes that may have been its own. A deploy ends that.
+//
+// One is enough if Go's report names the code. Its call may have been answered for an overrun, and so never come again
+// to prove anything. The next such message would then take a majority of its own.
 func (s *suspects) servesForCrashes(code uint64, now time.Time) bool {
+	if named := blamedOn(s.crashes[code], callID{code: code}); s.bearsAny(named) && age(named[0], now) < inquestTime {
+		return true
+	}
 	own := slices.DeleteFunc(slices.Clone(s.crashes[code]), func(d *pb.Death) bool {
 		if id, known := culprit(d); known {
 			return id.code != code
