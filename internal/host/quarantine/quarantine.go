@@ -103,8 +103,6 @@ func appendText(b []byte, text string) []byte {
 type Config struct {
 	Env     env.Env
 	Program sandbox.Program
-	// Name is the node's.
-	Name string
 	// File is the recorder's, which no other process may be using. Without one, or without
 	// Env.Map, the node learns nothing from its own death.
 	File string
@@ -206,7 +204,7 @@ func Open(c Config) *Quarantine {
 	q.archive.save(q.history)
 	q.firstWarning = q.warning()
 	q.recorder.clear()
-	q.suspects.life = xxhash.Sum64(fmt.Appendln(nil, c.Name, now.UnixNano(), last.Life))
+	q.suspects.life = c.Env.Rand.Uint64()
 	q.learn() // which saves that
 	return q
 }
