@@ -290,7 +290,7 @@ func (n Note) Run(ctx context.Context) (sandbox.Return, error) {
 		defer q.mu.Unlock()
 		q.suspects.breakers[id.code].reset()
 		if err == nil && c.Role == sandbox.Provider && q.suspects.noteAnswered(id.call) {
-			wake.Up(q.proved) // the warning saves it too
+			q.spread()
 		}
 	}
 	return r, err
@@ -362,8 +362,11 @@ func (q *Quarantine) prove(id callID) {
 // tell adds a finding of this node's to the history, and has peers warned.
 func (q *Quarantine) tell(finding *pb.Death) {
 	q.learn(finding)
-	wake.Up(q.proved)
+	q.spread()
 }
+
+// spread has the history sent to peers, and archived.
+func (q *Quarantine) spread() { wake.Up(q.proved) }
 
 // Await makes a call if it may run, and gives up on it after the timeout. It costs
 // a goroutine, which a turn avoids by using [Quarantine.Vet] and [Quarantine.Note] itself.
