@@ -49,3 +49,9 @@ func TestBugMemberThatAMarshalerRenamesIsMissed(t *testing.T) {
 		t.Errorf("900 cents are read as %d", got.cents)
 	}
 }
+
+func TestBugOmittedFieldHidesNoMovedOneThatIsOmittedToo(t *testing.T) {
+	if got, err := readFrom[firstLedger](t, nodeShowing(spentLedger{})); err == nil {
+		t.Errorf("with none spent, 900 cents are read as %d", got.Cents)
+	}
+}

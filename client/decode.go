@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -71,13 +72,16 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 	if err := clientjson.DecodeResponse(data, into); err != nil {
 		return err
 	}
-	ambiguous := own.Ambiguous(data)
-	if !ambiguous && !own.Hides() {
+	if !own.Lacking(data) && !own.Hides() {
 		return nil
 	}
 	again := shownAgain(into) // its own marshaler may add members
+	if bytes.Equal(data, again) {
+		return nil
+	}
+	ambiguous := own.Ambiguous(data) && !members.Within(data, again)
 	passedOver := own.Hides() && !members.NamesWithin(data, again)
-	if !passedOver && (!ambiguous || members.Within(data, again)) {
+	if missed := again != nil && !members.NamesWithin(again, data); !ambiguous && !passedOver && !missed {
 		return nil
 	}
 	check := func() error {
@@ -86,12 +90,10 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 			return err
 		case p.Outlines[outline] == nil:
 			return members.ErrOtherWriter
-		case !ambiguous:
-			return own.CheckHidden(p.Outlines[outline])
-		case passedOver:
+		case ambiguous:
 			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.Check(data, p.Outlines[outline]))
 		default:
-			return own.Check(data, p.Outlines[outline])
+			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.CheckReplaced(data, p.Outlines[outline]))
 		}
 	}
 	err := check()

@@ -184,3 +184,30 @@ func TestMarshalerHidesNoMovedField(t *testing.T) {
 		t.Errorf("a newer client reads %+v, %v", got, err)
 	}
 }
+
+// spentLedger has replaced the cents by a field whose zero means that all are left.
+type spentLedger struct {
+	Spent int `json:"spent,omitempty"`
+}
+
+func TestOmittedFieldHidesNoMovedOne(t *testing.T) {
+	type (
+		left struct {
+			Cents int `json:"cents"`
+		}
+		newer struct {
+			Cents int           `json:"cents"`
+			Fee   int           `json:"fee"`
+			Note  actor.Dropped `json:"note,omitzero"`
+		}
+	)
+	followReleases[left](t, left{900}, spentLedger{})
+	followReleases[deriving[left]](t, deriving[left]{left{900}}, deriving[spentLedger]{})
+	followReleases[wired[left]](t, wired[left]{left{900}}, wired[spentLedger]{})
+	if _, err := readFrom[left](t, nodeShowing(firstLedger{})); err != nil {
+		t.Errorf("a field that is now omitted gives %v", err)
+	}
+	if got, err := readFrom[newer](t, nodeShowing(firstLedger{Cents: 900, Note: "n"})); err != nil || got.Cents != 900 {
+		t.Errorf("a newer client reads %+v, %v", got, err)
+	}
+}

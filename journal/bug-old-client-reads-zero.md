@@ -1,6 +1,6 @@
 # An older Go client can still read 0 for a moved field
 
-**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows both cases.
+**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows these two cases, and [a third](bug-omitted-new-field-hides-a-move.md).
 
 **Two newer releases side by side.** The answer comes from one and the outline from the other. Hosts, receipts and feeds would have to carry the outline's hash, which was not tried.
 

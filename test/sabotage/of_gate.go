@@ -75,7 +75,7 @@ var _ = guard([]safeguard{
 	{
 		name: "typed read: a moved field is no zero",
 		file: "client",
-		find: "!ambiguous && !own.Hides()", put: "BROKEN || !ambiguous && !own.Hides()",
+		find: "!own.Lacking(data)", put: "BROKEN || !own.Lacking(data)",
 		pkg: "test/memcluster", test: "TestTypedReadFailsForAMovedFieldAndOutlivesAnAddedOne",
 		unseen: oneRelease,
 	},

@@ -34,7 +34,7 @@ func (o Outline) CheckHidden(writer Outline) error {
 	return nil
 }
 
-// lackedBy names a field that the other has not. Unless all count, it must be hidden or lie within one that is.
+// lackedBy names a field that the other has not. Unless all count, it must be hidden or lie within one that is, and is lacking too if the other drops it.
 func (o Outline) lackedBy(other Outline, all bool) string {
 	type pair struct {
 		mine, theirs int
@@ -52,7 +52,7 @@ func (o Outline) lackedBy(other Outline, all bool) string {
 			namesake, has := others[name]
 			switch next := (pair{own[name], namesake, queue[i].counts || hidden}); {
 			case o.part(next.mine).Dropped:
-			case next.counts && name != "" && (!has || other.part(namesake).Dropped):
+			case next.counts && name != "" && (!has || !all && other.part(namesake).Dropped):
 				return name
 			case has && !slices.Contains(queue, next):
 				queue = append(queue, next)
