@@ -90,7 +90,7 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 			return err
 		case p.Outlines[outline] == nil:
 			return members.ErrOtherWriter
-		case ambiguous:
+		case ambiguous && !members.NamesWithin(data, again):
 			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.Check(data, p.Outlines[outline]))
 		default:
 			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.CheckReplaced(data, p.Outlines[outline]))

@@ -211,3 +211,23 @@ func TestOmittedFieldHidesNoMovedOne(t *testing.T) {
 		t.Errorf("a newer client reads %+v, %v", got, err)
 	}
 }
+
+// varyingly adds a member that is never the same twice.
+type varyingly[T any] struct{ Is T }
+
+var showings atomic.Int64
+
+func (n varyingly[T]) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Is": n.Is, "showing": showings.Add(1)})
+}
+
+func (n *varyingly[T]) UnmarshalJSON(data []byte) error {
+	return (*defaulting[T])(n).UnmarshalJSON(data)
+}
+
+func TestNewerClientTakesNoVaryingMemberForAMovedField(t *testing.T) {
+	actor.ByFields[varyingly[int]]()
+	if got, err := readFrom[varyingly[doubleLedger]](t, nodeShowing(varyingly[firstLedger]{firstLedger{Cents: 900}})); err != nil || got.Is.Cents != 900 {
+		t.Errorf("it reads %+v, %v", got, err)
+	}
+}

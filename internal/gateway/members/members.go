@@ -125,7 +125,7 @@ func (o Outline) Ambiguous(data []byte) bool {
 // Lacking reports whether some valid JSON lacks one of the type's fields.
 func (o Outline) Lacking(data []byte) bool { return walk(data, o, nil).absent }
 
-// CheckReplaced is [Outline.Check] for JSON that has no surplus member. The field that has taken another's place may be omitted.
+// CheckReplaced is [Outline.Check] for JSON whose members the type all writes itself. The field that has taken another's place may be omitted.
 func (o Outline) CheckReplaced(data []byte, writer Outline) error {
 	if w := walk(data, o, writer); w.moved != "" && writer.lackedBy(o, true) != "" {
 		return errMoved(w.moved)
