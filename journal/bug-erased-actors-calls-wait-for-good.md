@@ -13,3 +13,7 @@
 **Test.** `TestBugErasedActorsCallsWaitForGood`, which is expected to fail.
 
 **Cost.** None.
+
+**Why no node can decide it.** Take two clusters that are restored from one backup, and released. Each then gets the test's two messages. In the first they are new, and the second call must leave.
+In the second they were lost: they had come in the other order, and one call under the first name took both fees. There the second call must not leave. Only the service's books differ.
+So only an operator's statement could end the parking. `keelhaul mail release --traced` is not that statement: it is also used to free a timer's beats, and says nothing of mail or timers that are still under way.

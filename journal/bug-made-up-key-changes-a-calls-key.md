@@ -13,3 +13,9 @@
 **Test.** `TestBugMadeUpKeyChangesACallsKey`, which is expected to fail.
 
 **Cost.** None.
+
+**What a fix cannot cover.** Take two histories under 79a1140c. In both, a message leads to one call, by way of an actor with a random key: A in the first, and B in the second. The service has two different keys in them, since that release hashes the path.
+Both are restored from one earlier backup, and the message now goes by way of B. The clusters are equal, and each needs another key. So no later release can give the same key to every call whose first turn 79a1140c took.
+Nor can it park just those calls, since a lost message looks like a new one. It could only park all unnamed calls that come of mail, as the hold does until its release.
+
+That proves nothing for a cluster that a later release has founded. There, keys without the path would need a count that all shards share for each client's message, and a scan that restores it after a recovery.

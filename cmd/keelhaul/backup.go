@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -84,6 +85,10 @@ The new one holds its calls to services until "keelhaul calls release".
 	flags.IntVar(&target.Shape.Replicas, "replicas", 0, "copies of each shard (default 3)")
 	flags.Uint64Var((*uint64)(&target.TokensAbove), "tokens-above", 0, "a `token` from an earlier restore, for the new ones to exceed too")
 	flags.BoolVar(&target.ReleaseCalls, "release-calls", false, "let calls leave at once, although some may repeat those of lost turns")
+	flags.Func("schemas", "a `file` with the record of schemas, for a backup that an older command took without it", func(path string) (err error) {
+		target.Schemas, err = os.ReadFile(path)
+		return err
+	})
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
 	_ = cmd.MarkFlagRequired("nodes")
 	c.onBackup(cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {

@@ -20,8 +20,14 @@ import (
 
 // Verify reads a whole backup, and returns its manifest if nothing is amiss.
 func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
+	return verify(ctx, store, o, nil)
+}
+
+func verify(ctx context.Context, store Store, o Options, schemas []byte) (*Manifest, error) {
 	m, err := readManifest(ctx, store)
 	if err != nil {
+		return nil, err
+	} else if err := m.supplySchemas(schemas); err != nil {
 		return nil, err
 	}
 	return m, m.everyPart(ctx, store, o, "Verifying", func(context.Context, api.Rows) error { return nil })
@@ -65,13 +71,15 @@ type Target struct {
 	TokensAbove ident.Token
 	// ReleaseCalls ends the hold with which the cluster opens.
 	ReleaseCalls bool
+	// Schemas is a file with the record of schemas, for a backup that has lost it. See [ErrNoSchemas].
+	Schemas []byte
 }
 
 // Restore verifies a backup, founds a cluster, fills it, and only then lets it
 // work. If it is interrupted the cluster stays closed, and Restore may be run again.
 // Once the cluster has opened, Restore fails: it cannot take back what that has done since.
 func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, error) {
-	m, err := Verify(ctx, store, o)
+	m, err := verify(ctx, store, o, t.Schemas)
 	if err != nil {
 		return nil, err
 	}
