@@ -88,18 +88,22 @@ func (v *View) Behind(id ident.Node) bool {
 func (v *View) AnyShort() bool { return v.short }
 
 // RoomAmong is the room that a majority of some replicas have, among those that are alive. So a disk
-// that they can do without holds nothing back, as it would not if it failed.
+// that they can do without holds nothing back, as it would not if it failed. Those that are behind
+// count last, since they cannot take the place of one that keeps up.
 func (v *View) RoomAmong(replicas []ident.Node) ident.Room {
-	var at [ident.RoomGone + 1]int
+	const levels = ident.RoomGone + 1
+	var at [2 * levels]int // those that keep up, and then the others
 	for _, id := range replicas {
-		if i, ok := v.index[id]; ok {
+		if i, ok := v.index[id]; ok && v.members[i].Behind {
+			at[levels+v.members[i].Room]++
+		} else if ok {
 			at[v.members[i].Room]++
 		}
 	}
 	room, missing := ident.RoomAmple, len(replicas)/2+1
-	for level, n := range at {
+	for i, n := range at {
 		if n > 0 && missing > 0 {
-			room, missing = ident.Room(level), missing-n
+			room, missing = max(room, ident.Room(i)%levels), missing-n
 		}
 	}
 	return room
