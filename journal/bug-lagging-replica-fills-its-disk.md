@@ -10,9 +10,11 @@
 
 **The fix.** Each write of a copy first claims its room above the floor, in one account for them all. Only the directory's copy is exempt.
 
-**Test.** `TestManySmallCopiesDoNotFillADisk`.
+That left nodes behind with some room, and showed a second cause in seed 11000035. Their room counted towards the majority, so turns went on and filled a replica that the shard needed. A node that is behind now counts last.
 
-**Cost.** A small copy can now be refused for 30 s, even if its shard needs that replica.
+**Test.** `TestManySmallCopiesDoNotFillADisk` and `TestRoomOfAReplicaThatIsBehindSparesNoOther`.
+
+**Cost.** A small copy can now be refused for 30 s, even if its shard needs that replica. While one node of three is behind, another that is short of room holds turns back, as when the first was down.
 
 **What is left.** A follower takes every new entry, and a host knows the floor of its own disk only. So one with more room can fill a follower, as in seed 11000009. `TestBugLaggingReplicaFillsItsDisk` is expected to fail.
 A follower could close its window at the floor. But it must still take what a new leader needs in order to answer reads. That was not tried.

@@ -10,8 +10,8 @@
 
 **The fix.** Rows that have been refused for 5 s are sent alone. The command lets all other loads end, waits a second, asks each replica whether it has the room, and tells the host that nothing else is coming.
 
-**A failed attempt.** At first only the host was asked. On disks that were too small, a node then died in 3 runs of 6.
+**A failed attempt.** At first only the host was asked. On disks that were too small, a node then died in 3 runs of 6. With each replica asked for four times the size, one still died in 1 run of 32.
 
 **Test.** `TestRestoreTakesLargeStatesThatFitOneAtATime`.
 
-**Cost.** Such rows take a second or more each, and still need four times their size free. `POST /v1/restore/rows` has two more parameters. An older command sends neither, and is refused as before.
+**Cost.** Such rows take a second or more each, and still need five times their size free. `POST /v1/restore/rows` has two more parameters. An older command sends neither, and is refused as before.

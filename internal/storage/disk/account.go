@@ -131,9 +131,10 @@ func (s *space) Spend(room ident.Room, replicas, bytes int, background bool) boo
 }
 
 // Fits measures the disk, and reports whether a proposal of so many bytes would leave its floor free.
+// A merge may meanwhile write it once more, since that cannot stop within a row.
 func (s *space) Fits(bytes int) bool {
 	usage, err := s.spare()
-	return err != nil || copiesOnDisk*uint64(bytes)+buffersInFloor*s.buffer <= usage.AvailBytes
+	return err != nil || (copiesOnDisk+1)*uint64(bytes)+buffersInFloor*s.buffer <= usage.AvailBytes
 }
 
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
