@@ -16,5 +16,5 @@ That left nodes behind with some room, and showed a second cause in seed 1100003
 
 **Cost.** A small copy can now be refused for 30 s, even if its shard needs that replica. While one node of three is behind, another that is short of room holds turns back, as when the first was down.
 
-**What is left.** A follower takes every new entry, and a host knows the floor of its own disk only. So one with more room can fill a follower, as in seed 11000009. `TestBugLaggingReplicaFillsItsDisk` is expected to fail.
+**What is left.** A follower takes every new entry, and a host knows the floor of its own disk only. So one with more room can fill a follower. The simulator still shows it. `TestBugLaggingReplicaFillsItsDisk` is expected to fail.
 A follower could close its window at the floor. But it must still take what a new leader needs in order to answer reads. That was not tried.
