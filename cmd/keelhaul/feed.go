@@ -42,7 +42,13 @@ that it has printed, so if it is killed it may print that page again, and never 
 			if cursorFile != "" {
 				saved, err := os.ReadFile(cursorFile)
 				if errors.Is(err, fs.ErrNotExist) {
-					err = files.Replace(cursorFile, nil, 0o644) // so that a bad path fails before anything is printed
+					if err = dropFirstPage(cursorFile); err == nil {
+						err = files.Replace(cursorFile, nil, 0o644) // so that a bad path fails before anything is printed
+					}
+				} else if len(bytes.TrimSpace(saved)) > 0 {
+					err = dropFirstPage(cursorFile)
+				} else if err == nil {
+					saved, err = c.repeatFirstPage(cursorFile)
 				}
 				if o.Cursor = strings.TrimSpace(string(saved)); err != nil {
 					return fmt.Errorf("--cursor-file: %w", err)
@@ -82,11 +88,18 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 			return nil
 		} else if err != nil {
 			return err
-		} else if err := c.printPage(page); err != nil {
+		}
+		lines, err := linesOf(page)
+		if err == nil && cursorFile != "" && o.Cursor == "" {
+			err = keepFirstPage(cursorFile, page.Cursor, lines)
+		}
+		if err != nil {
+			return err
+		} else if err := appendLines(c.out, lines); err != nil {
 			return err
 		}
 		if cursorFile != "" && page.Cursor != o.Cursor {
-			if err := files.Replace(cursorFile, []byte(page.Cursor+"\n"), 0o644); err != nil {
+			if err := saveCursor(cursorFile, page.Cursor); err != nil {
 				return fmt.Errorf("--cursor-file: %w", err)
 			}
 		}
@@ -97,29 +110,65 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 	return nil
 }
 
-func (c *cli) printPage(page client.FeedPage) error {
-	if len(page.Actors)+len(page.Turns) == 0 {
-		return nil
+// No cursor leads to the first page, and a second start would say nothing of the turns and
+// erasures since the first. So that page is kept beside the cursor's file until it has been printed.
+const firstPageSuffix = ".first"
+
+func keepFirstPage(cursorFile, cursor string, lines []byte) error {
+	return files.Replace(cursorFile+firstPageSuffix, append([]byte(cursor+"\n"), lines...), 0o600)
+}
+
+func dropFirstPage(cursorFile string) error {
+	if err := os.Remove(cursorFile + firstPageSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
+	return nil
+}
+
+// repeatFirstPage prints the one that an earlier run has left, if any, and returns the cursor after it.
+func (c *cli) repeatFirstPage(cursorFile string) (cursor []byte, _ error) {
+	kept, err := os.ReadFile(cursorFile + firstPageSuffix)
+	cursor, lines, _ := bytes.Cut(kept, []byte("\n"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	} else if err := appendLines(c.out, lines); err != nil {
+		return nil, err
+	}
+	return cursor, saveCursor(cursorFile, string(cursor))
+}
+
+func saveCursor(cursorFile, cursor string) error {
+	if err := files.Replace(cursorFile, []byte(cursor+"\n"), 0o644); err != nil {
+		return err
+	}
+	return dropFirstPage(cursorFile)
+}
+
+func linesOf(page client.FeedPage) ([]byte, error) {
 	out := new(bytes.Buffer)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	for i := range page.Actors {
 		if err := lines.Encode(&page.Actors[i]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for i := range page.Turns {
 		if err := lines.Encode(&page.Turns[i]); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return appendLines(c.out, out.Bytes())
+	return out.Bytes(), nil
 }
 
 // appendLines leaves no part of a line in a plain file if it fails, and begins a new line after any that a crash has cut short.
 // It syncs the file, or a power cut could keep the cursor and lose the lines before it.
 func appendLines(out io.Writer, lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
 	before := plainFile(out)
 	if before == nil {
 		_, err := out.Write(lines)
