@@ -416,6 +416,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
 - [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
 - [`cancelled_write_spoils_a_clean_stop`](bug-cancelled-write-spoils-a-clean-stop.md) A cancelled write made a source's stop unclean.
+- [`catching_up_eats_the_ballast_on_ext4`](bug-catching-up-eats-the-ballast-on-ext4.md) Catching up used the ballast's room on ext4.
 - [`catching_up_fills_a_disk`](bug-catching-up-fills-a-disk.md) A node with little room filled its disk again as it caught up.
 - [`certificate_lacks_a_services_names`](bug-certificate-lacks-a-services-names.md) The manifest's certificate lacked two names of its Service.
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
@@ -668,6 +669,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`kill_after_old_folders_condemns_the_keeper`](bug-kill-after-old-folders-condemns-the-keeper.md) A kill just after `recover --old-folders` condemned the keeper.
 - [`kill_after_the_fix_holds_mended_code`](bug-kill-after-the-fix-holds-mended-code.md) A kill brought back the hold on code that had been mended.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
+- [`killed_feed_command_misses_an_erasure`](bug-killed-feed-command-misses-an-erasure.md) The feed command, killed in its first page, never told of an erasure.
 - [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
 - [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, failed a sound call.
@@ -691,6 +693,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`last_byte_keeps_a_node_down`](bug-last-byte-keeps-a-node-down.md) A node whose disk is full to the last byte may not start.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
+- [`late_check_drops_schemas`](bug-late-check-drops-schemas.md) The check of an index could drop a turn's schema.
 - [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
 - [`late_failure_quotes_an_erased_state`](bug-late-failure-quotes-an-erased-state.md) A kept panic showed an erased state.
@@ -708,6 +711,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
+- [`list_of_losses_hides_skips`](bug-list-of-losses-hides-skips.md) The list of losses did not say which had been skipped.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_a_tiny_disks_reserve`](bug-log-outgrows-a-tiny-disks-reserve.md) On a tiny disk the log outgrew the reserve.
@@ -817,6 +821,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`older_command_drops_the_dates_of_holds`](bug-older-command-drops-the-dates-of-holds.md) An older command dropped the dates of holds from a backup or a restore.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
 - [`omitted_enum_is_misread`](bug-omitted-enum-is-misread.md) An omitted enum is misread.
+- [`omitted_new_field_hides_a_move`](bug-omitted-new-field-hides-a-move.md) A Go client read 0 for a field whose successor was omitted.
 - [`omitted_zero_counts_as_given`](bug-omitted-zero-counts-as-given.md) An omitted 0 of version 11 counts as given.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
@@ -843,6 +848,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`overdue_timers_shut_out_an_actors_mailbox`](bug-overdue-timers-shut-out-an-actors-mailbox.md) An actor's overdue timers shut out its clients and its mail.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
+- [`overrun_before_a_crash_leaves_its_handler_trusted`](bug-overrun-before-a-crash-leaves-its-handler-trusted.md) A message that overran before it crashed left its handler trusted.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
 - [`own_retry_is_called_a_duplicate`](bug-own-retry-is-called-a-duplicate.md) A Go call's own retry was called a duplicate.
@@ -865,6 +871,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`pause_counts_towards_retention`](bug-pause-counts-towards-retention.md) A pause counted as time served, and history expired early.
 - [`pause_fails_a_sound_handler`](bug-pause-fails-a-sound-handler.md) A pause made a handler of 10 ms overrun.
 - [`pause_lets_a_held_repair_fill_disks`](bug-pause-lets-a-held-repair-fill-disks.md) A pause let a repair that was waiting for room fill the disks.
+- [`paused_node_reorders_a_compacted_topic`](bug-paused-node-reorders-a-compacted-topic.md) A paused node applied a compacted topic's old record after the newest.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`plan_counts_on_unread_damage`](bug-plan-counts-on-unread-damage.md) A recovery counted on a survivor whose damage nothing had read.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
@@ -927,6 +934,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
+- [`relay_takes_the_head_of_a_report`](bug-relay-takes-the-head-of-a-report.md) On busy cores, a crash's report lost its head, and values reached the log.
 - [`release_leaves_mail_behind_a_gap`](bug-release-leaves-mail-behind-a-gap.md) A release leaves mail parked behind a gap, if its sender was recovered since.
 - [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
 - [`released_losses_hide_later_ones`](bug-released-losses-hide-later-ones.md) Released losses hid later ones.
@@ -995,6 +1003,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rolling_id_change_buries_sound_records`](bug-rolling-id-change-buries-sound-records.md) A deploy that moved a message's id made dead letters of sound records.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`rotation_through_an_old_node_asks_for_no_gone`](bug-rotation-through-an-old-node-asks-for-no-gone.md) A rotation took an old node's silence for "nothing was given up".
+- [`rows_below_a_bad_header_are_sent`](bug-rows-below-a-bad-header-are-sent.md) The rows below a foreign header that read as a bad line were sent.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
@@ -1195,6 +1204,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
+- [`varying_member_stops_a_newer_client`](bug-varying-member-stops-a-newer-client.md) A member from the clock stopped a newer Go client.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`voters_copy_asks_for_no_room`](bug-voters-copy-asks-for-no-room.md) A voter whose copy did not fit never got the room of a disk that was set aside.
 - [`vouch_after_reboot_is_convicted`](bug-vouch-after-reboot-is-convicted.md) A node that returned convicted the disks that had been vouched for.
@@ -1224,6 +1234,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`woken_host_sends_cancelled_calls`](bug-woken-host-sends-cancelled-calls.md) A host that woke from a pause made calls that had been cancelled.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
+- [`wrong_index_answers_after_a_failover`](bug-wrong-index-answers-after-a-failover.md) An index that was found wrong answered again after a failover.
 - [`wrong_vouch_spreads_a_table`](bug-wrong-vouch-spreads-a-table.md) A wrong vouch spread the wrong table.
 - [`zero_under_replicated_stops_the_cluster`](bug-zero-under-replicated-stops-the-cluster.md) With no shard under-replicated, stopping a node stopped the cluster.
 - [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.
