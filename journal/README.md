@@ -480,6 +480,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
 - [`decimal_comma_column_loses_its_thousands`](bug-decimal-comma-column-loses-its-thousands.md) One column was read with both decimal marks.
+- [`decimal_loses_its_last_zeros`](bug-decimal-loses-its-last-zeros.md) A decimal loses its last zeros.
 - [`deferred_constraint_stops_a_sink`](bug-deferred-constraint-stops-a-sink.md) A deferred constraint or a foreign key stopped a whole PostgreSQL sink.
 - [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
 - [`derived_member_fails_a_newer_client`](bug-derived-member-fails-a-newer-client.md) A newer Go client could not read a state whose marshaler adds a member.
