@@ -97,9 +97,6 @@ func (j *exportJob) copy(ctx context.Context) error {
 	for transient(err) && ctx.Err() == nil && time.Since(j.wrote) < j.timeout {
 		err = j.readParts(ctx, limiter)
 	}
-	if err == nil { // states that were read one by one name no history, so a last page vouches for them
-		_, err = j.listPage(ctx, j.place.Type, "", "", 1)
-	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
@@ -171,27 +168,49 @@ func (j *exportJob) write(part int, page api.StateList) error {
 
 // page reads the next page. One actor that cannot be shown fails all of it, so its actors are then read one by one.
 func (j *exportJob) page(ctx context.Context, after string, limit int) (page api.StateList, err error) {
-	path := fmt.Sprintf("/v1/states/%s?after=%s&limit=%d", url.PathEscape(j.place.Type), url.QueryEscape(after), limit)
-	if err := j.getShown(ctx, path, &page); !isActorsOwn(err) {
+	if page, err = j.states(ctx, after, limit); !isActorsOwn(err) {
 		return page, err
 	}
 	list, err := j.listPage(ctx, j.place.Type, "", after, limit)
 	for _, listed := range list.Actors {
-		var state api.State
 		a := ident.Actor{Type: j.place.Type, Key: listed.Key}
 		if bulk.PartOf(a) != bulk.PartAt(after) {
 			break
-		} else if err := j.getShown(ctx, api.ActorPath(a), &state); isActorsOwn(err) {
+		} else if line, err := j.lineOf(ctx, a, list.Scope); isActorsOwn(err) {
 			j.gapped.Store(true)
 			j.meter.Fail(a.String(), err)
-			continue
 		} else if err != nil {
 			return page, err
+		} else if line != nil {
+			page.Actors = append(page.Actors, line)
 		}
-		line, _ := api.Encode(api.FeedActor{Type: a.Type, Key: a.Key, State: state.State, StatePosition: state.Position}) // it has just been decoded
-		page.Actors = append(page.Actors, line[:len(line)-1])
 	}
 	page.Next = list.Next
+	return page, err
+}
+
+// lineOf is nil for an actor that has lost its state since it was listed. A read would give the zero state,
+// so this asks for a page of one. That, or its failure, is then the next actor's.
+func (j *exportJob) lineOf(ctx context.Context, a ident.Actor, scope api.Scope) (json.RawMessage, error) {
+	at := bulk.CursorOf(a, scope)
+	page, err := j.states(ctx, at, 1)
+	if isActorsOwn(err) {
+		if list, err := j.listPage(ctx, a.Type, "", at, 1); err != nil || len(list.Actors) == 0 || list.Actors[0].Key != a.Key {
+			return nil, err
+		}
+	}
+	if err != nil || len(page.Actors) == 0 {
+		return nil, err
+	}
+	var first api.FeedActor
+	if err := json.Unmarshal(page.Actors[0], &first); err != nil || first.Key != a.Key {
+		return nil, err
+	}
+	return page.Actors[0], nil
+}
+
+func (j *exportJob) states(ctx context.Context, after string, limit int) (page api.StateList, err error) {
+	err = j.getShown(ctx, fmt.Sprintf("/v1/states/%s?after=%s&limit=%d", url.PathEscape(j.place.Type), url.QueryEscape(after), limit), &page)
 	return page, err
 }
 

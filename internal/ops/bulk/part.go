@@ -30,6 +30,11 @@ func Start(actorType string, scope api.Scope) Place {
 	return p
 }
 
+// CursorOf begins a list at an actor.
+func CursorOf(a ident.Actor, scope api.Scope) string {
+	return scope.Bind(base64.RawURLEncoding.EncodeToString(journal.CursorOf(a)))
+}
+
 // Share is how much lies behind a place. Lists are in the order of a hash, so actors are spread evenly.
 func (p Place) Share() float64 {
 	passed := 0
