@@ -136,3 +136,54 @@ func TestTimersBehindABacklogShutOutNoSend(t *testing.T) {
 		})
 	}
 }
+
+// A lack of room stands for an outage: all the timers are overdue before the first has its turn.
+func TestLateTimersWaitForAChainOfEarlierOnes(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		chains int
+		steps  []time.Duration
+		takes  time.Duration
+	}{
+		"one chain":             {1, slices.Repeat([]time.Duration{100 * ms}, 8), 0},
+		"many in step":          {50, slices.Repeat([]time.Duration{200 * ms}, 4), 0},
+		"slower than the clock": {1, slices.Repeat([]time.Duration{8 * ms}, 100), 10 * ms},
+		"at the same time":      {1, make([]time.Duration, 8), 0},
+		"catching up":           {1, append([]time.Duration{-time.Hour}, slices.Repeat([]time.Duration{time.Second}, 100)...), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				const first, middle, last = 5 * time.Second, 450 * ms, time.Second
+				began := time.Now()
+				set := func(name string, at time.Duration, then note) {
+					w.Must((<-w.setTimer(name, first+at-time.Since(began), then)).err)
+				}
+				set("large", -time.Second, note{Line: strings.Repeat("x", 100), Repeat: 1000})
+				set("middle", middle, note{Line: "middle"})
+				set("last", last, note{Line: "last"})
+				for i := range c.chains {
+					name := fmt.Sprint(i)
+					set(name, 0, note{Line: "step", Errand: &errand{Timer: name, Steps: c.steps, Query: note{Line: "step", Hang: c.takes}}})
+				}
+				w.room.Store(int32(ident.RoomLow))
+				time.Sleep(10 * time.Second)
+				w.wantFired()
+				w.room.Store(int32(ident.RoomAmple))
+				time.Sleep(20 * time.Second)
+
+				early, at := 1, time.Duration(0)
+				for _, step := range c.steps {
+					if at += step; at < middle {
+						early++
+					}
+				}
+				steps := func(n int) []string { return slices.Repeat([]string{"step"}, n*c.chains) }
+				want := slices.Concat(steps(early), []string{"middle"}, steps(1+len(c.steps)-early), []string{"last"})
+				got := slices.DeleteFunc(w.lines("a"), func(line string) bool { return !slices.Contains(want, line) })
+				if !slices.Equal(got, want) {
+					t.Errorf("fired %q, want %q", got, want)
+				}
+			})
+		})
+	}
+}
