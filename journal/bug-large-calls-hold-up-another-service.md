@@ -1,21 +1,16 @@
-# Large calls hold up another service
+# Large calls held up another service
 
-`large_calls_hold_up_another_service`. Open. Since [each service may make one attempt](bug-slow-services-hold-up-a-quick-one.md), 12 of the 20 calls leave in time. [Its script](../test/bugs/real/large_calls_hold_up_another_service/run.py) shows it.
+`large_calls_hold_up_another_service`. Fixed. No release had it.
 
-**Who found it.** An independent tester, whose report follows.
+**Who found it.** An independent tester.
 
-**Harm.** A wait, with no loss.
+**How it showed.** On a node of 256 MiB, four slow services each got four calls with a request and a sequel of 1 MB. Then 20 actors each made a call of 51 KB to a fifth. Only 4 of those left within 15 s,
+and 12 once [each service could make one attempt](bug-slow-services-hold-up-a-quick-one.md).
 
-**Needs.** The edge of the limits: four slow services with requests and sequels of 1 MB, on a node of 256 MiB. With requests of 900 KB and no sequel it held.
+**The cause.** The four had used up the budget for calls. Beyond that a service could hold one call, whether of 3 MiB or of 5 KiB.
 
-**A regression** that ae2b05ba leaves: 79a1140c does not have it (`run --old`). It may be a cost to record.
+**The fix.** It may hold those 3 MiB in any number of calls.
 
-**Promise.** `Limits.Concurrency`: "Other calls wait on the disk, and delay nothing else". `callMemory` says that a slow service "keeps no other waiting".
+**Test.** `TestBugLargeCallsHoldUpAnotherService`.
 
-**Trigger.** Each of the four gets four such calls of 8 s. Then 20 other actors each make a call of 51 KB to a fifth service.
-
-**Seen.** In 2 of 2 runs, 4 of the 20 left within 15 s. On 79a1140c all did, at a peak of 187 MiB. The control holds.
-
-**Cause** (read). `internal/host/call_memory.go`: each service's first call may take the last of the shared budget's three quarters. Beyond that, a service that holds anything gets no more.
-
-**Fix to try.** Let each service hold a megabyte or two whatever the others have.
+**Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond 3 MiB, services still share the budget.

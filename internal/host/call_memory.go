@@ -12,6 +12,9 @@ const (
 	callsPart = 2
 	// serviceShare is how much of what is free there one service's calls may hold.
 	serviceShare = 1. / 2
+	// serviceReserve is what a service may hold whatever the others do. It is what one of the largest attempts takes,
+	// which must always be able to leave.
+	serviceReserve = 3 << 20
 )
 
 // callMemory is what one service's attempts have of that budget. They may last for minutes,
@@ -38,9 +41,9 @@ func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admi
 	if bytes == 0 {
 		return claim, true
 	}
-	// A service that holds nothing waits for no other.
 	fits := func() bool {
-		return m.holder.Weight() == 0 || m.budget.Fits(admission.Promised, m.holder.Weight(), bytes)
+		held := m.holder.Weight()
+		return held == 0 || held+bytes <= serviceReserve || m.budget.Fits(admission.Promised, held, bytes)
 	}
 	select {
 	case m.line <- struct{}{}:
