@@ -18,7 +18,7 @@ func (c *cli) sweepCommand() *cobra.Command {
 		Long: `After an upgrade to cluster version 11, or a restore of an earlier backup, hosts rewrite
 the old values in the background. One that the program cannot read is left as it is, and
 listed here. It is tried again whenever its actor gets a new host, so deploying a mended
-program is enough. The list names the first 8 in each of the 16,384 slices of actors.`,
+program is enough. Up to 8 causes are kept for each of the 16,384 slices of actors.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if limit < 1 {

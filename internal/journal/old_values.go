@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -17,6 +16,8 @@ type Rewriter func(a ident.Actor, row string, old Value) (app.State, error)
 
 // ErrNotYet says that a value has not been looked at.
 var ErrNotYet = errors.New("it will be tried again")
+
+const untypedAnswer = "only the actor that asked knows its type, so it has to be delivered; if it is held up, see `keelhaul parked`"
 
 // OldValuesJob rewrites the values that releases before cluster version 11 have stored.
 //
@@ -81,7 +82,7 @@ func rewriteRow(a *Actor, r sweptRow, v *Visit, rewrite Rewriter) (_ Aside, err 
 		}
 		old := r.valueIn(v.Actor.Type, m, s)
 		if old.Place == "" {
-			v.Leave(r.describe(m, s), "only the actor that asked knows its type, so it has to be delivered; if it is held up, see `keelhaul parked`", true)
+			v.Leave(r.describe(m, s), untypedAnswer, true)
 			return
 		}
 		switch fresh, failure := rewrite(v.Actor, string(r.name), old); {
@@ -153,22 +154,4 @@ func (r sweptRow) describe(m valueRow, s slot) string {
 		return fmt.Sprintf("the message %q to %s", m.Message, receiverOf(r.name))
 	}
 	return "the state"
-}
-
-// Leftover is an old value that the sweep has not rewritten.
-type Leftover = pb.Leftover
-
-// Leftovers lists those that the shard's slices name, from one slice on, and says at which the next page begins.
-func (s *Session) Leftovers(ctx context.Context, from ident.Slice, limit int) (page []*Leftover, next ident.Slice, err error) {
-	next = s.desc.Range.End
-	list := func(slice ident.Slice, row *pb.Swept) bool {
-		if len(page) >= limit {
-			next = slice
-			return false
-		}
-		page = append(page, row.Leftovers...)
-		return true
-	}
-	err = s.read(ctx, func() error { return s.progressOf(sweepOldValues).each(ident.Range{Start: from, End: next}, list) })
-	return page, next, err
 }

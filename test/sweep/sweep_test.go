@@ -328,3 +328,28 @@ func TestSweepDoesNotUndoATurnThatIsNotYetSaved(t *testing.T) {
 		w.finish(fees)
 	})
 }
+
+// The program has lost the type of the crates, one of which has 600 items.
+func TestEveryOldValueIsListed(t *testing.T) {
+	inWorld(t, relicType, func(w *world) {
+		types, err := actor.Registry(relicType)
+		w.Must(err)
+		for _, n := range w.Nodes {
+			n.Config.Types = types
+		}
+		w.upgrade()
+		w.await("the first pass", func() bool { r := w.report(); return r.SlicesLeft == 1 && int(r.Unreadable+r.Waiting) == w.oldValues() })
+		left, items, waiting := w.leftovers(), map[string]bool{}, 0
+		for _, l := range left {
+			if l.Actor == "crate/0" && strings.HasPrefix(l.What, "the item") {
+				items[l.What] = true
+			}
+			if l.Waits {
+				waiting++
+			}
+		}
+		if len(left) != w.oldValues() || len(items) != linesOf(0) || waiting != 1 {
+			w.t.Errorf("it lists %d of %d old values, and %d of the crate's %d items; %d wait", len(left), w.oldValues(), len(items), linesOf(0), waiting)
+		}
+	})
+}

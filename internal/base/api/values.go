@@ -104,7 +104,7 @@ type Leftover struct {
 	Waits bool `json:"waits,omitempty"`
 }
 
-// Leftovers is a page of GET /v1/values/old. It names the first few of each slice.
+// Leftovers is a page of GET /v1/values/old.
 type Leftovers struct {
 	Values []Leftover `json:"values"`
 	// Next is the "after" of the next page. It is empty on the last.

@@ -52,7 +52,7 @@ func (r *Router) Leftovers(ctx context.Context, after string) (api.Leftovers, er
 	list := api.Leftovers{Values: []api.Leftover{}}
 	for shards := 0; err == nil && at.Slice() < ident.Slices && len(list.Values) < api.MaxListed && shards < shardsInPage; shards++ {
 		request, page := atSlice(at.Slice()), []api.Leftover(nil)
-		request.Work = &pb.Request_Values{Values: &pb.Values{Leftovers: true}}
+		request.Work = &pb.Request_Values{Values: &pb.Values{Leftovers: true, From: at}}
 		var answer *pb.Answer
 		answer, err = r.fetch(ctx, request, &page)
 		list.Values, at = append(list.Values, page...), answer.GetNext()
@@ -64,14 +64,13 @@ func (r *Router) Leftovers(ctx context.Context, after string) (api.Leftovers, er
 func (r *Router) serveValues(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	from, work := sliceOf(request), request.GetValues()
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-		var found any
-		var next ident.Slice
-		var err error
 		if work.Leftovers {
-			found, next, err = r.Host.Leftovers(ctx, from)
-		} else {
-			found, next, err = r.Host.Census(ctx, ident.Range{Start: from, End: max(ident.Slice(min(work.End, ident.Slices)), from+1)}, work.Refs)
+			found, next, err := r.Host.Leftovers(ctx, from, work.From)
+			answer := document(found, err)
+			answer.Next = next
+			return answer
 		}
+		found, next, err := r.Host.Census(ctx, ident.Range{Start: from, End: max(ident.Slice(min(work.End, ident.Slices)), from+1)}, work.Refs)
 		answer := document(found, err)
 		answer.Next = journal.CursorAt(next)
 		return answer

@@ -1503,6 +1503,7 @@ type Values struct {
 	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`             // the slice before which it stops, if the shard has not
 	Refs          [][]byte               `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`            // of the schemas to count, or none for all
 	Leftovers     bool                   `protobuf:"varint,3,opt,name=leftovers,proto3" json:"leftovers,omitempty"` // in place of that, a page of what the sweep has left
+	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`            // the journal.Cursor of that page; a node before cluster version 12 knows none, and names 8 in each slice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1557,13 @@ func (x *Values) GetLeftovers() bool {
 		return x.Leftovers
 	}
 	return false
+}
+
+func (x *Values) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
 }
 
 // Pending asks for the actor's timers and outbox.
@@ -2525,11 +2533,12 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
 	"ListActors\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"L\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"`\n" +
 	"\x06Values\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\rR\x03end\x12\x12\n" +
 	"\x04refs\x18\x02 \x03(\fR\x04refs\x12\x1c\n" +
-	"\tleftovers\x18\x03 \x01(\bR\tleftovers\"\t\n" +
+	"\tleftovers\x18\x03 \x01(\bR\tleftovers\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\"\t\n" +
 	"\aPending\"S\n" +
 	"\x05Items\x12\x1e\n" +
 	"\n" +
