@@ -7,10 +7,10 @@
 **How it showed.** On a node of 256 MiB, four slow services each got four calls with a request and a sequel of 1 MB. Then 20 actors each made a call of 51 KB to a fifth. Only 4 of those left within 15 s,
 and 12 once [each service could make one attempt](bug-slow-services-hold-up-a-quick-one.md).
 
-**The cause.** The four had used up the budget for calls. Beyond that a service could hold one call, whether of 3 MiB or of 5 KiB.
+**The cause.** The four had used up the budget for calls. Beyond that a service could hold one call, whether of 6 MiB or of 5 KiB.
 
-**The fix.** It may hold those 3 MiB in any number of calls.
+**The fix.** It may hold those 6 MiB in any number of calls, or a quarter of the budget if that is less.
 
 **Test.** `TestBugLargeCallsHoldUpAnotherService`.
 
-**Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond 3 MiB, services still share the budget.
+**Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond that reserve, services still share the budget.

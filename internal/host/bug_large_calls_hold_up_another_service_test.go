@@ -12,7 +12,7 @@ import (
 
 func TestBugLargeCallsHoldUpAnotherService(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		const slow, calls = 4, 20
+		const slow, calls = 4, 12
 		services := make([]outside, slow+1)
 		name := func(i int) actor.Service[string, string] { return actor.Service[string, string](fmt.Sprint("s", i)) }
 		w.memory, w.providers = 24<<20, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -12,9 +13,9 @@ const (
 	callsPart = 2
 	// serviceShare is how much of what is free there one service's calls may hold.
 	serviceShare = 1. / 2
-	// serviceReserve is what a service may hold whatever the others do. It is what one of the largest attempts takes,
-	// which must always be able to leave.
-	serviceReserve = 3 << 20
+	// serviceReserve is what a service may hold whatever the others do, up to a quarter of the budget.
+	// It is what one of the largest attempts takes, which must always be able to leave.
+	serviceReserve = 3 * limits.Message
 )
 
 // callMemory is what one service's attempts have of that budget. They may last for minutes,
@@ -43,7 +44,7 @@ func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admi
 	}
 	fits := func() bool {
 		held := m.holder.Weight()
-		return held == 0 || held+bytes <= serviceReserve || m.budget.Fits(admission.Promised, held, bytes)
+		return held == 0 || held+bytes <= min(serviceReserve, int(m.budget.Limit()/4)) || m.budget.Fits(admission.Promised, held, bytes)
 	}
 	select {
 	case m.line <- struct{}{}:

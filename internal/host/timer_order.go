@@ -12,7 +12,7 @@ import (
 // one that found no room on the disks comes back only later. So their order is kept here, where each has its turn.
 //
 // A timer lets all go first that are due earlier, also those that they set in turn. But one whose handler fails must not
-// keep it waiting, nor a chain that makes no headway: see [timerHeadway].
+// keep it waiting, nor a chain that makes no headway: see [journal.Headway].
 //
 // It lets only a few go at a time, and then queues again at the mailbox's end. So a backlog of timers shuts out no send and no mail.
 
@@ -29,18 +29,15 @@ var errBehind = errors.New("an earlier timer has yet to fire")
 
 // keepOrder reports whether a due timer is its actor's next. If not, and there is no error, its job is answered or back in the mailbox.
 func (a *activation) keepOrder(j *job, dueMs, nowMs int64) (next bool, err error) {
-	if a.headway == nil {
-		a.headway = new(timerHeadway)
-	}
-	line, at := j.line, a.journal.Position()
+	line, at, headway := j.line, a.journal.Position(), a.journal.Headway()
 	switch {
 	case line == nil:
 		line = &timerLine{owner: j, setBy: at}
-		a.headway.await(dueMs, at)
+		headway.Await(dueMs, at)
 	case line.stalled:
 		return false, errBehind
-	case a.headway.endless():
-		line.setBy = max(line.setBy, a.headway.at)
+	case headway.Endless():
+		line.setBy = max(line.setBy, headway.At())
 	default:
 		line.setBy = at
 	}
@@ -52,7 +49,7 @@ func (a *activation) keepOrder(j *job, dueMs, nowMs int64) (next bool, err error
 	})
 	if len(earlier) == 0 || err != nil {
 		line.last = journal.Firing{Name: j.timer, DueMs: dueMs, SetAt: j.setAt}
-		a.headway.fire(line.last, nowMs, at)
+		headway.Fire(line.last, nowMs, at)
 		return err == nil, err
 	} else if line.owner != j { // One ahead of it has set an earlier timer. The owner will find both.
 		a.shard.answer(j, api.Ack{}, nil)
