@@ -192,6 +192,20 @@ func TestDeadlinePausesUnderEachOfTwoHolds(t *testing.T) {
 	}
 }
 
+func TestEachBreakUnderOneHoldHasADateAndMovesNoDeadline(t *testing.T) {
+	call := &pb.Timer{Call: &pb.Call{CountedMs: 1000, DeadlineMs: 1100}}
+	settings := placement.Settings{ClusterVersion: journal.Version}
+	for date := int64(1010); date < 5000; date += 100 {
+		settings.CallHoldsMs = settings.WithHoldFrom(time.UnixMilli(date))
+		settings.History++
+		if breaks := settings.Breaks(); breaks[0] != 1010 || breaks[len(breaks)-1] != date || len(breaks) != min(int(settings.History), 16) {
+			t.Fatalf("after a break at %d the dates are %v", date, breaks)
+		} else if got := (journal.CallHold{HoldsMs: settings.CallHoldsMs, ReleasedMs: 6000}).DeadlineMs(call); got != 6090 {
+			t.Fatalf("after the breaks %v the deadline is %d", breaks, got)
+		}
+	}
+}
+
 func TestHeldCallShowsADeadlineThatHasPassed(t *testing.T) {
 	afterEachLoss(t, func(s *shop, mark loss) {
 		s.be(unreachable)

@@ -48,6 +48,16 @@ func (s Settings) HoldDates() []int64 {
 	return dates
 }
 
+// Breaks has the known dates of the restores and recoveries that led to this history. Each began a hold.
+func (s Settings) Breaks() (dates []int64) {
+	for hold := range slices.Chunk(s.CallHoldsMs, 2) {
+		if hold[0] != 0 {
+			dates = append(dates, hold[0])
+		}
+	}
+	return dates
+}
+
 // WithHoldFrom is CallHoldsMs for a history that is founded now, and follows these settings.
 func (s Settings) WithHoldFrom(now time.Time) []int64 { return s.WithHoldAfter(s.HoldDates(), now) }
 
@@ -57,6 +67,14 @@ func (s Settings) WithHoldAfter(dates []int64, now time.Time) []int64 {
 		return nil
 	} else if len(dates)%2 == 0 {
 		dates = append(slices.Clip(dates), now.UnixMilli())
+	} else { // one hold ends as the next begins, which is all one to calls
+		seam := max(now.UnixMilli(), dates[len(dates)-1]+1)
+		dates = append(slices.Clip(dates), seam, seam)
+	}
+	for i := 1; i < len(dates) && len(dates) > 2*keptHolds; i += 2 { // so seams are the first to make room
+		if dates[i] == dates[i+1] {
+			dates = slices.Delete(dates, i, i+2)
+		}
 	}
 	return dates[max(len(dates)-(2*keptHolds-1), 0):]
 }
