@@ -26,7 +26,8 @@ var setupFaults = []client.Code{client.CodeUnauthenticated, client.CodeForbidden
 type Session struct {
 	*client.Client
 	// History was read before the client's first request, so no answer is from an earlier one. No send is applied in a later one.
-	History string
+	History  string
+	BreaksMs []int64 // of the History, as in [api.Cluster]
 
 	settings *config.Keelhaul
 	http     *http.Client
@@ -55,7 +56,7 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 		s.http.CloseIdleConnections()
 		return nil, nil, err
 	}
-	s.History = view.History
+	s.History, s.BreaksMs = view.History, view.BreaksMs
 	ctx, s.stop = context.WithCancelCause(ctx)
 	s.watching.Go(func() { s.watch(ctx, status) })
 	s.watching.Go(func() {

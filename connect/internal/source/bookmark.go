@@ -49,12 +49,22 @@ type trail []mark
 func (t trail) with(now time.Time, offset int64) trail {
 	last := mark{now.Unix() + 1, offset}
 	all, kept := append(slices.Clone(t), last), trail{}
-	for i, m := range t {
+	for i, m := range t.upTo(offset) {
 		if i == 0 || m.second() < last.second() && all[i+1].second()-kept[len(kept)-1].second() > last.second()-all[i+1].second() {
-			kept = append(kept, mark{m.second(), min(m.offset(), offset)}) // a broker may have cut its log back
+			kept = append(kept, m)
 		}
 	}
 	return append(kept, last)
+}
+
+// upTo is for a partition that is read from an offset. Marks beyond that say nothing of the records that come now:
+// the source may have begun after them, or a broker may have cut its log back.
+func (t trail) upTo(offset int64) trail {
+	cut := make(trail, len(t))
+	for i, m := range t {
+		cut[i] = mark{m.second(), min(m.offset(), offset)}
+	}
+	return cut
 }
 
 // at returns an offset that had been reached by a time, if the trail goes back so far.

@@ -17,6 +17,7 @@ import (
 type ends struct {
 	mapping
 	basis     basis
+	breaks    []int64 // see [entry.BreaksMs]
 	present   rules
 	hasLedger bool
 	brokers   *config.Kafka
@@ -42,7 +43,7 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 		return nil, nil, err
 	}
 	e.basis = basis{TopicID: e.topicID, History: e.keelhaul.History, Rule: e.rule()}
-	e.present = e.rules()
+	e.present, e.breaks = e.rules(), e.keelhaul.BreaksMs
 	return ctx, e, nil
 }
 

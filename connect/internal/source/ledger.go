@@ -25,6 +25,10 @@ type entry struct {
 	bookmark
 	Offset int64 `json:"offset"`
 	Rules  rules `json:"rules"`
+	// Follows is an earlier Rule that the Rules cover too. The group's bookmark has it until the partition next commits.
+	Follows *uint32 `json:"follows,omitempty"`
+	// BreaksMs has the dates of the restores and recoveries that led to the bookmark's history.
+	BreaksMs []int64 `json:"breaks_ms,omitempty"`
 	// Unsent is an offset from which on no record can have been applied. It is known only once the partition's owner has stopped.
 	Unsent *int64 `json:"unsent,omitempty"`
 }

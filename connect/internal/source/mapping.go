@@ -59,6 +59,9 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	if message.Key == "" {
 		message.Key = string(r.Key)
 	}
+	if message.ID == "" && topics.Header(r, headerPrefix+"read-by") != string(m.Name) {
+		message.ID = firstID(r) // another source's letter, of a record that this one has read too
+	}
 	if message.ID == "" {
 		message.ID = topics.Header(r, headerID) // of a dead letter that has been put back
 	}
@@ -66,6 +69,14 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 		message.ID, message.Ordering = m.place(r), client.InOrderNew
 	}
 	return message, nil
+}
+
+// firstID is, for a dead letter that is back in its topic, the id that the original had in sources which go by the place.
+func firstID(r *kgo.Record) string {
+	if topics.Header(r, headerPrefix+"topic") != r.Topic {
+		return ""
+	}
+	return topics.Header(r, headerPrefix+"first-id")
 }
 
 // place names a record for good. It has the topic's id, since a topic that is made again counts from 0 under

@@ -114,6 +114,13 @@ func (o *offsets) refusedIn(p *partition) map[int64]string {
 	return p.refused
 }
 
+// readsFrom comes before some records of a partition are sent.
+func (o *offsets) readsFrom(p *partition, offset int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p.entry.Trail = p.entry.Trail.upTo(offset)
+}
+
 func (o *offsets) lost(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -194,7 +201,7 @@ func (o *offsets) commitToGroup(ctx context.Context, kafka *kgo.Client) (err err
 	o.mu.Lock()
 	for number, p := range o.partitions {
 		if done, _ := p.reached(); p.owned && done != p.committed {
-			p.entry.Trail = p.entry.Trail.with(time.Now(), done.Offset)
+			p.entry.Trail = p.entry.Trail.with(time.Now(), p.beforeOpen(done.Offset))
 			news[number], bookmarks[number] = done, p.entry.bookmark.String()
 		} else if p.owned && p.bare {
 			news[number], bookmarks[number] = kgo.EpochOffset{Epoch: -1, Offset: p.entry.Offset}, p.entry.bookmark.String()

@@ -78,6 +78,16 @@ func (p *progress) reached() (_ kgo.EpochOffset, idle bool) {
 	return p.done, p.open.Len() == 0
 }
 
+// beforeOpen lowers an offset to the start of any open batch, as one may lie before it once a broker has cut its log back.
+func (p *progress) beforeOpen(offset int64) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for place := p.open.Front(); place != nil; place = place.Next() {
+		offset = min(offset, place.Value.(*batch).items[0].Offset)
+	}
+	return offset
+}
+
 // unsent returns an offset from which on this member has had no record applied.
 func (p *progress) unsent() int64 {
 	p.mu.Lock()

@@ -31,7 +31,7 @@ const (
 )
 
 // ownHeaders are those that a dead letter gets. A producer may use other names with the prefix.
-var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "omitted"}
+var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "omitted"}
 
 var errNewDeclaration = errors.New("a message now declares another place for its id or its key")
 
@@ -184,6 +184,7 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	for _, h := range [][2]string{
 		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, topics.Header(r, headerID), m.place(r)))},
 		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)}, {"read-by", string(m.Name)},
+		{"first-id", fmt.Sprintf("%.200s", cmp.Or(firstID(r), topics.Header(r, headerID), m.place(r)))},
 	} {
 		letter.Headers = append(letter.Headers, kgo.RecordHeader{Key: headerPrefix + h[0], Value: []byte(h[1])})
 	}

@@ -61,6 +61,9 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 	case s.oldest:
 		offset = p.first
 	case !s.time.IsZero():
+		if err := s.beforeBreaks(p, e); restored && err != nil {
+			return entry{}, err
+		}
 		offset, known = p.Trail.at(s.time.Add(-clockSlack))
 	}
 	if !known || offset < p.first || offset > p.end {
@@ -71,6 +74,22 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 	}
 	p.committed, p.Trail = offset, p.Trail.with(time.Now(), offset)
 	return e.goingOn(p), nil
+}
+
+// beforeBreaks fails if the cluster may have lost records by the time already. The trail knows nothing of a break that the source was not resumed after.
+func (s Start) beforeBreaks(p saved, e *ends) error {
+	since := slices.DeleteFunc(slices.Clone(e.breaks), func(date int64) bool { return slices.Contains(p.breaks, date) })
+	if len(since) == 0 {
+		return nil
+	}
+	first := time.UnixMilli(since[0]).UTC()
+	if sure := first.Add(-clockSlack); len(since) > 1 && s.time.After(sure) {
+		return fmt.Errorf(`the cluster has been restored or recovered more than once, and may have lacked records by that time; `+
+			`give "oldest", or the time that the first of those went back to, which must be before %s`, sure.Format(time.RFC3339))
+	} else if s.time.After(first.Add(clockSlack)) {
+		return fmt.Errorf(`the cluster was restored or recovered before that time, at %s; give "oldest", or the time that it went back to`, first.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Resume sets a source's offsets, and says that they hold for the cluster as it now is.

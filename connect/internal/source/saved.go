@@ -17,10 +17,11 @@ type saved struct {
 	bookmark
 	committed, first, end int64
 
-	rules    rules // zero if the ledger has none that go with the bookmark
-	unsent   int64 // no record from here on can have been applied
-	stopped  bool  // its last owner has said so, or else unsent is just the end
-	inGroup  bool  // committed is the group's offset
+	rules    rules   // zero if the ledger has none that go with the bookmark
+	breaks   []int64 // those of the bookmark's history, as far as the ledger has them
+	unsent   int64   // no record from here on can have been applied
+	stopped  bool    // its last owner has said so, or else unsent is just the end
+	inGroup  bool    // committed is the group's offset
 	inLedger bool
 	moved    bool // by Kafka's own tools, which is the operator's word for where to go on, and for nothing else
 }
@@ -56,7 +57,10 @@ func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
 				p.committed, p.inGroup, p.bookmark = offset.At, true, b
 			}
 		}
-		if p.inLedger && copied.Rule == p.Rule {
+		if p.inLedger && copied.History == p.History {
+			p.breaks = copied.BreaksMs
+		}
+		if p.inLedger && (copied.Rule == p.Rule || copied.Follows != nil && *copied.Follows == p.Rule) {
 			if p.rules = copied.Rules; copied.Unsent != nil && copied.Offset == p.committed {
 				p.unsent, p.stopped = min(*copied.Unsent, end), true
 			}
@@ -64,6 +68,7 @@ func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
 		if len(p.Trail) == 0 {
 			p.Trail = trail{{0, p.committed}}
 		}
+		p.Trail = p.Trail.upTo(p.committed)
 		all[number] = p
 	}
 	return all, nil
@@ -79,8 +84,11 @@ func (e *ends) sameRule(p saved) bool {
 
 // goingOn is the entry of a partition whose records are about to be sent.
 func (e *ends) goingOn(p saved) entry {
-	p.basis = e.basis
-	return entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules)}
+	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), BreaksMs: e.breaks}
+	if next.basis = e.basis; p.Rule != next.Rule && e.sameRule(p) {
+		next.Follows = &p.Rule
+	}
+	return next
 }
 
 // check fails if the source may not go on.

@@ -154,6 +154,7 @@ func (c *consumer) take(topic kgo.FetchTopic, producers map[int32]*api.Producer)
 		if err := c.offsets.mayHold(p, producers[fetched.Partition]); err != nil {
 			return err
 		}
+		c.offsets.readsFrom(p, items[0].Offset)
 		for i := range items {
 			it := &items[i]
 			if it.Attrs.IsControl() {

@@ -161,3 +161,17 @@ func TestOffsetThatIsGivenOutAgainHasAnotherID(t *testing.T) {
 		t.Errorf("both have the id %s", id)
 	}
 }
+
+func TestTrailPassesNoRecordAtAnOffsetThatIsGivenOutAgain(t *testing.T) {
+	p := &partition{entry: entry{bookmark: bookmark{Trail: trail{{0, 0}, {10, 100}}}}}
+	items := p.add([]*kgo.Record{{Offset: 90}, {Offset: 109}}, nil)
+	new(offsets).readsFrom(p, 90)
+	if offset := p.beforeOpen(100); offset != 90 {
+		t.Errorf("a mark would say %d, while 90 has no answer", offset)
+	}
+	items[0].finish()
+	items[1].finish()
+	if got, want := p.entry.Trail.with(time.Unix(11, 0), p.beforeOpen(110)), (trail{{0, 0}, {10, 90}, {12, 110}}); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
