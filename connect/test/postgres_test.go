@@ -175,10 +175,10 @@ func TestErasedRowsOfAPageGoInOneStatement(t *testing.T) {
 	w.wantRows("CREATE SEQUENCE deletions", "[]")
 	w.wantRows("CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM nextval(''deletions''); RETURN NULL; END'", "[]")
 	w.wantRows("CREATE TRIGGER tally AFTER DELETE ON keelhaul.shipment EXECUTE FUNCTION tally()", "[]")
-	for i, key := range []string{"a", "b", "c", "c"} {
+	for i, key := range []string{"a", "b", "c", "c", "d"} {
 		w.pay(key, 100)
 		w.keelhaul("erase", "shipment/"+key, "--yes")
-		w.pay(key, 1+i)
+		w.pay(key, 1+i%4)
 	}
 	c.start()
 	w.wantRows(paid, "[[b 2] [c 4]]")

@@ -17,12 +17,13 @@ import (
 )
 
 // The sink's own tables cannot be a type's, whose names begin with a letter.
-const cursorsTable, samplesTable, sampledTable, refusedTable, erasedTable = "_cursors", "_samples", "_sampled", "_refused", "_erased"
+const cursorsTable, samplesTable, sampledTable, refusedTable, erasedTable, staleTable = "_cursors", "_samples", "_sampled", "_refused", "_erased", "_stale"
 
 var ownTables = map[string]string{
 	cursorsTable: `(sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
 	samplesTable: `(type text, key text, PRIMARY KEY (type, key))`,
 	sampledTable: `(sink text, part text, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
+	staleTable:   `(type text PRIMARY KEY, after text NOT NULL)`,
 	erasedTable:  `(type text, key text COLLATE "C", PRIMARY KEY (type, key))`,
 	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
 }
@@ -45,6 +46,7 @@ type tables struct {
 
 	anyRefused bool      // the part may have rows in [refusedTable]
 	retried    time.Time // when those were last tried
+	nextDrop   time.Time // of stale rows
 	nextSweep  time.Time
 	swept      string // the type of the last sweep
 }
@@ -132,7 +134,8 @@ func (t *tables) prepare(ctx context.Context) (string, error) {
 				return outOfStep{fmt.Errorf("the sink has a cursor, but no table %s", table)}
 			} else if _, err := tx.Exec(ctx, t.create(name)); err != nil {
 				return err
-			} else if err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT key, position, state FROM `+table+`) AND NOT `+begun, t.Name).Scan(&foreign); err != nil {
+			} else if err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT key, position, state FROM `+table+` WHERE position <> 0 OR NOT EXISTS
+				(SELECT FROM `+t.table(staleTable)+` s WHERE s.type = $2)) AND NOT `+begun, t.Name, name).Scan(&foreign); err != nil {
 				return fmt.Errorf("the table %s is not a sink's: %w", table, err)
 			} else if foreign {
 				return outOfStep{fmt.Errorf("the table %s has rows that this sink did not write", table)}
@@ -153,6 +156,8 @@ func (t *tables) watch(ctx context.Context) error {
 	if err := t.db.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	} else if err := t.retryRefused(ctx); err != nil {
+		return err
+	} else if err := t.dropStale(ctx); err != nil {
 		return err
 	}
 	return t.reportRefused(ctx)
@@ -223,11 +228,11 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
 		err := tx.SendBatch(ctx, &before).Close()
 		for _, alike := range slices.Concat(live, ended) {
-			if err == nil && sifting && len(alike) > 0 {
-				err = t.deleteErased(ctx, tx, page, alike)
-			}
 			if err == nil && len(alike) > 0 {
 				err = put(ctx, tx, alike)
+			}
+			if err == nil && sifting && len(alike) > 0 {
+				err = t.deleteErased(ctx, tx, page, alike[0].Type)
 			}
 		}
 		if err != nil {
@@ -283,9 +288,12 @@ func (t *tables) empty(ctx context.Context) error {
 	return t.alone(ctx, func(tx pgx.Tx) error {
 		for _, name := range t.Types {
 			// The SELECT fails for a table that is no sink's.
-			if _, err := tx.Exec(ctx, t.create(name)+`; SELECT key, position, state FROM `+t.table(name)+` LIMIT 0; TRUNCATE `+t.table(name)); err != nil {
+			if _, err := tx.Exec(ctx, t.create(name)+`; SELECT key, position, state FROM `+t.table(name)+` LIMIT 0`); err != nil {
 				return fmt.Errorf("emptying %s: %w", t.table(name), err)
 			}
+		}
+		if err := t.clear(ctx, tx); err != nil {
+			return fmt.Errorf("emptying the tables: %w", err)
 		}
 		var batch pgx.Batch
 		batch.Queue(`DELETE FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name)

@@ -54,36 +54,32 @@ func (t *tables) putOrSetAside(ctx context.Context, tx pgx.Tx, actors []*api.Fee
 	return t.sift(ctx, tx, actors)
 }
 
-// deleteErased deletes the rows of actors that were erased and have a state again, since that may be refused and so not replace them.
-// Those that a foreign key keeps are noted in [erasedTable], and tried again with each later try of the actor. The actors are of one type.
-func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPage, actors []*api.FeedActor) error {
-	name, erased := actors[0].Type, map[string]bool{}
+// deleteErased deletes the rows of erased actors whose next states have just been refused, and so have not replaced them.
+// Those that a foreign key keeps stay in [erasedTable], and are tried again with each later try of the actor.
+func (t *tables) deleteErased(ctx context.Context, tx pgx.Tx, page client.FeedPage, name string) error {
+	var keys []string
 	for _, turn := range page.Turns {
 		if turn.Erases && turn.Type == name {
-			erased[storableKey(turn.Key)] = true
+			keys = append(keys, storableKey(turn.Key))
 		}
 	}
-	var key string
-	keys, _, _ := columns(actors)
-	rows, _ := tx.Query(ctx, `SELECT key FROM `+t.table(erasedTable)+` WHERE type = $1 AND key = ANY ($2)`, name, keys)
-	if _, err := pgx.ForEachRow(rows, []any{&key}, func() error { erased[key] = true; return nil }); err != nil {
+	justRefused := ` WHERE type = ` + literal(name) + ` AND part = ` + literal(t.part) + ` AND tried = now()`
+	erased := `SELECT key FROM ` + t.table(erasedTable) + ` JOIN ` + t.table(refusedTable) + ` USING (type, key)` + justRefused + ` AND state <> ''`
+	if _, err := tx.Exec(ctx, `INSERT INTO `+t.table(erasedTable)+` SELECT type, key FROM `+t.table(refusedTable)+justRefused+` AND key = ANY ($1) ON CONFLICT DO NOTHING`, keys); err != nil {
 		return err
 	}
-	var deletions []*api.FeedActor
-	for i, a := range actors {
-		if erased[keys[i]] {
-			deletions = append(deletions, &api.FeedActor{Type: name, Key: a.Key, Ended: true})
-		}
-	}
-	if len(deletions) == 0 {
-		return nil
-	} else if err := t.putOrSetAside(ctx, tx, deletions); err != nil {
-		return err
-	}
-	keys, _, _ = columns(deletions)
-	_, err := tx.Exec(ctx, `WITH forbidden AS (DELETE FROM `+t.table(refusedTable)+` WHERE type = $1 AND key = ANY ($2) RETURNING type, key)
-		INSERT INTO `+t.table(erasedTable)+` SELECT * FROM forbidden ON CONFLICT DO NOTHING`, name, keys)
+	_, err := tx.Exec(ctx, t.dropStatement(name, erased, "true")+`; DELETE FROM `+t.table(erasedTable)+` e WHERE type = `+literal(name)+`
+		AND key IN (`+erased+`) AND NOT EXISTS (SELECT FROM `+t.table(name)+` r WHERE r.key = e.key)`)
 	return err
+}
+
+//go:embed drop.sql
+var dropProgram string
+
+// dropStatement deletes the rows whose keys a query gives, if they meet a condition and nothing forbids it.
+func (t *tables) dropStatement(name, keys, condition string) string {
+	return `DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{type}", literal(name), "{samples}", t.table(samplesTable),
+		"{keys}", keys, "{condition}", condition).Replace(dropProgram))
 }
 
 // forgetErased is for the actors that no longer wait, whose erased rows are thus deleted or replaced.
