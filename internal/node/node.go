@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Env.Log.Warn("starting afresh with an empty disk", "because", failure)
 		case errors.Is(failure, disk.ErrReverted):
 			cfg.Env.Log.Warn("starting again as after a reboot", "because", failure)
-		case errors.Is(failure, errMoved):
+		case errors.Is(failure, errMoved), errors.Is(failure, disk.ErrResumed):
 			cfg.Env.Log.Warn("starting again", "because", failure)
 		default:
 			again = false

@@ -103,7 +103,7 @@ func (r *rumour) take(have uint64) ident.Node {
 // follow gets the node its first table, and then keeps the copy up to date.
 func (d *Directory) follow() {
 	d.join()
-	for pause(d.ctx, d.Env.Pulse.Until(askInterval), d.rumour.wake, nil) {
+	for d.Table() != nil && pause(d.ctx, d.Env.Pulse.Until(askInterval), d.rumour.wake, nil) {
 		peer := d.rumour.take(d.Table().Version)
 		if peer == 0 && !d.members.InMajority() {
 			d.giveUpLostSecond()

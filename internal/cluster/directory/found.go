@@ -56,7 +56,7 @@ func (d *Directory) reserve(ctx context.Context, c ident.Cluster) error {
 			return api.Errorf(api.CodeConflict, "another init has reserved %s", d.Self.Name)
 		}
 		d.reservation = reservation{c, time.Now()}
-		return nil
+		return d.Disk.Reserve()
 	})
 }
 
@@ -229,8 +229,7 @@ func (d *Directory) awaitFounders(ctx context.Context, t *placement.Table) error
 			return nil
 		}
 		if !pause(ctx, enrolPoll, nil, nil) {
-			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can, unless most nodes restarted just now: "+
-				"then empty every data folder and begin again, or run `keelhaul recover`", nameList(t, missing))
+			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can", nameList(t, missing))
 		}
 	}
 }
@@ -243,6 +242,41 @@ func (d *Directory) awaitFounders(ctx context.Context, t *placement.Table) error
 // the descriptor, and will be sent a snapshot if it still belongs.
 func (d *Directory) enrol(b *disk.Batch, t *placement.Table) error {
 	self := t.Member(d.Self.ID)
+	if err := d.foundReplicas(b, t, self); err != nil {
+		return err
+	}
+	if err := d.Disk.Enrol(b, t.Cluster); err != nil {
+		return err
+	}
+	d.Env.Log.Info("enrolled in the cluster", "cluster", t.Cluster, "seat", self.Seat, "nodes", len(t.Members), "shards", len(t.Shards))
+	return nil
+}
+
+// wasFounder reports whether a table that has never changed names an earlier life of this node. A cluster that
+// has changed its table has had a majority without that life, or else this disk is an old copy.
+func (d *Directory) wasFounder(t *placement.Table) bool {
+	was := t.Member(d.Disk.Reserved())
+	return was != nil && t.Version == placement.FirstVersion && was.Name == d.Self.Name && !d.members.View().Alive(was.ID)
+}
+
+// resume enrols that life, and ends this one: see [disk.Disk.Resume].
+func (d *Directory) resume(t *placement.Table) error {
+	return d.exclusively(d.ctx, func() error {
+		if d.Table() != nil {
+			return nil
+		}
+		b := d.Disk.DB.NewBatch()
+		defer b.Close()
+		d.greeter.write(b, d.greeter.meetings().Enter(recovery.HistoryOf(t)))
+		copied.write(b, diff(0, t))
+		if err := d.foundReplicas(b, t, t.Member(d.Disk.Reserved())); err != nil {
+			return err
+		}
+		return d.Disk.Resume(b, t.Cluster)
+	})
+}
+
+func (d *Directory) foundReplicas(b *disk.Batch, t *placement.Table, self *placement.Member) error {
 	switch {
 	case self == nil:
 		return fmt.Errorf("cluster %v has not admitted this node", t.Cluster)
@@ -259,9 +293,5 @@ func (d *Directory) enrol(b *disk.Batch, t *placement.Table) error {
 			}
 		}
 	}
-	if err := d.Disk.Enrol(b, t.Cluster); err != nil {
-		return err
-	}
-	d.Env.Log.Info("enrolled in the cluster", "cluster", t.Cluster, "seat", self.Seat, "nodes", len(t.Members), "shards", len(t.Shards))
 	return nil
 }

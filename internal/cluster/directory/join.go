@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	joinRest  = 50 * time.Millisecond // the least time between attempts
 )
 
-// join returns once the node has a table, or is closed. A node never founds a
+// join returns once the node has a table, is closed, or must start again. A node never founds a
 // cluster by itself: it waits to see one, or to be told of one by an init.
 func (d *Directory) join() {
 	var seen *placement.Table // kept between attempts, so that each pulls only what changed
@@ -32,7 +34,7 @@ func (d *Directory) join() {
 		}
 		if peer != 0 {
 			var err error
-			if seen, err = d.tryJoining(peer, seen); err == nil {
+			if seen, err = d.tryJoining(peer, seen); err == nil || errors.Is(err, disk.ErrResumed) {
 				return
 			}
 			d.refused(err)
@@ -58,6 +60,9 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 	if t.Member(d.Self.ID) == nil {
 		if err := t.CheckVersion(d.Self.Version); err != nil {
 			return t, api.Errorf(api.CodeConflict, "%v", err)
+		}
+		if d.wasFounder(t) {
+			return t, d.resume(t)
 		}
 		if d.MayJoin != nil {
 			if err := d.MayJoin(t); err != nil {

@@ -49,6 +49,7 @@ var (
 	homePrefix  = []byte{KindDisk, 'o'} // followed by a peer's identity
 	passedKey   = []byte{KindDisk, 'T'} // see [Disk.Passed]
 	placesKey   = []byte{KindDisk, 'm'} // see [Disk.Arrive]
+	reservedKey = []byte{KindDisk, 'R'} // see [Disk.Reserve]
 
 	replayKey       = []byte{KindDisk, 'p'} // see [replayStart]
 	reachKey        = []byte{KindDisk, 'r'} // the position of the last record that the tree has
@@ -99,6 +100,7 @@ type Disk struct {
 	claims   claims
 	lineage  lineage
 	boots    boots
+	reserved reserved
 
 	watching sync.WaitGroup
 	wedged   chan struct{}
@@ -261,7 +263,7 @@ func (d *Disk) load() error {
 	case err != nil:
 		return err
 	case id.Node == 0:
-		if err := d.folder.checkNeverEnrolled(); err != nil {
+		if err := cmp.Or(d.folder.checkNeverEnrolled(), d.getNumber(reservedKey, &d.reserved.earlier)); err != nil {
 			return err
 		}
 	default: // a crash may have come between its enrolment and the record of that
@@ -314,16 +316,23 @@ func (d *Disk) Cluster() ident.Cluster { return ident.Cluster(d.cluster.Load()) 
 // outlasts a store that is set aside, so that no other cluster is founded or joined over that.
 func (d *Disk) Remembered() ident.Cluster { return ident.Cluster(d.folder.cluster.Load()) }
 
-// Enrol commits b, synced, together with the disk's identity as a member of c.
-func (d *Disk) Enrol(b *Batch, c ident.Cluster) error {
+func (d *Disk) putIdentity(b *Batch, node ident.Node, c ident.Cluster) error {
 	if have := d.Remembered(); have != 0 && have != c {
 		return fmt.Errorf("this disk belongs to cluster %v and cannot enrol in %v", have, c)
 	}
-	id, err := (&diskpb.Identity{Node: uint64(d.node), Cluster: uint64(c), Name: d.name}).MarshalVT()
+	id, err := (&diskpb.Identity{Node: uint64(node), Cluster: uint64(c), Name: d.name}).MarshalVT()
 	if err != nil {
 		return err
 	}
 	b.Set(identityKey, id)
+	return nil
+}
+
+// Enrol commits b, synced, together with the disk's identity as a member of c.
+func (d *Disk) Enrol(b *Batch, c ident.Cluster) error {
+	if err := d.putIdentity(b, d.node, c); err != nil {
+		return err
+	}
 	d.member.Store(true)
 	if err := d.Sync(b); err != nil {
 		return err

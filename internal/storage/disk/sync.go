@@ -47,7 +47,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	d.stamps.drain(b)
 	d.homes.drain(b)
 	d.passed.drain(b)
-	if numbered {
+	if numbered && !d.mayResume() {
 		d.numbered = max(d.numbered, d.boots.drain(b, d.numbered)) + 1
 		d.lineage.drain(b, d.member.Load())
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
