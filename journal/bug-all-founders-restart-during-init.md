@@ -8,8 +8,8 @@
 
 **The cause.** The table names two identities that never reached a disk, and the restarted first node waits for their word.
 
-**The fix.** None. It was found against a fix that has since been undone, and is one case of [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md), which is open and tells what was tried.
+**The fix.** It is one case of [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md), and has that bug's fix.
 
-**Test.** That bug's expected failure, in which the first node keeps running.
+**Test.** `TestBugRestartDuringInitNeedsForcedRecovery`, with 3 of 3.
 
 **Cost.** None.
