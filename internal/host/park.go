@@ -192,7 +192,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		p.Doubtful, p.Doubt = false, pb.Doubt_NO_DOUBT
 	}
 	r := p.Record
-	if j.order.skip && a.shard.session.SkipNeedsLeave(p.Doubt) && !j.order.allowed {
+	if j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt)) && !j.order.allowed {
 		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return false, nil

@@ -31,7 +31,11 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 		return err // a further recovery has forgotten it, so it is on the list itself
 	}
 	if !run[0].Summed {
-		return f.reserveAlike(r, run[0])
+		if err := f.reserveAlike(r, run[0]); err != nil {
+			return err
+		}
+		// A release may end the doubt before the next delivery would note this.
+		return f.s.commitRows(f.s.note(ownerOf(r.From), r.To.String(), noteJudged, number))
 	}
 	sum := run[0]
 	for len(run) > 0 { // what is dropped waits behind it, emptied
