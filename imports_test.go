@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/transport"},
 	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing"},
 	{"internal/transport/keys", "internal/admission"},
-	{"internal/values/gate"},
+	{"internal/values/gate", "internal/gateway/members"},
 	{"internal/values/clientjson", "internal/values/frozen"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
 	"reflect"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -65,9 +68,29 @@ func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) 
 	return h.program, nil
 }
 
+// outlineHeader asks hosts to give their outlines with their values, unless those are T's.
+func outlineHeader[T any]() http.Header {
+	return http.Header{api.HeaderOutline: {strconv.FormatUint(members.Encode(reflect.TypeFor[T]()).Hash, 16)}}
+}
+
+// origin is what is known of the types that wrote an answer.
+type origin struct {
+	at      arrival
+	writers []members.Outline // nil stands for hosts that have not said, and must be asked
+}
+
+// originOf is for an answer that has just come, with these outlines or none.
+func (c *Client) originOf(outlines []byte) origin {
+	o := origin{at: c.outlines.now()}
+	if len(outlines) == 0 || json.Unmarshal(outlines, &o.writers) != nil || len(o.writers) == 0 {
+		o.writers = []members.Outline{nil}
+	}
+	return o
+}
+
 // decode is the one way from a state, a reply or an item to a Go type. It fails rather than leave
 // a field zero whose value the node keeps under another name: see package members.
-func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor, outline string, data []byte, into *T) error {
+func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, outline string, data []byte, into *T) error {
 	own := members.Of(reflect.TypeFor[T]())
 	if err := clientjson.DecodeResponse(data, into); err != nil {
 		return err
@@ -75,37 +98,62 @@ func decode[T any](ctx context.Context, c *Client, at arrival, from ident.Actor,
 	if !own.Lacking(data) && !own.Hides() {
 		return nil
 	}
-	again := shownAgain(into) // its own marshaler may add members
-	if bytes.Equal(data, again) {
-		return nil
-	}
-	ambiguous := own.Ambiguous(data) && !members.Within(data, again)
-	passedOver := own.Hides() && !members.NamesWithin(data, again)
-	if missed := again != nil && !members.NamesWithin(again, data); !ambiguous && !passedOver && !missed {
-		return nil
-	}
-	check := func() error {
-		switch p, err := c.outlinesAfter(ctx, at, from); {
-		case p == nil:
-			return err
-		case p.Outlines[outline] == nil:
-			return members.ErrOtherWriter
-		case ambiguous && !members.NamesWithin(data, again):
-			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.Check(data, p.Outlines[outline]))
-		default:
-			return cmp.Or(own.CheckHidden(p.Outlines[outline]), own.CheckReplaced(data, p.Outlines[outline]))
+	check, suspect := checkFor(own, data, shownAgain(into))
+	err := members.ErrOtherWriter
+	for _, writer := range o.writers { // a page of the feed does not say which has written which state
+		var verdict error
+		if writer != nil {
+			verdict = check(writer)
+		} else if suspect {
+			verdict = c.checkByAsking(ctx, o.at, from, outline, check)
 		}
-	}
-	err := check()
-	for try := 1; errors.Is(err, members.ErrOtherWriter) && try < outlineTries; try++ {
-		at = c.outlines.now()
-		err = check()
+		if errors.Is(verdict, members.ErrOtherWriter) {
+			continue
+		} else if err = verdict; err != nil {
+			break
+		}
 	}
 	if err != nil {
 		var none T
 		*into = none
 	}
 	return err
+}
+
+// checkFor returns the check of some JSON against its writer's outline. again is what the reader's type
+// writes for it, whose own marshaler may add members. The JSON is suspect if it shows by itself that the types differ.
+func checkFor(own members.Outline, data, again []byte) (check func(writer members.Outline) error, suspect bool) {
+	var ambiguous, passedOver bool
+	if !bytes.Equal(data, again) {
+		ambiguous, passedOver = own.Ambiguous(data) && !members.Within(data, again), !members.NamesWithin(data, again)
+		suspect = ambiguous || own.Hides() && passedOver || again != nil && !members.NamesWithin(again, data)
+	}
+	return func(writer members.Outline) error {
+		switch {
+		case !suspect:
+			return own.CheckOmitted(data, writer)
+		case ambiguous && passedOver:
+			return cmp.Or(own.CheckHidden(writer), own.Check(data, writer))
+		default:
+			return cmp.Or(own.CheckHidden(writer), own.CheckReplaced(data, writer))
+		}
+	}, suspect
+}
+
+// checkByAsking is for a reply, and for the values of a host that gave no outline with them.
+func (c *Client) checkByAsking(ctx context.Context, at arrival, from ident.Actor, outline string, check func(members.Outline) error) error {
+	for range outlineTries {
+		p, err := c.outlinesAfter(ctx, at, from)
+		if p == nil {
+			return err
+		} else if writer := p.Outlines[outline]; writer != nil {
+			if err := check(writer); !errors.Is(err, members.ErrOtherWriter) {
+				return err
+			}
+		}
+		at = c.outlines.now()
+	}
+	return members.ErrOtherWriter
 }
 
 // shownAgain is nil if a marshaler fails or panics, as it may for want of what only a node has set up.

@@ -21,12 +21,17 @@ import (
 type showing struct {
 	value   atomic.Pointer[any]
 	fetches atomic.Int32 // of its outlines
+	tells   bool         // it gives its outline with a state, as from cluster version 12
 }
 
 func (s *showing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	value := *s.value.Load()
 	shown, outline := must.Get(json.Marshal(value)), members.Of(reflect.TypeOf(value))
 	w.Header().Set("Content-Type", "application/json")
+	outlines := ""
+	if s.tells && r.Header.Get(api.HeaderOutline) != "" {
+		outlines = fmt.Sprintf(`,"outlines":[%s]`, members.Encode(reflect.TypeOf(value)).JSON)
+	}
 	switch path := r.URL.Path; {
 	case path == members.Path:
 		s.fetches.Add(1)
@@ -36,7 +41,7 @@ func (s *showing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.Contains(path, "/collections/"):
 		fmt.Fprintf(w, `{"position":1,"length":2,"items":[{"key":"a","value":%s},{"key":"b","value":%[1]s}]}`, shown)
 	case strings.HasPrefix(path, "/v1/actors/"):
-		fmt.Fprintf(w, `{"position":1,"state":%s}`, shown)
+		fmt.Fprintf(w, `{"position":1,"state":%s%s}`, shown, outlines)
 	default:
 		// After an answer that is no node's, the client would close a connection that its next request may have taken.
 		w.WriteHeader(http.StatusNotFound)
@@ -145,6 +150,40 @@ func nodeShowing(value any) *showing {
 	node := &showing{}
 	node.value.Store(&value)
 	return node
+}
+
+func nodeTelling(value any) *showing {
+	node := nodeShowing(value)
+	node.tells = true
+	return node
+}
+
+func TestStateIsJudgedByItsOwnReleasesOutline(t *testing.T) {
+	between := func(host, other any) http.Handler {
+		balancer := http.NewServeMux()
+		balancer.Handle("/", nodeTelling(host))
+		balancer.Handle(members.Path, nodeTelling(other))
+		return balancer
+	}
+	if got, err := readFrom[firstLedger](t, between(movedLedger{Balance: 900}, doubleLedger{})); err == nil {
+		t.Errorf("900 cents are read as %d", got.Cents)
+	}
+	if _, err := readFrom[firstLedger](t, between(doubleLedger{}, movedLedger{})); err != nil {
+		t.Errorf("a true 0 gives %v", err)
+	}
+}
+
+// respelt has renamed its Go field, and kept its JSON.
+type respelt[Fields any] struct{ Is Fields }
+
+func (respelt[Fields]) MarshalJSON() ([]byte, error) { return []byte(`{"Is":{"kept":1}}`), nil }
+func (*respelt[Fields]) UnmarshalJSON([]byte) error  { return nil }
+
+func TestRenameBeneathTheSameJSONIsNoMove(t *testing.T) {
+	actor.ByFields[respelt[int]]()
+	if _, err := readFrom[respelt[firstLedger]](t, nodeTelling(respelt[movedLedger]{})); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestNewerClientTakesNoDerivedMemberForAMovedField(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -64,9 +65,14 @@ type FeedPage = api.FeedPage
 //
 // [FromNow] is fixed as a watch's start is. If no node answers that attempt the feed fails, since to begin later could skip turns.
 func (c *Client) Feed(ctx context.Context, types []string, o FeedOptions) iter.Seq2[FeedPage, error] {
+	return c.feed(ctx, types, o, http.Header{})
+}
+
+func (c *Client) feed(ctx context.Context, types []string, o FeedOptions, header http.Header) iter.Seq2[FeedPage, error] {
+	header.Set("Content-Type", "application/json")
 	return func(yield func(FeedPage, error) bool) {
 		request := api.FeedRequest{Types: types, Part: o.Part, Cursor: o.Cursor, Start: o.Start, States: o.States, Limit: new(cmp.Or(o.Limit, api.MaxFeedLimit))}
-		pager := &feedPager{client: c, request: request, near: ident.Slice(c.jitter(ident.Slices))}
+		pager := &feedPager{client: c, header: header, request: request, near: ident.Slice(c.jitter(ident.Slices))}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		for {
@@ -122,7 +128,7 @@ func Feed[S any](ctx context.Context, c *Client, o FeedOptions) iter.Seq2[Change
 		return failed[Changes[S]](err)
 	}
 	return func(yield func(Changes[S], error) bool) {
-		for page, err := range c.Feed(ctx, []string{actorType}, o) {
+		for page, err := range c.feed(ctx, []string{actorType}, o, outlineHeader[S]()) {
 			var typed Changes[S]
 			if err == nil {
 				typed, err = changesOf[S](ctx, c, page)
@@ -135,7 +141,7 @@ func Feed[S any](ctx context.Context, c *Client, o FeedOptions) iter.Seq2[Change
 }
 
 func changesOf[S any](ctx context.Context, c *Client, page FeedPage) (Changes[S], error) {
-	changes, at := make([]Change[S], len(page.Actors)+len(page.Turns)), c.outlines.now()
+	changes, origin := make([]Change[S], len(page.Actors)+len(page.Turns)), c.originOf(page.Outlines)
 	for i := range changes {
 		var a api.FeedActor
 		if turn := i - len(page.Actors); turn < 0 {
@@ -147,7 +153,7 @@ func changesOf[S any](ctx context.Context, c *Client, page FeedPage) (Changes[S]
 		change.Key, change.StatePosition, change.Ended = actor.Key[S](a.Key), uint64(a.StatePosition), a.Ended
 		if len(a.State) == 0 {
 			continue
-		} else if err := decode(ctx, c, at, ident.Actor{Type: a.Type, Key: a.Key}, members.State(a.Type), a.State, &change.State); err != nil {
+		} else if err := decode(ctx, c, origin, ident.Actor{Type: a.Type, Key: a.Key}, members.State(a.Type), a.State, &change.State); err != nil {
 			return Changes[S]{}, fmt.Errorf("decoding the state of %s/%s: %w", a.Type, a.Key, err)
 		}
 	}

@@ -17,6 +17,7 @@ const largeFeedPage = 256 << 10
 // cluster makes that while this one is decoded and dealt with. It is never more than one page ahead.
 type feedPager struct {
 	client  *Client
+	header  http.Header
 	request api.FeedRequest // for the page that the reader gets next
 	near    ident.Slice     // Any node will do. To keep to one spares the others from watching every shard.
 
@@ -30,7 +31,7 @@ func (p *feedPager) next(ctx context.Context) (page FeedPage, err error) {
 		const orElse = "no node said where the feed is as its reader began, and to begin later could skip turns; begin with a copy"
 		request := p.request
 		return askAtOnce(ctx, p.client, p.near, "reading the feed", orElse, func(ctx context.Context, n *node) (first FeedPage, err error) {
-			_, err = p.client.postFeed(ctx, n, request, feedStart, func(answer []byte) error { return decodeFeedPage(answer, &first) })
+			_, err = p.post(ctx, n, request, feedStart, func(answer []byte) error { return decodeFeedPage(answer, &first) })
 			return first, err
 		})
 	}
@@ -43,7 +44,7 @@ func (p *feedPager) next(ctx context.Context) (page FeedPage, err error) {
 		page.CaughtUp = false // it may have been asked for long ago
 		return page, ctx.Err()
 	}
-	err = p.client.fetchFeed(ctx, p.near, p.request, take)
+	err = p.fetch(ctx, p.request, take)
 	return page, err
 }
 
@@ -59,7 +60,7 @@ func (p *feedPager) readAhead(ctx context.Context, answer []byte) {
 	p.ahead, p.aheadFrom = ahead, request.Cursor
 	go func() {
 		var early []byte
-		_ = p.client.fetchFeed(ctx, p.near, request, func(answer []byte) error { // a failure that lasts is met again
+		_ = p.fetch(ctx, request, func(answer []byte) error { // a failure that lasts is met again
 			early = bytes.Clone(answer)
 			return nil
 		})
@@ -67,17 +68,17 @@ func (p *feedPager) readAhead(ctx context.Context, answer []byte) {
 	}()
 }
 
-func (c *Client) fetchFeed(ctx context.Context, near ident.Slice, request api.FeedRequest, take func(answer []byte) error) error {
-	return c.persist(ctx, near, "reading the feed", func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
-		return c.postFeed(ctx, n, request, feedWork+time.Duration(request.WaitMs)*time.Millisecond, take)
+func (p *feedPager) fetch(ctx context.Context, request api.FeedRequest, take func(answer []byte) error) error {
+	return p.client.persist(ctx, p.near, "reading the feed", func(ctx context.Context, n *node, _ bool) (time.Duration, error) {
+		return p.post(ctx, n, request, feedWork+time.Duration(request.WaitMs)*time.Millisecond, take)
 	})
 }
 
-func (c *Client) postFeed(ctx context.Context, n *node, request api.FeedRequest, extra time.Duration, take func(answer []byte) error) (retryAfter time.Duration, _ error) {
+func (p *feedPager) post(ctx context.Context, n *node, request api.FeedRequest, extra time.Duration, take func(answer []byte) error) (retryAfter time.Duration, _ error) {
 	body, err := api.Encode(request)
 	if err != nil {
 		return 0, api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	advice, err := c.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, http.Header{"Content-Type": {"application/json"}}, take)
+	advice, err := p.client.requester.exchange(ctx, n, http.MethodPost, "/v1/feed", body, extra, p.header, take)
 	return advice.retryAfter, err
 }

@@ -49,13 +49,13 @@ func (c *Client) Items(ctx context.Context, actorType, key, collection, after st
 func items[K ~string, V any](ctx context.Context, c *Client, of ident.Actor, collection, first string) iter.Seq2[Item[K, V], error] {
 	return pages(func(after string) ([]Item[K, V], string, error) {
 		var page api.Items
-		if err := c.get(ctx, of, "/collections/"+url.PathEscape(collection)+"?after="+url.QueryEscape(cmp.Or(after, first)), &page); err != nil {
+		if err := c.getWith(ctx, of, "/collections/"+url.PathEscape(collection)+"?after="+url.QueryEscape(cmp.Or(after, first)), outlineHeader[V](), &page); err != nil {
 			return nil, "", err
 		}
-		decoded, at := make([]Item[K, V], len(page.Items)), c.outlines.now()
+		decoded, origin := make([]Item[K, V], len(page.Items)), c.originOf(page.Outlines)
 		for i, item := range page.Items {
 			decoded[i].Key = K(item.Key)
-			if err := decode(ctx, c, at, of, members.Item(of.Type, collection), item.Value, &decoded[i].Value); err != nil {
+			if err := decode(ctx, c, origin, of, members.Item(of.Type, collection), item.Value, &decoded[i].Value); err != nil {
 				return nil, "", fmt.Errorf("decoding %q in the collection %s of %v: %w", item.Key, collection, of, err)
 			}
 		}

@@ -88,10 +88,14 @@ func (c *Client) checkKept(ctx context.Context, of ident.Actor, turn Turn) error
 
 // get fetches one of an actor's documents, trying until ctx ends.
 func (c *Client) get(ctx context.Context, of ident.Actor, suffix string, document any) error {
+	return c.getWith(ctx, of, suffix, nil, document)
+}
+
+func (c *Client) getWith(ctx context.Context, of ident.Actor, suffix string, header http.Header, document any) error {
 	if !ident.ValidKey(of.Key) {
 		return errBadKey()
 	}
-	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, nil, document))
+	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, header, document))
 }
 
 // maxLateReads of the reads that have waited for a breaker go at a time. They cannot be

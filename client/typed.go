@@ -42,7 +42,7 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	} else if ack.Erased {
 		return reply, ErrErased
 	}
-	if err := decode(ctx, c, c.outlines.now(), ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
+	if err := decode(ctx, c, c.originOf(nil), ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return reply, nil
@@ -83,11 +83,12 @@ func Read[S any](ctx context.Context, c *Client, key actor.Key[S]) (S, error) {
 	if err != nil {
 		return state, err
 	}
-	read, err := c.Read(ctx, actorType, string(key))
-	if err != nil {
+	var read State
+	of := ident.Actor{Type: actorType, Key: string(key)}
+	if err := c.getWith(ctx, of, "", outlineHeader[S](), &read); err != nil {
 		return state, err
 	}
-	if err := decode(ctx, c, c.outlines.now(), ident.Actor{Type: actorType, Key: string(key)}, members.State(actorType), read.State, &state); err != nil {
+	if err := decode(ctx, c, c.originOf(read.Outlines), of, members.State(actorType), read.State, &state); err != nil {
 		return state, fmt.Errorf("decoding the state of %s/%s: %w", actorType, key, err)
 	}
 	return state, nil

@@ -12,4 +12,4 @@
 
 **Cost.** An answer that lacks a field is marshaled once more. A client that is newer than the nodes, by a field without `omitempty`, makes a second request for each read.
 
-**What is left.** If the old field is `omitempty` too, the answer is just what the client's own release gives for a zero. That is a case of [`old_client_reads_zero`](bug-old-client-reads-zero.md), and needs the same hash in each answer.
+**What is left.** If the old field is `omitempty` too, the answer is just what the client's own release gives for a zero. States and items now come with their host's outline, which shows it. For a reply it is a case of [`old_client_reads_zero`](bug-old-client-reads-zero.md).

@@ -96,7 +96,10 @@ func (g *Gateway) items(x *exchange) error {
 		return err
 	}
 	return respondWith(x, func(ctx context.Context) (api.Items, error) {
-		return g.Browser.Items(ctx, x.actor, x.collection, after, limit)
+		writers := api.WritersFor(x.r.Header)
+		page, err := g.Browser.Items(api.WithWriters(ctx, writers), x.actor, x.collection, after, limit)
+		page.Outlines = writers.JSON()
+		return page, err
 	})
 }
 

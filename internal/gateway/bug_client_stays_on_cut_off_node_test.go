@@ -21,7 +21,7 @@ func (r refusing) Send(sends []*api.Send, _ time.Time, done func(int, api.Result
 	}
 }
 
-func (r refusing) Read(_ ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+func (r refusing) Read(_ ident.Actor, _ api.Caller, _ *api.Writers, _ time.Time, done func(api.ReadResult)) {
 	done(api.ReadResult{Err: api.Errorf(r.code, "scripted")})
 }
 

@@ -41,7 +41,7 @@ type showing struct {
 	state string
 }
 
-func (s showing) Read(_ ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+func (s showing) Read(_ ident.Actor, _ api.Caller, _ *api.Writers, _ time.Time, done func(api.ReadResult)) {
 	done(api.ReadResult{State: api.State{Position: 1, State: []byte(s.state)}})
 }
 

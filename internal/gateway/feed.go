@@ -65,7 +65,8 @@ func (f *feedRoute) serve(x *exchange) error {
 		f.waiting.Inc()
 		defer f.waiting.Dec()
 	}
-	page, err := f.feed.Read(ctx, q, waiting.Done())
+	writers := api.WritersFor(x.r.Header)
+	page, err := f.feed.Read(api.WithWriters(ctx, writers), q, waiting.Done())
 	if unrecorded, ok := errors.AsType[feed.Unrecorded](err); ok {
 		return f.errUnrecorded(unrecorded)
 	} else if err != nil {
@@ -81,6 +82,7 @@ func (f *feedRoute) serve(x *exchange) error {
 		f.actors.Add(body.addRecords("actors", page.Actors))
 	}
 	f.turns.Add(body.addRecords("turns", page.Turns))
+	body.addOutlines(writers)
 	x.respondInParts(body, "}\n")
 	return nil
 }

@@ -67,7 +67,7 @@ func (f *fake) send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	}
 }
 
-func (f *fake) Read(a ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+func (f *fake) Read(a ident.Actor, _ api.Caller, _ *api.Writers, _ time.Time, done func(api.ReadResult)) {
 	if state, _ := json.Marshal(a.Key); a.Key != "silent" {
 		done(api.ReadResult{State: api.State{Position: 1, State: state}, Err: failure(a.Key)})
 	}

@@ -32,7 +32,7 @@ type Actors interface {
 	// done exactly once for each, perhaps before it returns and perhaps a little after the deadline.
 	Send(sends []*api.Send, deadline time.Time, done func(i int, r api.Result))
 	// Read does likewise.
-	Read(a ident.Actor, who api.Caller, deadline time.Time, done func(api.ReadResult))
+	Read(a ident.Actor, who api.Caller, writers *api.Writers, deadline time.Time, done func(api.ReadResult))
 	History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error)
 }
 

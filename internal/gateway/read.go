@@ -29,7 +29,8 @@ func (g *Gateway) read(x *exchange) error {
 		return err
 	}
 	recoveries := g.countRecoveries(x.actor) // before the read, since a count that is too high would vouch for a lost position
-	result := g.readState(x)
+	writers := api.WritersFor(x.r.Header)
+	result := g.readState(x, writers)
 	x.waited += result.Waited
 	if x.nameHost(result.Host); result.Err != nil {
 		return result.Err
@@ -42,16 +43,23 @@ func (g *Gateway) read(x *exchange) error {
 	}
 	body.last = append(body.last, `,"state":`...)
 	body.addJSON(state.State)
+	body.addOutlines(writers)
 	x.respondInParts(body, "}\n")
 	return nil
+}
+
+func (p *parts) addOutlines(writers *api.Writers) {
+	if outlines := writers.JSON(); outlines != nil {
+		p.last = append(append(p.last, `,"outlines":`...), outlines...)
+	}
 }
 
 var errReadTimedOut = api.Errorf(api.CodeUnavailable, "the actor's host did not answer in time; retry")
 
 // readState waits for the actor's state, for as long as the cluster may work on it.
-func (g *Gateway) readState(x *exchange) api.ReadResult {
+func (g *Gateway) readState(x *exchange, writers *api.Writers) api.ReadResult {
 	answered := make(chan api.ReadResult, 1)
-	g.Actors.Read(x.actor, x.caller, x.work, func(r api.ReadResult) {
+	g.Actors.Read(x.actor, x.caller, writers, x.work, func(r api.ReadResult) {
 		if !x.memory.hasRoom(len(r.State.State)) {
 			r = api.ReadResult{Err: admission.ErrMemory}
 		}

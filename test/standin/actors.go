@@ -165,7 +165,7 @@ func (c *Cluster) turn(a ident.Actor, turn api.Turn) api.Result {
 	return api.Result{Ack: api.Ack{Position: turn.Position, Token: turn.Token, Reply: out.Reply}}
 }
 
-func (n *node) Read(a ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+func (n *node) Read(a ident.Actor, _ api.Caller, _ *api.Writers, _ time.Time, done func(api.ReadResult)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r := n.record(a)

@@ -189,6 +189,8 @@ type State struct {
 	State    json.RawMessage `json:"state"`
 	// Recoveries is zero until the actor's shard is recovered by force or restored, which may give positions out again. It rises with each, by any amount.
 	Recoveries uint32 `json:"recoveries,omitempty"`
+	// Outlines is for the Go client's typed reads: see [HeaderOutline].
+	Outlines json.RawMessage `json:"outlines,omitempty"`
 }
 
 // ReadResult is to a read of state what [Result] is to a send.

@@ -49,6 +49,8 @@ type Items struct {
 	Items    []Item         `json:"items"`
 	// Next is the "after" of the next page. It is empty on the last.
 	Next string `json:"next,omitempty"`
+	// Outlines is for the Go client's typed reads: see [HeaderOutline].
+	Outlines json.RawMessage `json:"outlines,omitempty"`
 }
 
 // Item is one entry of a collection.

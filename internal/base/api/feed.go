@@ -43,6 +43,8 @@ type FeedPage struct {
 	Cursor string      `json:"cursor"`
 	// CaughtUp says that the reader now has every turn that was acknowledged before its request.
 	CaughtUp bool `json:"caught_up"`
+	// Outlines is for the Go client's typed reads: see [HeaderOutline].
+	Outlines json.RawMessage `json:"outlines,omitempty"`
 }
 
 // FeedActor is an actor and, in a copy or if states were asked for, its state.

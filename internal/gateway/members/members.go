@@ -133,6 +133,20 @@ func (o Outline) CheckReplaced(data []byte, writer Outline) error {
 	return nil
 }
 
+// CheckOmitted is [Outline.CheckReplaced] for JSON that is just what the type writes for what it has read. A marshaler's fields need
+// not be its members, so those do not count: they may have been renamed beneath the same JSON.
+func (o Outline) CheckOmitted(data []byte, writer Outline) error {
+	return o.withoutMarshalers().CheckReplaced(data, writer.withoutMarshalers())
+}
+
+func (o Outline) withoutMarshalers() Outline {
+	plain := slices.Clone(o)
+	for i := range plain {
+		plain[i].Fields, plain[i].Hidden = nil, nil
+	}
+	return plain
+}
+
 // Within reports whether some JSON differs from another only by lacking members, at any depth.
 func Within(data, other []byte) bool { return within(data, other, true) }
 

@@ -44,7 +44,7 @@ func TestBugRecoveredTableLacksAShard(t *testing.T) {
 		actor := ident.Actor{Type: "a", Key: "b"}
 		waitsFor := table.Load().Locate(actor.Slice()).ID
 		done := make(chan *api.Error, 1)
-		r.Read(actor, api.Caller{}, time.Now().Add(3*time.Second), func(result api.ReadResult) { done <- result.Err })
+		r.Read(actor, api.Caller{}, nil, time.Now().Add(3*time.Second), func(result api.ReadResult) { done <- result.Err })
 		time.Sleep(time.Second)
 		if found(1); table.Load().Shard(waitsFor) != nil {
 			t.Fatal("the story failed: the shard is still there")

@@ -91,7 +91,7 @@ func TestBugStaleSplitRecurses(t *testing.T) {
 	}
 	read := func(a ident.Actor, patience time.Duration) <-chan *api.Error {
 		done := make(chan *api.Error, 1)
-		r.Read(a, api.Caller{}, time.Now().Add(patience), func(result api.ReadResult) { done <- result.Err })
+		r.Read(a, api.Caller{}, nil, time.Now().Add(patience), func(result api.ReadResult) { done <- result.Err })
 		return done
 	}
 

@@ -119,12 +119,13 @@ func (r *Router) HostOf(slice ident.Slice) ident.Node {
 }
 
 // Read fetches an actor's state. It never blocks, and calls done once.
-func (r *Router) Read(actor ident.Actor, who api.Caller, deadline time.Time, done func(api.ReadResult)) {
-	request := &pb.Request{Type: actor.Type, Key: actor.Key, Caller: who.Token, Work: &pb.Request_Read{Read: &pb.Read{}}}
+func (r *Router) Read(actor ident.Actor, who api.Caller, writers *api.Writers, deadline time.Time, done func(api.ReadResult)) {
+	request := &pb.Request{Type: actor.Type, Key: actor.Key, Caller: who.Token, ReaderOutline: writers.Reader(), Work: &pb.Request_Read{Read: &pb.Read{}}}
 	r.start(request, deadline, func(a *pb.Answer) {
 		result := api.ReadResult{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
 		if result.Err == nil {
 			result.State = api.State{Position: ident.Position(a.Position), State: a.Json}
+			writers.Add(a.Outline)
 		}
 		done(result)
 	})
@@ -143,7 +144,8 @@ func (r *Router) await(ctx context.Context, request *pb.Request) (*pb.Answer, er
 	if !ok {
 		deadline = time.Now().Add(api.DefaultTimeout)
 	}
-	request.Caller, request.Visible = api.CallerOf(ctx).Token, api.Visible(ctx)
+	writers := api.WritersOf(ctx)
+	request.Caller, request.Visible, request.ReaderOutline = api.CallerOf(ctx).Token, api.Visible(ctx), writers.Reader()
 	answered := make(chan *pb.Answer, 1)
 	r.start(request, deadline, func(a *pb.Answer) {
 		if len(a.Json) > 0 && !api.HasRoom(ctx, len(a.Json)) {
@@ -155,6 +157,8 @@ func (r *Router) await(ctx context.Context, request *pb.Request) (*pb.Answer, er
 	case a := <-answered:
 		if err := errorOf(a); err != nil {
 			return nil, err
+		} else if len(a.Json) > 0 {
+			writers.Add(a.Outline)
 		}
 		return a, nil
 	case <-ctx.Done():

@@ -78,7 +78,9 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	}
 	task.Start = func(waited time.Duration, refusal *api.Error) {
 		answer := func(a *pb.Answer) {
-			a.WaitedMs = uint32(waited.Milliseconds())
+			if a.WaitedMs = uint32(waited.Milliseconds()); len(a.Json) > 0 {
+				a.Outline = r.outlineFor(request)
+			}
 			done(a)
 		}
 		switch refusal {

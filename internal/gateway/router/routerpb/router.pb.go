@@ -155,7 +155,8 @@ type Request struct {
 	// An api.Caller.
 	Caller        string   `protobuf:"bytes,9,opt,name=caller,proto3" json:"caller,omitempty"`
 	Batch         bool     `protobuf:"varint,10,opt,name=batch,proto3" json:"batch,omitempty"`
-	Visible       []string `protobuf:"bytes,255,rep,name=visible,proto3" json:"visible,omitempty"` // see api.WithVisible
+	Visible       []string `protobuf:"bytes,255,rep,name=visible,proto3" json:"visible,omitempty"`                                    // see api.WithVisible
+	ReaderOutline uint64   `protobuf:"fixed64,290,opt,name=reader_outline,json=readerOutline,proto3" json:"reader_outline,omitempty"` // see api.HeaderOutline; a release before cluster version 12 passes it over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +416,13 @@ func (x *Request) GetVisible() []string {
 		return x.Visible
 	}
 	return nil
+}
+
+func (x *Request) GetReaderOutline() uint64 {
+	if x != nil {
+		return x.ReaderOutline
+	}
+	return 0
 }
 
 type isRequest_Work interface {
@@ -2211,6 +2219,7 @@ type Answer struct {
 	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`                            // to an Inquiry: the mail is parked
 	ActorOnly     bool                   `protobuf:"varint,15,opt,name=actor_only,json=actorOnly,proto3" json:"actor_only,omitempty"` // see api.Error
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                             // where the next page of a list begins
+	Outline       []byte                 `protobuf:"bytes,290,opt,name=outline,proto3" json:"outline,omitempty"`                      // of the values in json, unless its hash is the request's reader_outline
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2420,11 +2429,18 @@ func (x *Answer) GetNext() []byte {
 	return nil
 }
 
+func (x *Answer) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
 var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xb2\t\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xda\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2456,7 +2472,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batch\x12\x19\n" +
-	"\avisible\x18\xff\x01 \x03(\tR\avisibleB\x06\n" +
+	"\avisible\x18\xff\x01 \x03(\tR\avisible\x12&\n" +
+	"\x0ereader_outline\x18\xa2\x02 \x01(\x06R\rreaderOutlineB\x06\n" +
 	"\x04workB\b\n" +
 	"\x06_slice\"\xf4\x03\n" +
 	"\x04Send\x12\x18\n" +
@@ -2596,7 +2613,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xcf\x06\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xea\x06\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2624,7 +2641,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
 	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x12\n" +
-	"\x04next\x18\x14 \x01(\fR\x04nextB\x10\n" +
+	"\x04next\x18\x14 \x01(\fR\x04next\x12\x19\n" +
+	"\aoutline\x18\xa2\x02 \x01(\fR\aoutlineB\x10\n" +
 	"\x0e_first_refusal*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +

@@ -61,6 +61,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ReaderOutline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderOutline))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.Visible) > 0 {
 		for iNdEx := len(m.Visible) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Visible[iNdEx])
@@ -2054,6 +2062,15 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Outline) > 0 {
+		i -= len(m.Outline)
+		copy(dAtA[i:], m.Outline)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Outline)))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Ticket != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
@@ -2319,6 +2336,9 @@ func (m *Request) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReaderOutline != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3250,6 +3270,10 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Ticket != 0 {
 		n += 10
+	}
+	l = len(m.Outline)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4266,6 +4290,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Visible = append(m.Visible, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 290:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderOutline", wireType)
+			}
+			m.ReaderOutline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderOutline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8586,6 +8620,40 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outline", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outline = append(m.Outline[:0], dAtA[iNdEx:postIndex]...)
+			if m.Outline == nil {
+				m.Outline = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9635,6 +9703,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Visible = append(m.Visible, stringValue)
 			iNdEx = postIndex
+		case 290:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderOutline", wireType)
+			}
+			m.ReaderOutline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderOutline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13990,6 +14068,37 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outline", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outline = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
