@@ -1,22 +1,30 @@
-# Work that came again under another root, and with another body, was applied twice
+# Work that comes again under another root, and with another body, is applied twice
 
 `shared_work_with_another_body_repeats`.
 
 **Who found it.** A review.
 
-**How it showed.** The second of two messages mails what both have gathered. After a recovery they were sent in the other order, and the mail was applied again.
+**How it showed.** The second of two messages mails what both have gathered. After a recovery they are sent in the other order, and the mail is applied again.
 
-**The cause.** Mail was parked only if it resembled a listed piece. But a repeat need share nothing with that: not its root, body, sender, receiver or shard. Only the program knows it from news.
+**The cause.** The repeat shares neither root nor body with the listed piece.
 
-**The fix.** While any list has a piece that is neither struck off nor released, all mail of recovered shards is parked. An equal repeat is still dropped, and the last of those lets the rest through without an operator.
-Each slice with such pieces lists one more root, so the other shards learn of it as they do of all roots, and a release outlasts splits, restores and recoveries.
+**The fix.** None. The bug is **open**.
 
-**Test.** `TestBugSharedWorkWithAnotherBodyRepeats`, whose 20 cases all failed without the fix, and `TestNewsPassesOnceTheListIsReleasedOrStruckOff`.
+**Test.** `TestBugSharedWorkWithAnotherBodyRepeats`, which is expected to fail.
 
-**Tests that changed.** Five tests and the audit's plan `recover` required news to pass before a release. No system can do that and hold back every repeat, since the two look the same.
-Their operators now release the mail, as the page has always told them to, and the five assert what they did. The audit's limit of 15 s for mail stands, and includes the release.
-Its check `parked` now allows a recovered shard's mail to be listed as in doubt, for 15 s after the recovery.
+**Cost.** None.
 
-**Cost.** After a recovery that has forgotten mail, the recovered shards' mail waits for an operator, as calls do, and their questions may time out. It needs cluster version 12 when the list is made.
+**A failed attempt.** All mail with a listed route and name was parked until the release, which is `alikeRows` without the body. This test then passed. But plain news is parked too, after every recovery that loses mail: the audit's plan `recover` had mail wait for 19 s, and failed `mail`, `asks` and `parked`. Five tests also require news to pass. A repeat that goes to another actor would still be applied. The change was undone.
 
-**A failed attempt.** Parking only the listed routes had most of that cost, and missed a repeat that goes to another actor. It was undone.
+**A second failed attempt.** A repeat need share nothing with the listed piece, so df63b456 parked all mail of recovered shards while any piece was neither struck off nor released.
+That held back the repeat in 20 cases, on any route. But it made sound mail subject to all that can befall a parked message, after every recovery that forgets any:
+
+- [A retry paid a lost call again](bug-retried-news-pays-a-lost-call-again.md), though the operator took the documented steps.
+- [An erasure dropped confirmed mail](bug-erasure-drops-news-that-awaits-a-release.md).
+- [The receiver's recovery blocked a route](bug-release-leaves-revived-news-parked.md) through every release.
+
+Also, `status` said "healthy" during the hold, the release's preview did not count the mail, and in a mixed cluster `keelhaul mail` spoke of a hold that there was not.
+Five tests and the audit's plan `recover` had needed a release added. Those harms take less than this bug does, so the change was undone, and the tests and the audit are as they were.
+
+**Not tried.** The mail could wait at its sender, which avoids those three. But an operator can neither see nor skip it there, so the release would apply the repeat.
+A fix needs a way to judge mail in an outbox, and it must accept that news waits for an operator.

@@ -49,7 +49,7 @@ func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 	}
 	row(w, "KIND", "FORGOTTEN", "PARKED FOR IT", "MEANING")
 	if traced {
-		row(w, api.Traced, m.Traced, m.Parked[api.Traced], "applied, and forgotten by its sender; an equal repeat is dropped, and until a release all other mail of recovered shards is parked")
+		row(w, api.Traced, m.Traced, m.Parked[api.Traced], "applied, and forgotten by its sender; an equal repeat is dropped, and a possible one parked")
 	}
 	row(w, api.Untraced, untraced, m.Parked[api.Untraced], "applied, but a repeat would not be known; all mail of recovered shards is parked")
 	row(w, api.Lost, m.Lost, m.Parked[api.Lost], "forgotten by its receiver, and not sent again")
@@ -150,11 +150,11 @@ func (c *cli) mailRelease() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "release",
-		Short: "Let through the mail that is parked since a forced recovery",
+		Short: "Let through the mail that is parked because of untraced or lost mail",
 		Long: `Takes untraced and lost mail off the list. What is parked because of it is applied within
 seconds, repeats too: skip those first, with "keelhaul parked skip". Traced mail stays on the
-list, so its repeats are still dropped or parked. But what is parked only for traced mail
-of another client's message is applied too. Without --yes, this only counts.
+list, so its repeats are still dropped or parked. But what is parked only for being like traced
+mail of another client's message is applied too. Without --yes, this only counts.
 
 With --history it releases only the list that "keelhaul mail" showed under that id, and fails
 if another recovery or restore has followed. Without, it releases the list as it is now.`,

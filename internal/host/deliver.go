@@ -143,8 +143,6 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 		"leave it parked, and it is applied once later beats have been dropped in place of those; see `keelhaul mail`"},
 	pb.Doubt_LISTED_ALIKE: {api.Traced, "it is like mail that a forced recovery has made its sender forget, though it comes of another client's message, so it may be the same work done again; " +
 		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news; `keelhaul mail release` lets all such mail through"},
-	pb.Doubt_UNRELEASED: {api.Traced, "a forced recovery has forgotten mail that has not been sent again, and this may do the same work in another form, though it is like none of that; " +
-		"see `keelhaul mail`, and skip it if it repeats mail that is still listed; `keelhaul mail release` lets all such mail through"},
 	pb.Doubt_UNTRACED: {api.Untraced, "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
 		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
 	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +

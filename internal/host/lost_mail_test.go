@@ -33,7 +33,6 @@ func TestLostMailIsCountedAcrossItsSendersRecovery(t *testing.T) {
 					s.play("a b")
 					receivers = append(receivers, s.copyOf(ledger))
 					s.recover(sender)
-					s.forgotten(pb.ScanQuestion_RELEASE)
 					s.play(c.since)
 					s.recover(receivers[back])
 					s.wantForgotten("after both", 2-strings.Count(c.since, "a")-strings.Count(c.since, "b"), 0, lost)
@@ -50,7 +49,6 @@ func TestLostMailThatWasJudgedIsToldApart(t *testing.T) {
 		s.play("a")
 		receiver := s.copyOf(ledger)
 		s.recover(sender)
-		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.set("a: changed")
 		s.play("a b")
 		s.judge(func(string) bool { return true })
@@ -87,7 +85,6 @@ func TestListWaitsUntilAllLossesAreFound(t *testing.T) {
 		s.play("a")
 		receiver := s.copyOf(ledger)
 		s.recover(sender)
-		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.play("b")
 		s.askHook.Store(new(func(q *pb.ScanQuestion) error {
 			if q.For == pb.ScanQuestion_SENT {

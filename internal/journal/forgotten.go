@@ -26,8 +26,8 @@ import (
 //   - A piece that equals one on the list is a repeat. It strikes that one off, and only its number is delivered.
 //   - Any other piece with the root of one on a list may be a repeat that has taken another course. Its receiver
 //     parks it, until an operator decides or all of that root's pieces are struck off.
-//   - Work that two clients' messages share has the root of whichever came last, so it may come again under the other, with any body
-//     and on any route. Until a release, every piece is therefore parked while a list has any. Its doubt says whether it is like one of those.
+//   - Work that two clients' messages share has the root of whichever came last, so it may come again under the other. Until
+//     a release, a piece is therefore parked if it equals a listed one of any root, or is a timer's and has the route and name of one.
 //   - While a list has mail whose root is not known, every piece is parked.
 //
 // Every repeat begins with a turn on a recovered shard, so no other shard looks at a list. But it need not begin on
@@ -52,9 +52,6 @@ const (
 
 // anyRoot stands for the root of mail that could not be traced.
 var anyRoot = make([]byte, rootLen)
-
-// unreleasedRoot is listed by a slice that has rows of tagAlike. It sorts next after anyRoot.
-var unreleasedRoot = append(make([]byte, rootLen-1), 1)
 
 func forgottenKey(slice ident.Slice, tag byte, rest ...[]byte) []byte {
 	return append(append(appendSlice(nil, kindForgotten, slice), tag), slices.Concat(rest...)...)
@@ -139,18 +136,16 @@ func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
 // doubt marks the pieces that may be repeats.
 func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 	untraced, err := f.listed(anyRoot)
-	known := map[string]bool{"": false} // the original of a piece with no root had none either
-	listed := func(root []byte) bool {
-		if _, asked := known[string(root)]; !asked && err == nil {
-			known[string(root)], err = f.listed(root)
-		}
-		return known[string(root)]
-	}
+	listed := map[string]bool{"": false} // the original of a piece with no root had none either
 	for _, m := range run {
 		if m.Ending != 0 || m.Repeat || err != nil {
 			continue
 		}
-		if listed(listedRoot(m)) {
+		root := listedRoot(m)
+		if _, known := listed[string(root)]; !known {
+			listed[string(root)], err = f.listed(root)
+		}
+		if listed[string(root)] {
 			if m.Doubt = pb.Doubt_LISTED_ROOT; m.Summed {
 				m.Doubt = pb.Doubt_LISTED_SUM
 			}
@@ -158,9 +153,6 @@ func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 			m.Doubt = pb.Doubt_UNTRACED
 		} else if err == nil {
 			err = f.doubtAlike(r, m)
-		}
-		if m.Doubt == pb.Doubt_NO_DOUBT && listed(unreleasedRoot) {
-			m.Doubt = pb.Doubt_UNRELEASED
 		}
 	}
 	return err
@@ -262,29 +254,10 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 		answer, err := f.peers(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_ROOT, Cursor: slices.Concat(key[len(key)-2:], root)})
 		if cancel(); err != nil || len(answer.Roots) > 0 {
 			return true, nil
-		}
-		stale := prefixed(key)
-		if len(answer.Next) > 0 {
-			stale.End = forgottenKey(at, tagRoot, root, answer.Next)
-		}
-		if err := f.s.deleteRows(stale); err != nil {
+		} else if err := f.s.commitScan(&pb.ScanStep{Rows: []*pb.Row{{Key: key}}}); err != nil {
 			return false, err
 		}
 	}
-}
-
-func (s *Session) deleteRows(span replication.Span) error {
-	var rows []*pb.Row
-	err := s.walk(span, func(it *disk.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			rows = append(rows, &pb.Row{Key: bytes.Clone(it.Key())})
-		}
-		return nil
-	})
-	if err := s.checked(err); err != nil {
-		return err
-	}
-	return s.commitRows(rows)
 }
 
 // NoteDecided is for checked mail that its receiver has saved. If any was in doubt for its root, an operator has judged

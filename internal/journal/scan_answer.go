@@ -226,27 +226,17 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
 func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	const rootAt = sliceKeyLen + 1
-	if q.For == pb.ScanQuestion_ROOT && bytes.Equal(q.Cursor[2:], unreleasedRoot) {
-		// Any number of slices may have had this one, so the answer is of the rest of the shard.
-		a.Next, err = s.eachTagged(q.Cursor[:2], []byte{tagAlike}, 0, nil)
-		if Cursor(a.Next).Slice() < s.desc.Range.End {
-			a.Roots = [][]byte{q.Cursor}
-		}
-		return err
-	} else if q.For == pb.ScanQuestion_ROOT {
+	if q.For == pb.ScanQuestion_ROOT {
 		key, err := s.firstKey(prefixed(forgottenKey(Cursor(q.Cursor).Slice(), tagPiece, q.Cursor[2:])))
 		if key != nil {
 			a.Roots = [][]byte{q.Cursor}
 		}
 		return err
 	}
-	a.Next, err = s.eachTagged(q.Cursor, []byte{tagAlike, tagPiece}, scanRows/4, func(it *disk.Iterator) ([]byte, error) {
+	a.Next, err = s.eachTagged(q.Cursor, []byte{tagPiece}, scanRows/4, func(it *disk.Iterator) ([]byte, error) {
 		key := it.Key()
 		if len(key) < rootAt+rootLen {
 			return nil, malformed(key)
-		} else if key[sliceKeyLen] == tagAlike {
-			a.Roots = append(a.Roots, slices.Concat(key[1:sliceKeyLen], unreleasedRoot))
-			return key[:rootAt], nil
 		}
 		a.Roots = append(a.Roots, slices.Concat(key[1:sliceKeyLen], key[rootAt:rootAt+rootLen]))
 		return key[:rootAt+rootLen], nil
@@ -270,8 +260,8 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {
 		key := it.Key()
 		tag := key[sliceKeyLen]
-		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && tag != tagBlind && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot[:rootLen-1]) {
-			return key[:sliceKeyLen+1], nil // anyRoot and unreleasedRoot sort first
+		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && tag != tagBlind && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
+			return key[:sliceKeyLen+1], nil // anyRoot sorts first
 		}
 		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag != tagLost && tag != tagPiece {
 			return nil, nil

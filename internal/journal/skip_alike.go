@@ -13,11 +13,11 @@ import (
 var errNoLongerAlike = api.Errorf(api.CodeConflict, "that message was not skipped, since the listed mail that it was like has come again or been released; "+
 	"it is applied within seconds, so see its receiver's history")
 
-// reserveAlike comes before a skip, which takes a piece for the repeat of one with its route and name. If it is news after all,
-// the true repeat is yet to come, and must be parked and not dropped. The caller keeps strikes out.
+// reserveAlike comes before a skip, which takes a piece for the repeat of those that it is like. If it is news after all,
+// their true repeat is yet to come, and must be parked and not dropped. The caller keeps strikes out.
 func (f *Forgotten) reserveAlike(r Route, m *pb.Mail) error {
 	var decided []*pb.Row
-	err := f.s.walk(prefixed(alikeKey(ownerOf(r.From), r.To.String(), m.Message)), func(it *disk.Iterator) error {
+	err := f.s.walk(alikeRows(r, m), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
 			root, err := it.Value()
 			if err != nil {
@@ -58,7 +58,7 @@ func (s *Session) commitRows(all []*pb.Row) error {
 // SkipNeedsLeave reports whether mail that is parked for a doubt may be skipped only after [Forgotten.AllowSkip].
 func (s *Session) SkipNeedsLeave(doubt pb.Doubt) bool {
 	switch doubt {
-	case pb.Doubt_LISTED_SUM, pb.Doubt_LISTED_ALIKE, pb.Doubt_UNRELEASED:
+	case pb.Doubt_LISTED_SUM, pb.Doubt_LISTED_ALIKE:
 		return true
 	case pb.Doubt_LISTED_ROOT, pb.Doubt_UNTRACED:
 		return s.notesNumbers() // an earlier release would take it for a sum

@@ -20,7 +20,7 @@ var _ = guard([]safeguard{
 	{
 		name: "mail with a listed root is parked",
 		file: "internal/journal",
-		find: "if listed(listedRoot(m)) {", put: "if !BROKEN && listed(listedRoot(m)) {",
+		find: "if listed[string(root)] {", put: "if !BROKEN && listed[string(root)] {",
 		pkg: "internal/host", test: "TestRandomProgramsApplyNoMailTwiceThroughRecoveries",
 		unseen: noForcedRecovery,
 	},

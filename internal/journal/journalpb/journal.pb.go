@@ -132,7 +132,6 @@ const (
 	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
 	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail of another root is like it; from cluster version 12
 	Doubt_LOST_AT_BOTH  Doubt = 7 // both ends have forgotten mail of its route; likewise
-	Doubt_UNRELEASED    Doubt = 8 // there is forgotten mail, whose work it may do again in another form; likewise
 )
 
 // Enum value maps for Doubt.
@@ -146,7 +145,6 @@ var (
 		5: "ERASED_ANSWER",
 		6: "LISTED_ALIKE",
 		7: "LOST_AT_BOTH",
-		8: "UNRELEASED",
 	}
 	Doubt_value = map[string]int32{
 		"NO_DOUBT":      0,
@@ -157,7 +155,6 @@ var (
 		"ERASED_ANSWER": 5,
 		"LISTED_ALIKE":  6,
 		"LOST_AT_BOTH":  7,
-		"UNRELEASED":    8,
 	}
 )
 
@@ -4649,7 +4646,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*\x9b\x01\n" +
+	"\aSKIPPED\x10\x02*\x8b\x01\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -4660,9 +4657,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"LISTED_SUM\x10\x04\x12\x11\n" +
 	"\rERASED_ANSWER\x10\x05\x12\x10\n" +
 	"\fLISTED_ALIKE\x10\x06\x12\x10\n" +
-	"\fLOST_AT_BOTH\x10\a\x12\x0e\n" +
-	"\n" +
-	"UNRELEASED\x10\bB9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\fLOST_AT_BOTH\x10\aB9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once
