@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -55,6 +56,48 @@ func TestConnectorSendsNothingThatItHeldOfACompactedPartitionThatItHasLost(t *te
 	})
 	if time.Sleep(time.Second); late.Load() > 0 {
 		t.Errorf("it has sent %d requests since", late.Load())
+	}
+}
+
+func TestEarlyRecordsOfALostCompactedPartitionEndNoRun(t *testing.T) {
+	w := newWorld(t)
+	w.makeTopic("in", map[string]*string{"cleanup.policy": new("compact")})
+	w.configure(servers + strings.Replace(gatesIn, "rammed: ram", "tolled: toll", 1) + "  not_yet_for: 1h")
+	const gates = 20
+	produced := 0
+	toEachGate := func(kind string) {
+		var records []*kgo.Record
+		for gate := range gates {
+			r := record(fmt.Sprint(gate), "{}", "kind", kind)
+			if kind == "passed" {
+				r.Value = truck("1", fmt.Sprint(gate)).Value
+			}
+			records = append(records, r)
+		}
+		w.produce(records...)
+		produced += gates
+	}
+	first := w.run()
+	toEachGate("passed")
+	toEachGate("tolled") // a refusal is a turn, which raises the fence and leaves the gate shut
+	first.says(fmt.Sprint(`keelhaul_connect_records_total{name="$NAME-in"} `, gates))
+	second := w.run()
+	eventually(t, true, func() any {
+		toEachGate("tolled")
+		_, count, _ := strings.Cut(second.get("/metrics"), `keelhaul_connect_records_total{name="`+w.name+`-in"} `)
+		return count != "" && count[0] != '0'
+	})
+	time.Sleep(2 * time.Second) // for the early records to be sent again
+	toEachGate("opened")
+	w.wantCommitted(produced)
+	second.stop() // the first gets back the partitions whose records it dropped
+	toEachGate("opened")
+	w.wantCommitted(produced)
+	for gate := range gates {
+		w.wantState(fmt.Sprint("gate/", gate), "trucks", 1)
+	}
+	if log := string(must.Get(os.ReadFile(first.file + ".log"))); strings.Contains(log, "a later owner") {
+		t.Errorf("the fence has ended a run:\n%s", log)
 	}
 }
 

@@ -6,26 +6,41 @@ import (
 )
 
 const (
+	uniqueSign = "CREATE UNIQUE INDEX ON keelhaul.gate ((state->>'sign'))"
 	strictSign = "ALTER TABLE keelhaul.gate ADD sign text NOT NULL UNIQUE GENERATED ALWAYS AS (state->>'sign') STORED"
 	gateSigns  = "SELECT string_agg(state->>'sign', '' ORDER BY key), (SELECT count(*) FROM keelhaul._refused) FROM keelhaul.gate"
 )
 
-// passSignsRound has each of eight gates take the next one's sign, while their sink is away and their table is changed.
-func (w *world) passSignsRound(parts int, changes ...string) {
-	sign := func(shift int) {
-		for i := range 8 {
-			w.keelhaul("send", fmt.Sprint("gate/", i), "open", fmt.Sprintf(`{"sign": %d}`, (i+shift)%8))
-		}
+// cycle has each gate take the next one's sign.
+func cycle(gates int) (signs []int) {
+	for i := range gates {
+		signs = append(signs, (i+1)%gates)
 	}
-	sign(0)
+	return signs
+}
+
+func (w *world) passSignsRound(parts int, changes ...string) {
+	w.changeSigns(parts, cycle(8), changes...)
+}
+
+// changeSigns gives new signs to gates that had their own numbers, while their sink is away and their table is changed.
+func (w *world) changeSigns(parts int, signs []int, changes ...string) {
+	give := func(gate, sign int) {
+		w.keelhaul("send", fmt.Sprint("gate/", gate), "open", fmt.Sprintf(`{"sign": %d}`, sign))
+	}
+	for gate := range signs {
+		give(gate, gate)
+	}
 	w.configure(servers + "sinks:\n" + toPostgres + fmt.Sprint("  parts: ", parts))
 	c := w.run()
-	w.wantRows(gateSigns, "[[01234567 0]]")
+	w.wantRows("SELECT count(*) FROM keelhaul.gate WHERE state->>'sign' = key", fmt.Sprintf("[[%d]]", len(signs)))
 	c.stop()
 	for _, change := range changes {
 		w.wantRows(change, "[]")
 	}
-	sign(1)
+	for gate, sign := range signs {
+		give(gate, sign)
+	}
 	c.start()
 }
 
@@ -35,10 +50,20 @@ func TestRowsOfAStrictTableSwapUniqueValues(t *testing.T) {
 	w.wantRows(gateSigns, "[[12345670 0]]")
 }
 
-func TestRowsOfDifferentPartsSwapUniqueValues(t *testing.T) {
+func TestLineOfRefusedRowsHoldsUpNoSwap(t *testing.T) {
 	w := newWorld(t)
-	w.passSignsRound(3, "CREATE UNIQUE INDEX ON keelhaul.gate ((state->>'sign'))")
-	w.wantRows(gateSigns, "[[12345670 0]]")
+	w.changeSigns(1, []int{1, 0, 2, 2, 3, 4, 5, 6, 7, 8}, uniqueSign)
+	w.wantRows(gateSigns, "[[1023456789 7]]")
+}
+
+// The cycle is longer than a retry, so that only a sweep writes it.
+func TestCursorLosesItsMarkWithTheLastRefusedRow(t *testing.T) {
+	w := newWorld(t)
+	w.changeSigns(1, cycle(201), uniqueSign, "ALTER TABLE keelhaul.gate ADD CONSTRAINT first CHECK (position = 1)")
+	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[201]]")
+	w.wantRows("ALTER TABLE keelhaul.gate DROP CONSTRAINT first", "[]")
+	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[0]]")
+	w.wantRows("SELECT part FROM keelhaul._cursors WHERE cursor LIKE 'refused:%'", "[]")
 }
 
 // Each of these has something of the user's that would go with a deleted row.

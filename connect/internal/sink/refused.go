@@ -142,26 +142,18 @@ func (t *tables) retryRefused(ctx context.Context) error {
 	if err != nil || len(actors) == 0 {
 		return err
 	}
-	if err := t.write(ctx, client.FeedPage{Actors: actors, Cursor: t.cursor}); err != nil {
+	if err := t.write(ctx, client.FeedPage{Actors: actors, Cursor: t.cursor}); err != nil || len(actors) < retriedRows {
+		return err
+	} else if err := t.sweep(ctx); err != nil {
 		return err
 	}
-	var elsewhere bool
-	err = t.db.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+t.table(refusedTable)+` WHERE type = ANY ($1) AND part <> $2)`, t.Types, t.part).Scan(&elsewhere)
-	if err != nil || len(actors) < retriedRows && !elsewhere {
-		return err
-	}
-	return t.sweep(ctx)
+	return t.write(ctx, client.FeedPage{Cursor: t.cursor}) // which may no longer be [incomplete]
 }
 
 // A sweep of one table may take sweepTime. The pause after a sweep is sweepRest times as long as that took.
 const sweepTime, sweepRest = 5 * time.Second, 20
 
-// borrowedRows bounds what a sweep takes of other parts.
-const borrowedRows = 1000
-
 // sweep has the server try all of the part's refused rows of one table together, since a cycle of unique values may be longer than a retry.
-// It may also run through other parts, so some of their rows are taken too. A part deletes an actor's refused
-// row before it writes a later state, so the lock on that row keeps the two in order.
 func (t *tables) sweep(ctx context.Context) error {
 	began := time.Now()
 	if began.Before(t.nextSweep) {
@@ -178,8 +170,6 @@ func (t *tables) sweep(ctx context.Context) error {
 	batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
 	t.forgetOtherCopies(&batch)
 	batch.Queue(`UPDATE `+t.table(refusedTable)+` SET reason = '' WHERE type = $1 AND part = $2`, t.swept, t.part)
-	batch.Queue(`UPDATE `+t.table(refusedTable)+` SET reason = '' WHERE type = $1 AND key = ANY (ARRAY(SELECT key FROM `+t.table(refusedTable)+`
-		WHERE type = $1 AND part <> $2 AND state <> '' ORDER BY tried LIMIT $3 FOR UPDATE SKIP LOCKED))`, t.swept, t.part, borrowedRows)
 	batch.Queue(t.siftStatement(t.swept))
 	t.forgetErased(&batch)
 	err = pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error { return tx.SendBatch(ctx, &batch).Close() })

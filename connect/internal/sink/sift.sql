@@ -10,8 +10,11 @@ DECLARE
 	clashed text[];
 	one record;
 	deleting boolean := false;
+	began timestamptz := clock_timestamp();
 BEGIN
-	FOR pass IN 0..5 LOOP
+	FOR pass IN 0..cardinality(keys) + 1 LOOP
+		-- Rows that wait in a line behind a true clash drop out one a pass, which must not use up a page's time.
+		EXIT WHEN pass > 5 AND clock_timestamp() > began + interval '1 s';
 		failed := '{}';
 		clashed := '{}';
 		BEGIN

@@ -60,6 +60,14 @@ func (o *offsets) producers() map[int32]*api.Producer {
 	return producers
 }
 
+// outdated reports whether a record was read under an assignment that has ended. If it is rejected, as by
+// the fence, it is dropped unfinished. No offset has passed it, so the partition's next owner deals with it.
+func (o *offsets) outdated(it *item) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.partitions[it.Partition].producer != it.producer
+}
+
 // producerOf is what a record's send may say of its producer.
 func (c *consumer) producerOf(it *item) *api.Producer {
 	if !c.keelhaul.FencesProducers() {

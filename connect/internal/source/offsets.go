@@ -128,6 +128,8 @@ func (o *offsets) lost(_ context.Context, _ *kgo.Client, lost map[string][]int32
 		if p := o.partitions[number]; p != nil {
 			if p.owned = false; o.compacted && p.firstUnanswered() != nil {
 				o.keelhaul.Fail(errLeftBehind)
+			} else if o.compacted {
+				o.partitions[number] = new(partition) // its early records will never be finished: see [offsets.outdated]
 			}
 		}
 	}

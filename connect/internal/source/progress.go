@@ -13,7 +13,7 @@ import (
 
 // progress knows how far a partition's records have all been dealt with, while their answers come in any order.
 //
-// It outlasts rebalances. Each batch goes on from the one before it or from a committed offset,
+// It outlasts rebalances, unless the topic is compacted. Each batch goes on from the one before it or from a committed offset,
 // so once a batch and all earlier ones are done, so is every record before its end.
 type progress struct {
 	mu       sync.Mutex

@@ -219,6 +219,8 @@ func (c *consumer) answered(it *item, err error, earlySince time.Time) {
 	if it.risked.Store(errors.Is(err, client.ErrUnknown)); declaresOtherwise(problem) {
 		c.keelhaul.Fail(fmt.Errorf("%w on some node, as during a deploy", errNewDeclaration))
 		return
+	} else if c.offsets.outdated(it) {
+		return
 	} else if err := c.producerFault(problem); err != nil {
 		c.keelhaul.Fail(err)
 		return
