@@ -1,20 +1,17 @@
-# After an outage, a later timer passed a chain of earlier ones
+# After an outage, a later timer passes a chain of earlier ones
 
-`later_timer_passes_a_chain_after_an_outage`. Fixed. 79a1140c has it too.
+`later_timer_passes_a_chain_after_an_outage`. Open.
 
-**Who found it.** An independent tester.
+**Who found it.** An independent tester, on real processes.
 
-**How it showed.** Each of five steps set the next for a second after its own due time, and a "close" was due after the last. After an outage they fired as 1, 2, close, 3, 4, 5.
+**How it showed.** Each of five steps set the next for a second after its own due time, and a "close" was due after the last. After an outage they fired as 1, 2, close, 3, 4, 5. Fifty short chains do the same with no fault. 79a1140c has it too.
 
-**The cause.** A timer let only those go first that were set when it came to its turn, [so that no chain could starve it](bug-chains-of-timers-starve-a-later-one.md).
-And one that was let go first did not look whether another had just set an earlier one.
+**The cause.** A timer lets only those go first that were set when it came to its turn, [so that no chain can starve it](bug-chains-of-timers-starve-a-later-one.md).
 
-**The fix.** Every timer looks for earlier ones at its turn, however new they are. The actor notes whether its timers make headway: they come to a due time that it had not reached, or gain on the clock.
-Only after 32 new timers in a row that do neither is a chain passed. Such a chain may never end, and then no system could both keep the order and fire the later timer.
+**The fix.** Tried in b7259026, and undone. A chain went first until 32 steps in a row had neither reached a new due time nor gained on the clock. An independent tester then found, with no fault:
 
-**An attempt that failed.** Each waiting timer counted for itself. Forty of them then waited one after another, and `TestChainsOfTimersInThePastHoldUpNoLaterOne` failed.
+- `chain_in_the_past_starves_a_timer_again`: a chain that always sets itself for an hour ago held up a reminder. `TestChainThatBeginsInThePastHoldsUpNoLaterTimer` now guards that.
+- `each_timer_waits_anew_for_an_endless_chain`: each later timer waited for 32 steps of its own, so only 41 of 150 had fired 16 s after the last was due.
+- `many_short_chains_count_as_an_endless_one`: the steps of all chains were counted together, so the order was still wrong.
 
-**Test.** `TestLateTimersWaitForAChainOfEarlierOnes`.
-
-**Cost.** A timer waits while its actor's chains catch up, however long that takes. Sends and mail do not. An active actor that has fired a timer takes 48 more bytes.
-What an actor has reached is not saved. So after a failover a chain that keeps setting itself for an hour ago makes headway, and holds a later timer for up to that hour.
+**Test.** `test/bugs/real/later_timer_passes_a_chain_after_an_outage/run.py`, which is expected to fail.

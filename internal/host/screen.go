@@ -131,7 +131,7 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
-	if next, err := a.keepOrder(j, timer.DueMs, now.UnixMilli()); !next {
+	if next, err := a.keepOrder(j, timer.DueMs); !next {
 		return false, err
 	}
 	j.resume(timer)

@@ -31,8 +31,6 @@ type errand struct {
 	Attempts int    `json:",omitzero"` // of the call, whose deadline is Within
 
 	ChainUntil time.Time `json:",omitzero"` // until then, Timer sets itself again for an hour ago
-
-	Steps []time.Duration `json:",omitzero"` // Timer sets itself again for Query, each time so long after it was due
 }
 
 func (e errand) run(t *actor.Turn[diary]) {
@@ -45,12 +43,6 @@ func (e errand) run(t *actor.Turn[diary]) {
 		actor.Call(t, e.Call, e.Request, e.Sequel, actor.Retry{Attempts: e.Attempts})
 	case t.Now().Before(e.ChainUntil):
 		t.SetTimer(e.Timer, -time.Hour, note{Hang: 10 * time.Millisecond, Errand: &e})
-	case len(e.Steps) > 0:
-		next, step := e.Query, e.Steps[0]
-		if e.Steps = e.Steps[1:]; len(e.Steps) > 0 {
-			next.Errand = &e
-		}
-		t.SetTimerAt(e.Timer, t.Due().Add(step), next)
 	case e.Timer != "":
 		t.SetTimer(e.Timer, e.Within, e.Query)
 	case e.Timers > 0:

@@ -39,8 +39,6 @@ type Actor struct {
 type absences struct {
 	stranger        string // a sender that has no count, until the next draft is staged
 	noTimerBeforeMs int64  // where [Actor.TimersBefore] goes on from
-
-	headway *Headway // here it takes no room in an actor that has no timers
 }
 
 func (a *Actor) absences() *absences {
