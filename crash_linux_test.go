@@ -16,20 +16,23 @@ import (
 
 // runAndPanic runs a node, writes to descriptor 2 once the node has taken that, and panics after the node's end.
 func runAndPanic(dir string) {
-	running, stop := context.WithTimeout(context.Background(), time.Minute)
-	until := func(done func() bool) {
-		for running.Err() == nil && !done() {
-			time.Sleep(10 * time.Millisecond)
+	running, stop := context.WithCancel(context.Background())
+	until := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				fmt.Fprintln(os.Stderr, "gave up waiting until", what)
+				os.Exit(1)
+			}
 		}
 	}
 	go func() {
 		defer stop()
-		until(func() bool {
+		until("the node takes descriptor 2", func() bool {
 			place, _ := os.Readlink("/proc/self/fd/2")
 			return strings.HasPrefix(place, "pipe:") || strings.HasSuffix(place, env.StderrSuffix)
 		})
 		print("runtime: a library's own\npanic: and another\n", "a later line\n")
-		until(func() bool {
+		until("the node passes the lines on", func() bool {
 			log, _ := os.ReadFile(filepath.Join(dir, "log"))
 			return strings.Contains(string(log), "a later line")
 		})

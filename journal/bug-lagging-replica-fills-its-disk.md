@@ -14,7 +14,7 @@ That left nodes behind with some room, and showed a second cause in seed 1100003
 
 **Test.** `TestManySmallCopiesDoNotFillADisk` and `TestRoomOfAReplicaThatIsBehindSparesNoOther`.
 
-**Cost.** A small copy can now be refused for 30 s, even if its shard needs that replica. While one node of three is behind, another that is short of room holds turns back, as when the first was down.
+**Cost.** A small copy can now be refused until it fits, which [stopped shards](bug-refused-small-copy-stops-a-shard.md). While one node of three is behind, another that is short of room holds turns back, as when the first was down.
 
 **What is left.** A follower takes every new entry, and a host knows the floor of its own disk only. So one with more room can fill a follower. The simulator still shows it. `TestBugLaggingReplicaFillsItsDisk` is expected to fail.
 A follower could close its window at the floor. But it must still take what a new leader needs in order to answer reads. That was not tried.

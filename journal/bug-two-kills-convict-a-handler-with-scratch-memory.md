@@ -16,4 +16,9 @@ The second excused a crash only while calls ran that had waited for the sandbox 
 
 Both are undone. Nodes that die for ever stop every actor, and this bug only one handler.
 
+The third stays: after such a crash [the handler's rehearsals begin one by one](bug-one-crash-holds-a-handler-with-scratch-memory.md), so the crashes stop, and the hold ends.
+
+**What is left.** After kills, the first crash still counts as proof, since a leak's deaths look like kills. So the handler is held for 10 s or more, and for an hour each rehearsal lasts a second longer.
+The rehearsals take turns only once that crash's calls have been repeated, which is slow if the program is slow to start. Calls that keep their memory for well over 100 ms still overlap, and can be held for as long as the load lasts.
+
 **Test.** `TestBugTwoKillsConvictAHandlerWithScratchMemory`, which is expected to fail. For the other side, `TestALeakIsFoundThoughItsCallsComeInCrowds` and `TestOneHungryCallLeavesTheOthersTheirPace`.

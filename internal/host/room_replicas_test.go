@@ -161,3 +161,29 @@ func TestManySmallCopiesDoNotFillADisk(t *testing.T) {
 		a.wantAllUp()
 	})
 }
+
+// The shards need the late node, and not all of their copies fit.
+func TestNeededCopiesSpareTheirNodeAndComeOnceThereIsRoom(t *testing.T) {
+	runThreeAttics(t, 32, func(a *attics, disks []smalldisk.FS) {
+		late := a.Nodes[2]
+		a.hoard(16)
+		a.Must(late.Stop())
+		a.hoard(36)
+		time.Sleep(10 * time.Second) // the logs are cut
+		disks[2].Resize(disks[2].Used() + 6<<20)
+		late.Start()
+		time.Sleep(5 * time.Second)
+		a.Nodes[1].Kill()
+		time.Sleep(30 * time.Second)
+		if status, body := late.Get("/healthz"); status != http.StatusOK {
+			a.t.Fatalf("the late node answers %d %.200s", status, body)
+		}
+		disks[2].Resize(2 * atticDisk)
+		time.Sleep(15 * time.Second)
+		for i := range 64 {
+			if status, body := a.Nodes[0].Get("/v1/actors/attic/" + atticKey(i)); status != http.StatusOK {
+				a.t.Fatalf("a read gets %d %.200s", status, body)
+			}
+		}
+	})
+}

@@ -52,8 +52,8 @@ func (s *Store) refuseNewcomer(shard ident.Shard) error {
 // Cramped reports whether a snapshot, a newcomer's or a voter's, has lately been refused for want of room.
 func (s *Store) Cramped() bool {
 	lately := func(since time.Time) bool { return time.Since(since) < 2*crampedFor }
-	for _, since := range s.unfitting.Range {
-		if lately(since.(time.Time)) {
+	for _, last := range s.unfitting.Range {
+		if lately(last.(refusedCopy).at) {
 			return true
 		}
 	}
@@ -64,28 +64,47 @@ func (s *Store) Cramped() bool {
 // roomForVoter is more lenient, since the shard may need its voter. The copy may take more
 // of the reserve, a small one all that is above the floor, and one that does not fit keeps no other out.
 func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
-	if since, ok := s.unfitting.Load(shard); ok && time.Since(since.(time.Time)) < crampedFor {
-		return errCramped
-	}
 	if bytes <= smallSnapshot || !s.Disk.Brimming() {
 		return nil
 	}
 	return s.refuseVoter(shard, bytes)
 }
 
+// refusedCopy is a voter's copy that found no room, after so many bytes had come.
+type refusedCopy struct {
+	at    time.Time
+	bytes int
+}
+
+// roomToBegin says why a snapshot's offer is refused. The size of a small copy is known from its last try, so it waits only until that fits.
+func (s *Store) roomToBegin(d Descriptor, urgent bool) error {
+	stored, _ := s.unfitting.Load(d.Shard)
+	last, refused := stored.(refusedCopy)
+	if !refused || !d.votes(s.self) || time.Since(last.at) >= crampedFor {
+		return s.roomForCopy(d, 0)
+	}
+	if last.bytes <= smallSnapshot {
+		if release := s.Disk.ClaimForCopy(last.bytes, true, urgent); release != nil {
+			release()
+			return nil
+		}
+	}
+	return errCramped
+}
+
 func (s *Store) refuseVoter(shard ident.Shard, bytes int) error {
-	s.unfitting.Store(shard, time.Now())
+	s.unfitting.Store(shard, refusedCopy{time.Now(), bytes})
 	s.Env.Log.Error("the disk has no room for a new copy of a shard beside the old one, so its replica stays behind; make room", "shard", shard, "copied_mib", bytes>>20)
 	return errCramped
 }
 
 // newStaging refuses a write for which the disk has no room. The directory is small, and a node needs it whatever else it lacks.
-func (s *Store) newStaging(d Descriptor) *staging {
+func (s *Store) newStaging(d Descriptor, urgent bool) *staging {
 	stage := &staging{disk: s.Disk, spans: append([]Span{lineageSpan(d.Shard)}, s.machine(d.Shard).Spans(d)...)}
 	stage.claim = func(bytes int, logged bool) (func(), error) {
 		if d.Shard == ident.Directory {
 			return func() {}, nil
-		} else if written := s.Disk.ClaimForCopy(bytes, logged); written != nil {
+		} else if written := s.Disk.ClaimForCopy(bytes, logged, logged && urgent); written != nil {
 			return written, nil
 		} else if d.votes(s.self) {
 			return nil, s.refuseVoter(d.Shard, stage.heldBytes)
@@ -160,7 +179,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard), nil) }); err != nil {
 		return err
 	}
-	if err := s.roomForCopy(rows.desc, 0); err != nil {
+	if err := s.roomToBegin(rows.desc, offer.Urgent); err != nil {
 		return err
 	}
 	if err := st.write(new(pb.Verdict)); err != nil {
@@ -169,7 +188,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 	shard := rows.desc.Shard
 	ancestors := ancestryFor(&offer, s.group(shard))
-	stage := s.newStaging(rows.desc)
+	stage := s.newStaging(rows.desc, offer.Urgent)
 	defer stage.discard()
 	if err := s.takeChunks(st, rows.desc, stage, ancestors); err != nil {
 		return err

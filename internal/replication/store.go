@@ -100,7 +100,7 @@ type Store struct {
 
 	started   atomic.Bool
 	cramped   atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
-	unfitting sync.Map                  // likewise for a voter's, by shard
+	unfitting sync.Map                  // likewise for a voter's: a refusedCopy by shard
 	vouched   atomic.Bool
 	vouchedAt atomic.Uint64 // the disk's sync number then
 	fit       atomic.Bool   // the Advisor's word at the last tick

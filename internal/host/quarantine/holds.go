@@ -134,6 +134,14 @@ func (s *suspects) ownerless(deaths []*pb.Death) []*pb.Death {
 	})
 }
 
+// allTraced reports whether some code has been at deaths, and Go's report has traced each to a call.
+func (s *suspects) allTraced(code uint64) bool {
+	return len(s.crashes[code]) > 0 && !slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool {
+		_, known := culprit(d)
+		return !known && !d.Proven
+	})
+}
+
 // mayStray reports whether a call may leave a goroutine behind that crashes, so that its rehearsal must wait for that.
 // A read's id comes again for as long as its actor is unchanged, so what is known against that lapses.
 func (s *suspects) mayStray(id callID, read bool, now time.Time) bool {

@@ -148,7 +148,7 @@ func (q *Quarantine) newPool() *sandbox.Pool {
 		q.sandboxCrashed(ran, end)
 		q.noteClue(ran, end)
 	}
-	pool.Unexplained = func(ran []sandbox.Code, age time.Duration) { q.strayCrash(pool, ran, age) }
+	pool.Unexplained = func(ran []sandbox.Code, age time.Duration, crowded bool) { q.strayCrash(pool, ran, age, crowded) }
 	return pool
 }
 
@@ -195,11 +195,12 @@ func (q *Quarantine) postponeProbation(code uint64) {
 
 // strayCrash deals with a sandbox's crash that none of its calls repeats. If only one piece of code ran
 // there, that is proof against it. Otherwise they are rehearsed apart from now on, so that a later crash is.
-func (q *Quarantine) strayCrash(pool *sandbox.Pool, ran []sandbox.Code, age time.Duration) {
+// A crowd of rehearsals that runs out of memory counts only if a node may have died in that way.
+func (q *Quarantine) strayCrash(pool *sandbox.Pool, ran []sandbox.Code, age time.Duration, crowded bool) {
 	q.mu.Lock()
-	fickle := q.fickle
+	excused := q.fickle || crowded && q.suspects.allTraced(codeID(ran[0]))
 	q.mu.Unlock()
-	if fickle {
+	if excused {
 		return
 	}
 	if q.addClue(newClue(ran, true, q.env.Now().UnixMilli())); len(ran) > 1 {

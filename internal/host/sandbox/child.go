@@ -103,8 +103,8 @@ func closed(c <-chan struct{}) bool {
 }
 
 // run makes a call. If the child ends meanwhile, for whatever reason, the failure is [Crashed].
-func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) error {
-	err := c.exchange(ctx, call, timeout)
+func (c *child) run(ctx context.Context, call *Call, timeout time.Duration, turnstile chan struct{}) error {
+	err := c.exchange(ctx, call, timeout, turnstile)
 	if call.Linger && (err == nil || ranToItsEnd(err)) {
 		return c.linger(ctx, err)
 	} else if !Is(err, Overran) {
@@ -112,7 +112,7 @@ func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) erro
 	}
 	// Go freezes a process while it prints a crash, which for a deep stack takes seconds.
 	// So the call has overrun only if the child still answers one that does nothing.
-	ended := c.exchange(ctx, new(Call), dyingTimeout)
+	ended := c.exchange(ctx, new(Call), dyingTimeout, nil)
 	if Is(ended, Crashed) {
 		return ended
 	} else if Is(ended, Overran) {
@@ -145,7 +145,7 @@ func (c *child) spoiled(err error) bool {
 	return Is(err, Crashed) || Is(err, Overran) && c.seized.Load()
 }
 
-func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration) error {
+func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration, turnstile chan struct{}) error {
 	select {
 	case <-c.ready:
 	case <-c.ended:
@@ -155,6 +155,11 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	pass, err := c.takeTurn(ctx, turnstile)
+	if err != nil {
+		return err
+	}
+	defer pass()
 	number, responses := c.register()
 	defer c.unregister(number)
 	// A row may cost a child a round trip, and the node a small part of that. So waits for rows

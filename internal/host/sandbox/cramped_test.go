@@ -48,7 +48,7 @@ func crampedPool(t *testing.T, leak bool) (_ *Pool, crashes, strays *atomic.Int3
 		return cramped{near}, nil
 	})
 	pool.Crashed = func([]Code, *Failure) { crashes.Add(1) }
-	pool.Unexplained = func([]Code, time.Duration) { strays.Add(1) }
+	pool.Unexplained = func([]Code, time.Duration, bool) { strays.Add(1) }
 	t.Cleanup(func() {
 		pool.Close()
 		time.Sleep(time.Minute)
@@ -98,6 +98,43 @@ func TestALeakIsFoundThoughItsCallsComeInCrowds(t *testing.T) {
 		pool, _, strays := crampedPool(t, true)
 		if trickle(t, pool); strays.Load() == 0 {
 			t.Error("no crash is held against the code")
+		}
+	})
+}
+
+func TestSoundCallsStopPassingTheLimitTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, crashes, _ := crampedPool(t, false)
+		for range 10 {
+			var calls sync.WaitGroup
+			for range 12 {
+				calls.Go(func() {
+					if err := pool.Run(t.Context(), handler("render"), 100*time.Millisecond); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			calls.Wait()
+		}
+		if crashes.Load() > 1 {
+			t.Errorf("ten crowds of sound calls have crashed %d children", crashes.Load())
+		}
+	})
+}
+
+func TestALeakIsPutDownToACrowdOnlyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, _, _ := crampedPool(t, true)
+		var excused, proven atomic.Int32
+		pool.Unexplained = func(_ []Code, _ time.Duration, crowded bool) {
+			if crowded {
+				excused.Add(1)
+			} else {
+				proven.Add(1)
+			}
+		}
+		if trickle(t, pool); excused.Load() == 0 || proven.Load() == 0 {
+			t.Errorf("%d crashes are put down to a crowd, and %d are not", excused.Load(), proven.Load())
 		}
 	})
 }

@@ -78,5 +78,5 @@ func (g *group) run(ctx context.Context, call *Call, timeout time.Duration) erro
 	if g.err != nil {
 		return g.err
 	}
-	return g.child.run(ctx, call, timeout)
+	return g.child.run(ctx, call, timeout, nil)
 }

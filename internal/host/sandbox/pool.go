@@ -41,7 +41,8 @@ type Pool struct {
 	Crashed func([]Code, *Failure)
 	// Unexplained is told next, if the child was not killed, and no call that was in it crashes
 	// another. It gets the child's age. Those calls do not return before it has.
-	Unexplained func([]Code, time.Duration)
+	// crowded says that it ran out of memory, and had taken calls at once that will now begin one by one.
+	Unexplained func(ran []Code, age time.Duration, crowded bool)
 
 	launch    Launch
 	repeating chan struct{}
@@ -54,6 +55,8 @@ type Pool struct {
 	mu      sync.Mutex
 	shared  *sharedChild // nil if there is none that takes calls
 	unready bool         // the last one ended before it could take any
+
+	turnstiles map[Code]chan struct{} // guarded by mu, and kept until the pool is idle
 }
 
 type sharedChild struct {
@@ -66,6 +69,7 @@ type sharedChild struct {
 	born   time.Time
 
 	unsettled int           // its calls that have not yet had their last repeat
+	crowded   bool          // one has joined others without a turnstile
 	explained bool          // one of them has crashed again, or was not seen to its end
 	settled   chan struct{} // signals a change to those two
 	judged    chan struct{} // closed once it has ended, and all have been told what that means
@@ -73,7 +77,7 @@ type sharedChild struct {
 
 // NewPool starts no process until it is used.
 func NewPool(launch Launch) *Pool {
-	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), watching: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
+	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), watching: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1), turnstiles: map[Code]chan struct{}{}}
 }
 
 // Run rehearses a call in a child. It returns nil if the call has returned there, be it with a
@@ -90,8 +94,10 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) error
 	p.mu.Lock()
 	shared.ran[call.Code] = true
 	shared.unsettled++
+	turnstile := p.turnstiles[call.Code]
+	shared.crowded = shared.crowded || turnstile == nil && shared.unsettled > 1
 	p.mu.Unlock()
-	err = shared.run(ctx, call, timeout)
+	err = shared.run(ctx, call, timeout, turnstile)
 	p.leave(shared, Is(err, Overran) || ctx.Err() != nil)
 	crashed := Is(err, Crashed)
 	if shared.spoiled(err) {
@@ -296,7 +302,7 @@ func (p *Pool) watch(s *sharedChild) {
 	if !killed && p.Crashed != nil && len(ran) > 0 && closed(s.ready) && p.checkSound(context.Background()) == nil {
 		p.Crashed(ran, s.exit)
 		if p.Unexplained != nil && !s.exit.Killed && !p.explains(s) {
-			p.Unexplained(ran, age)
+			p.Unexplained(ran, age, p.noteStray(s, ran))
 		}
 	}
 }
@@ -330,6 +336,9 @@ func (p *Pool) leave(s *sharedChild, stillRunning bool) {
 func (p *Pool) retireIfIdle(s *sharedChild) {
 	p.mu.Lock()
 	idle := s.users == 0 && closed(s.ready)
+	if idle && p.shared == s && !closed(s.ended) {
+		clear(p.turnstiles)
+	}
 	p.mu.Unlock()
 	if idle {
 		p.retire(s)

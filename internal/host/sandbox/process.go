@@ -175,6 +175,9 @@ func heapBytes() int64 {
 	return int64(heap[0].Value.Uint64())
 }
 
+// overLimit begins the last words of a child that [limitHeap] ends.
+const overLimit = "fatal error: out of memory: over the sandbox's"
+
 // limitHeap makes a hard limit of Go's soft one. The base is what the program loaded as it
 // started, for which no call must be blamed. A heap of over a quarter of the limit must
 // also leave the node room in its container.
@@ -184,7 +187,7 @@ func limitHeap(base, limit int64) {
 	for range time.Tick(10 * time.Millisecond) {
 		if used := heapBytes() - base; used > limit || used > limit/4 && nearlyFull(container) {
 			stacks := make([]byte, maxLastWords)
-			fmt.Fprintf(os.Stderr, "fatal error: out of memory: over the sandbox's %d MiB\n\n%s", min(used, limit)>>20, stacks[:runtime.Stack(stacks, true)])
+			fmt.Fprintf(os.Stderr, "%s %d MiB\n\n%s", overLimit, min(used, limit)>>20, stacks[:runtime.Stack(stacks, true)])
 			os.Exit(2)
 		}
 	}

@@ -66,7 +66,7 @@ func BorrowStderr(spool string) (keepCrash func(path string) (last string, err e
 	borrowers.count++
 	keepCrash = func(path string) (string, error) {
 		last, err := env.KeepCrash(path)
-		if len(last) > len(logged) {
+		if !strings.Contains(logged, last) {
 			logReport(last)
 		}
 		if err != nil {
@@ -166,6 +166,9 @@ func beginsReport(line []byte) bool {
 // reportStart is not tied to the start of a line, since a library may have left one unfinished.
 var reportStart = regexp.MustCompile(`fatal error: |panic: |runtime: |runtime stack:\n|SIG[A-Z0-9]+: |PC=0x|goroutine \d+ .*\[`)
 
+// reportCause finds a panic or a signal behind a library's words that look like the start of a report.
+var reportCause = regexp.MustCompile(`panic: |SIG[A-Z0-9]+: [^:\n]+\nPC=`)
+
 // splitReport divides the last bytes that a process wrote to descriptor 2 into what others wrote, and the start of Go's report.
 // A report that a kill has cut off before its stacks is in neither.
 func splitReport(text string) (others, report string) {
@@ -178,15 +181,11 @@ func splitReport(text string) (others, report string) {
 	if !found {
 		return others, ""
 	}
-	at := 0
-	for line := range strings.Lines(before) {
-		if hasPrefix(line, "panic: ", "SIG") {
-			report = report[at:]
-			break
-		}
-		at += len(line)
+	report = report[:min(len(report), len(before)+env.MaxCrash)] // any amount before the stacks may be a library's
+	if cause := reportCause.FindStringIndex(before); cause != nil {
+		report = report[cause[0]:]
 	}
-	return others, report[:min(len(report), env.MaxCrash)]
+	return others, report
 }
 
 func logReport(report string) {

@@ -159,3 +159,24 @@ func TestSpoolPassesOnEveryLineAndKeepsNone(t *testing.T) {
 		t.Errorf("%d lines were read, and %q is left", read, left)
 	}
 }
+
+func TestALibrarysLinesHideNoReport(t *testing.T) {
+	const stacks = "\n\ngoroutine 1 [running]:\nmain.pay(0x5ec2e7)\n\tmain.go:1 +0x1\n"
+	for _, line := range []string{"onnx runtime: a warning\n", "onnx runtime: unfinished, "} {
+		for _, cause := range []string{"panic: 5ec2e7", "fatal error: oh\n\nruntime stack:\nruntime.newstack()", "SIGABRT: abort\nPC=0x5ec2e7"} {
+			_, report := splitReport(strings.Repeat(line, 5000) + cause + stacks)
+			if got, want := WithoutArguments(report), WithoutArguments(cause+stacks); got != want {
+				t.Errorf("after many of %q, the log has %q, want %q", line, got, want)
+			}
+		}
+	}
+}
+
+func TestTheFoldersReportIsLoggedUnlessTheSpoolHasIt(t *testing.T) {
+	report, spool := filepath.Join(t.TempDir(), "crash"), filepath.Join(runDir(t), "spool")
+	must.Do(t, os.WriteFile(spool, []byte(strings.Repeat("runtime: a library's\ngoroutine pool is busy\n", 10)), 0o600))
+	must.Do(t, os.WriteFile(report, []byte("panic: oh\n\ngoroutine 1 [running]:\nmain.pay()\n\tmain.go:1 +0x1\n"), 0o600))
+	if log := must.Get(logOf("starts", report, spool)); !strings.Contains(log, "main.pay\n") {
+		t.Errorf("the next start logged:\n%s", log)
+	}
+}

@@ -17,7 +17,7 @@ import (
 //   - A replica that catches up may be far faster than its hosts were, and so must get past [space.SpendOnBacklog].
 //   - Several copies of shards may come at once, so each of their writes must get past [space.ClaimForCopy].
 //   - Merges, compactions and copies of shards take a part of what [space.spare] or [space.idle] leaves, and are put off if that is too little.
-//     Only the first two may go below the floor, since they are what gives room back.
+//     The first two may go below the floor, since they are what gives room back. A copy may only if it is small and urgent.
 
 const (
 	// buffersInFloor leaves a merge the room for a file, and the log for its next segment.
@@ -156,14 +156,18 @@ func (s *space) SpendOnBacklog(bytes int) bool {
 
 // ClaimForCopy sets room above the floor aside for so many bytes of a shard's copy, which may go through the log.
 // Unless it returns nil, the caller writes them and then calls the result. Like [space.SpendOnBacklog], it does not spare a full disk.
-func (s *space) ClaimForCopy(bytes int, logged bool) (written func()) {
-	need := int64(bytes)
+// A small copy without which its shard has no majority is urgent, and leaves only the log its next segment.
+func (s *space) ClaimForCopy(bytes int, logged, urgent bool) (written func()) {
+	need, floor := int64(bytes), buffersInFloor*s.buffer
+	if urgent {
+		floor = s.buffer / segmentsPerBuffer
+	}
 	if logged {
 		need *= 2 // and then into the tree
 	}
 	claimed := uint64(s.spending.copying.Add(need)) // first, or a write that ends in between would count in neither
 	written = func() { s.spending.copying.Add(-need) }
-	if usage, err := s.idle(); s.alarmIf(err == nil && !s.full.Load() && usage.AvailBytes < claimed+buffersInFloor*s.buffer) {
+	if usage, err := s.idle(); s.alarmIf(err == nil && !s.full.Load() && usage.AvailBytes < claimed+floor) {
 		written()
 		return nil
 	}

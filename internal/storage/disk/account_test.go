@@ -283,3 +283,21 @@ func TestCatchingUpIsNotPutOffOnADiskThatIsFullAlready(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnUrgentCopyGoesBelowTheFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		time.Sleep(2 * measureEvery)
+		synctest.Wait()
+		for _, c := range []struct {
+			free         uint64
+			urgent, fits bool
+		}{{d.buffer, false, false}, {d.buffer, true, true}, {d.buffer / segmentsPerBuffer, true, false}} {
+			files.Resize(files.Used() + int64(c.free))
+			if fits := d.ClaimForCopy(4<<10, true, c.urgent) != nil; fits != c.fits {
+				t.Errorf("%+v: it fits: %v", c, fits)
+			}
+		}
+	})
+}
