@@ -82,3 +82,20 @@ func TestBugOmittedFieldHidesNoMovedOneThatIsOmittedToo(t *testing.T) {
 		t.Errorf("with none spent, 900 cents are read as %d", got.Cents)
 	}
 }
+
+// These keep their number in a struct that has no marshaler of its own.
+type (
+	nestedCents   struct{ Sum innerCents }
+	nestedBalance struct{ Sum innerBalance }
+)
+
+func (m nestedCents) MarshalJSON() ([]byte, error)   { return showCents(m.Sum.cents) }
+func (m *nestedCents) UnmarshalJSON(b []byte) error  { return takeCents(b, &m.Sum.cents) }
+func (m nestedBalance) MarshalJSON() ([]byte, error) { return showBalance(m.Sum.balance) }
+
+func TestBugInnerStructHidesNoMovedField(t *testing.T) {
+	actor.ByFields[nestedCents]()
+	if got, err := readFrom[nestedCents](t, nodeTelling(nestedBalance{innerBalance{900}})); err == nil {
+		t.Errorf("900 cents are read as %d", got.Sum.cents)
+	}
+}

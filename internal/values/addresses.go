@@ -111,13 +111,10 @@ func restoreLengths(v reflect.Value, lengths []byte) {
 // Nothing can follow a binary form. So its head is padded, which leaves that number as it is: by one byte if all its addresses have 4, and by two if all have 16.
 var lengthsByPadding = [][]byte{nil, {fourBytes}, {sixteenBytes}}
 
-// padHead takes the lengths of the leaf whose head has just been written.
+// padHead takes the lengths of the leaf whose head has just been written. If they are mixed, its unmarshaler decides them.
 func (e *encoder) padHead(lengths []byte) {
 	padding := slices.IndexFunc(lengthsByPadding, func(l []byte) bool { return bytes.Equal(l, lengths) })
-	if padding < 0 {
-		e.fail("has IPv4 addresses of both 4 and 16 bytes, and its binary form does not keep their lengths: give them all one, with To4 or To16")
-	}
-	for range padding {
+	for range max(padding, 0) {
 		e.b[len(e.b)-1] |= 0x80
 		e.b = append(e.b, 0)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,7 +63,26 @@ func TestEachAddressWithinALeafKeepsItsLength(t *testing.T) {
 			t.Errorf("%#v comes back as %#v, %v", saved, back, err)
 		}
 	}
-	if _, err := must.Get(ForState(reflect.TypeFor[packedPeers]())).Encode(nil, &packedPeers{[]net.IP{short, long}}); err == nil {
-		t.Error("a binary form is saved with lengths that it cannot keep")
+}
+
+// mixedPeers saves addresses of both lengths in a binary form, and reads them.
+func mixedPeers(t *testing.T) (saved, back packedPeers) {
+	ByMethods(reflect.TypeFor[packedPeers](), "first")
+	saved.All = []net.IP{net.IPv4(192, 0, 2, 1), {10, 0, 0, 1}}
+	codec := must.Get(ForState(reflect.TypeFor[packedPeers]()))
+	data, err := codec.Encode(nil, &saved)
+	if err == nil {
+		err = codec.Decode(data, 0, &back)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return saved, back
+}
+
+// A program that makes only one length still gets the other, from a value that an earlier release saved.
+func TestBinaryFormTakesAddressesOfBothLengths(t *testing.T) {
+	if saved, back := mixedPeers(t); !slices.EqualFunc(saved.All, back.All, net.IP.Equal) {
+		t.Errorf("%v comes back as %v", saved, back)
 	}
 }

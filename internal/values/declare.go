@@ -44,6 +44,9 @@ func ByMethods(t reflect.Type, form string, earlier ...string) {
 	declare(t, d)
 }
 
+// IsByMethods reports whether that has been declared.
+func IsByMethods(t reflect.Type) bool { d, _ := declarationOf(t); return d.forms != nil }
+
 // Kinds declares what an interface may hold, by the names under which that is stored.
 func Kinds(union reflect.Type, kinds map[string]reflect.Type) {
 	d := declaration{kinds: maps.Clone(kinds)}

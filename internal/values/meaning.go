@@ -69,13 +69,13 @@ func Skipped(earlier, converting []byte, reader *Codec) Overlap {
 }
 
 // Converts returns the codec's [Overlap] with an earlier schema and, unless that is Apart, the types of the conversion.
-// One that retypes a word does not count: [LeafTypes] tell its two sides apart.
+// One that only retypes words does not count: [LeafTypes] tell its two sides apart.
 func (c *Codec) Converts(earlier []byte) (_ Overlap, from, to reflect.Type) {
 	if len(c.forms) == 1 {
 		return Apart, nil, nil
 	}
 	if w, err := parseSchema(earlier); err == nil {
-		if overlap, i := c.overlap(w); overlap != Apart && !resolve(c.forms[i].node, c.forms[0].node, "").retypesWord {
+		if overlap, i := c.overlap(w); overlap != Apart && !(c.forms[i].is(c.forms[0]) && resolve(c.forms[i].node, c.forms[0].node, "").retypesWord) {
 			return overlap, c.forms[i].typ, c.forms[0].typ
 		}
 	}

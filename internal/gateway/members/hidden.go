@@ -1,23 +1,42 @@
 package members
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/values"
 )
 
 // A MarshalJSON may write unexported fields, under any names and in any shape. So no member can be matched with one
 // of those, and the two types are compared instead: if the reader has passed over a member, any that the writer lacks may have moved there.
 
-// hidden describes a struct's unexported fields that are stored. It is never nil, which is left for a node that does not say.
+// hidden describes a struct's unexported fields that are stored, with those of the structs that it embeds. It is never nil, which is left for a node that does not say.
 func (d *describer) hidden(t reflect.Type) map[string]int {
-	found := map[string]int{}
-	for f := range t.Fields() {
-		if name, _, _ := strings.Cut(f.Tag.Get("store"), ","); !f.IsExported() && name != "" && name != "-" && f.Tag.Get("json") != "-" {
-			found[strings.ToLower(name)] = d.describe(f.Type)
+	found, seen := map[string]int{}, map[reflect.Type]bool{}
+	var add func(owner reflect.Type, byMethods bool)
+	add = func(owner reflect.Type, byMethods bool) {
+		seen[owner], byMethods = true, byMethods || values.IsByMethods(owner)
+		for f := range owner.Fields() {
+			name, _, _ := strings.Cut(f.Tag.Get("store"), ",")
+			inner := f.Type
+			if inner.Kind() == reflect.Pointer {
+				inner = inner.Elem()
+			}
+			switch {
+			case name == "-", f.Name == "_", f.Tag.Get("json") == "-":
+			case name == "" && f.Anonymous && inner.Kind() == reflect.Struct:
+				if !seen[inner] {
+					add(inner, byMethods)
+				}
+			case !f.IsExported() && (name != "" || byMethods): // methods store a field that has no tag too
+				found[strings.ToLower(cmp.Or(name, f.Name))] = d.describe(f.Type)
+			}
 		}
 	}
+	add(t, false)
 	return found
 }
 

@@ -1,6 +1,7 @@
 package gate_test
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,6 +65,34 @@ func TestConversionThatLeavesEarlierFieldsSaysWhatTheyMean(t *testing.T) {
 	if got := summary(upgraded(net, tax, folded).JudgeAsNew(folded)); got != "admitted" {
 		t.Errorf("by a file, the unchanged program is %s", got)
 	}
+}
+
+func TestRetypedWordExcusesNoFold(t *testing.T) {
+	type (
+		fine[Word any] struct {
+			Cents int64
+			In    Word
+		}
+		withTax[Word any] struct {
+			Cents, Tax int64
+			In         Word
+		}
+		untaxed withTax[phase]
+	)
+	actor.SameMeaning[put[untaxed], put[fine[stage]]]()
+	net, tax := message[fine[stage]](), message[withTax[stage]]()
+	folded := message[fine[stage]](convert[withTax[phase], fine[stage]]())
+	checkVerdicts(t, []verdictCase{
+		{"a fold from a copy of the enum", history(net, tax), folded, "refused actor.SameMeaning"},
+		{"the same over schemas of version 11", upgraded(net, tax), folded, "refused actor.SameMeaning"},
+		{"a fold to another word", history(net, tax), message[fine[netip.Addr]](convert[withTax[stage], fine[netip.Addr]]()), "refused actor.SameMeaning"},
+		{"a declared fold", history(net, tax), message[fine[stage]](convert[untaxed, fine[stage]]()), "admitted"},
+		{"the upgrade of a fold", before12(net, tax, folded), folded, "admitted"},
+		{"a rollback after that", upgraded(net, tax, folded), net, "refused"},
+		{"a retype alone", history(net), message[fine[phase]](convert[fine[stage], fine[phase]]()), "admitted"},
+		{"a retype after a new field", history(net, tax), message[withTax[phase]](convert[withTax[stage], withTax[phase]]()), "admitted"},
+		{"a retype with a new field", history(net), message[withTax[phase]](convert[fine[stage], withTax[phase]]()), "admitted"},
+	})
 }
 
 func TestOmittedZeroOfVersion11StaysOmitted(t *testing.T) {

@@ -51,9 +51,12 @@ func TestGateGivesNoMadeUpValueToMethodsOrConversions(t *testing.T) {
 	type counted taxed
 	actor.SameMeaning[put[counted], put[cents]]()
 	folded := converting(func(old counted) cents { conversions.Add(1); return cents{old.Cents + old.Tax} })
+	undeclared := converting(func(old taxed) cents { conversions.Add(1); return cents{old.Cents + old.Tax} })
 	checkVerdicts(t, []verdictCase{
 		{"a restart", history(state[tariff]()), state[tariff](), "admitted"},
 		{"a Convert that keeps its stored field", history(message[cents](), message[taxed]()), folded, "admitted"},
+		{"one that is not declared", history(message[cents](), message[taxed]()), undeclared, "refused actor.SameMeaning"},
+		{"one that version 11 admitted", before12(message[cents](), message[taxed](), undeclared), undeclared, "admitted"},
 	})
 	if tariffCalls.Load()+conversions.Load() > 0 {
 		t.Errorf("the methods have run %d times, and the conversion %d", tariffCalls.Load(), conversions.Load())

@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+)
+
+// Each of these has one unexported number. Cents are omitted if they are 0.
+type (
+	sealedCents   struct{ cents int }
+	sealedBalance struct{ balance int }
+	innerCents    struct {
+		cents int `store:"cents"`
+	}
+	innerBalance struct {
+		balance int `store:"balance"`
+	}
+	outerCents   struct{ innerCents }
+	outerBalance struct{ innerBalance }
+	// sealedAmount has the JSON of sealedCents.
+	sealedAmount struct{ amount int }
+)
+
+func showCents(n int) ([]byte, error)   { return json.Marshal(firstLedger{Cents: n}) }
+func showBalance(n int) ([]byte, error) { return json.Marshal(movedLedger{Balance: n}) }
+
+func takeCents(data []byte, n *int) error { return json.Unmarshal(data, &struct{ Cents *int }{n}) }
+
+func (m sealedCents) MarshalJSON() ([]byte, error)   { return showCents(m.cents) }
+func (m *sealedCents) UnmarshalJSON(b []byte) error  { return takeCents(b, &m.cents) }
+func (m outerCents) MarshalJSON() ([]byte, error)    { return showCents(m.cents) }
+func (m *outerCents) UnmarshalJSON(b []byte) error   { return takeCents(b, &m.cents) }
+func (m sealedAmount) MarshalJSON() ([]byte, error)  { return showCents(m.amount) }
+func (m sealedBalance) MarshalJSON() ([]byte, error) { return showBalance(m.balance) }
+func (m outerBalance) MarshalJSON() ([]byte, error)  { return showBalance(m.balance) }
+
+func TestMethodsHideNoMovedField(t *testing.T) {
+	actor.ByMethods[sealedCents]("money-1")
+	actor.ByMethods[sealedAmount]("money-2")
+	actor.ByMethods[sealedBalance]("money-3")
+	followReleases[sealedCents](t, sealedCents{900}, sealedAmount{900}, sealedBalance{900})
+	if got, err := readFrom[sealedCents](t, nodeTelling(sealedAmount{900})); err != nil || got.cents != 900 {
+		t.Errorf("a rename beneath the same JSON gives %+v, %v", got, err)
+	}
+}
+
+func TestEmbeddingHidesNoMovedField(t *testing.T) {
+	actor.ByFields[outerCents]()
+	followReleases[outerCents](t, outerCents{innerCents{900}}, outerBalance{innerBalance{900}})
+}
