@@ -69,17 +69,23 @@ func Skipped(earlier, converting []byte, reader *Codec) Overlap {
 }
 
 // Converts returns the codec's [Overlap] with an earlier schema and, unless that is Apart, the types of the conversion.
-// One that only retypes words does not count: [LeafTypes] tell its two sides apart.
+// One that retypes a word and folds nothing in does not count: [LeafTypes] tell its two sides apart.
 func (c *Codec) Converts(earlier []byte) (_ Overlap, from, to reflect.Type) {
 	if len(c.forms) == 1 {
 		return Apart, nil, nil
 	}
 	if w, err := parseSchema(earlier); err == nil {
-		if overlap, i := c.overlap(w); overlap != Apart && !(c.forms[i].is(c.forms[0]) && resolve(c.forms[i].node, c.forms[0].node, "").retypesWord) {
+		if overlap, i := c.overlap(w); overlap != Apart && !c.retypes(i, w.forms[0]) {
 			return overlap, c.forms[i].typ, c.forms[0].typ
 		}
 	}
 	return Apart, nil, nil
+}
+
+// retypes reports whether a form has other words than the present one, and just its fields or a writer's.
+func (c *Codec) retypes(i int, writer form) bool {
+	from, to := c.forms[i], c.forms[0]
+	return (from.is(to) || from.is(writer)) && resolve(from.node, to.node, "").retypesWord
 }
 
 // Continues reports whether a schema has conversions, and the codec reads its values as its own.

@@ -82,6 +82,7 @@ func TestRetypedWordExcusesNoFold(t *testing.T) {
 	actor.SameMeaning[put[untaxed], put[fine[stage]]]()
 	net, tax := message[fine[stage]](), message[withTax[stage]]()
 	folded := message[fine[stage]](convert[withTax[phase], fine[stage]]())
+	retyped, grown := message[fine[phase]](convert[fine[stage], fine[phase]]()), message[withTax[phase]](convert[fine[stage], withTax[phase]]())
 	checkVerdicts(t, []verdictCase{
 		{"a fold from a copy of the enum", history(net, tax), folded, "refused actor.SameMeaning"},
 		{"the same over schemas of version 11", upgraded(net, tax), folded, "refused actor.SameMeaning"},
@@ -89,9 +90,12 @@ func TestRetypedWordExcusesNoFold(t *testing.T) {
 		{"a declared fold", history(net, tax), message[fine[stage]](convert[untaxed, fine[stage]]()), "admitted"},
 		{"the upgrade of a fold", before12(net, tax, folded), folded, "admitted"},
 		{"a rollback after that", upgraded(net, tax, folded), net, "refused"},
-		{"a retype alone", history(net), message[fine[phase]](convert[fine[stage], fine[phase]]()), "admitted"},
+		{"a retype alone", history(net), retyped, "admitted"},
 		{"a retype after a new field", history(net, tax), message[withTax[phase]](convert[withTax[stage], withTax[phase]]()), "admitted"},
-		{"a retype with a new field", history(net), message[withTax[phase]](convert[fine[stage], withTax[phase]]()), "admitted"},
+		{"a retype with a new field", history(net), grown, "admitted"},
+		{"a new field after a retype", history(net, retyped), grown, "admitted"},
+		{"the rollback of that field", history(net, retyped, grown), retyped, "warned"},
+		{"a rollback over both", history(net, retyped, grown), net, "warned"},
 	})
 }
 

@@ -1,0 +1,11 @@
+# A binary form does not keep addresses of both lengths
+
+**Who found it.** A review, as a part of [`address_within_methods_grows`](bug-address-within-methods-grows.md). It is open, as `binary_form_resizes_mixed_addresses`.
+
+**How it shows.** If a value with binary methods has IPv4 addresses of both 4 and 16 bytes, each comes back with the length that the unmarshaler gives it. They are still `Equal`, but `ip[0]` can differ.
+
+**The cause.** Earlier releases give the unmarshaler all of a binary form's bytes, so no lengths can follow it. The padding of its head says only one length for all.
+
+**What was tried.** We refused such a turn, which [stopped an unchanged program](bug-old-addresses-fail-every-turn.md). A new encoding, held back until cluster version 12, has not been tried.
+
+**Test.** `TestBugBinaryFormKeepsAddressesOfBothLengths` is expected to fail.
