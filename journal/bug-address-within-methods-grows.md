@@ -12,4 +12,4 @@ Nothing can follow a binary form, so the number before it is padded to say that 
 
 **Test.** `TestBugAddressKeepsItsLengthWithinMethods`, `TestEachAddressWithinALeafKeepsItsLength`.
 
-**Cost.** A byte for each address. A turn fails if it gives addresses of both lengths to a binary form that loses them. A type with its own method `Equal` still says itself what counts.
+**Cost.** A byte for each address. [A binary form with both lengths](bug-binary-form-resizes-mixed-addresses.md) can still lose them. A type with its own method `Equal` still says itself what counts.

@@ -14,7 +14,7 @@
 | Take every such `Convert` for a change of meaning | It refused three sound releases in the gate's test, two of them rollbacks. |
 
 **The fix.** The program says it. A new release with such a `Convert` is refused unless it gives the field a new name, or declares `actor.SameMeaning`.
-So the refusal comes at the deploy that brings the doubt, and not at a rollback. One that an earlier Keelhaul admitted goes on running. At cluster version 12 it is recorded as unstated,
+So the refusal comes at the deploy that brings the doubt, and not at a rollback. One that an earlier Keelhaul admitted is still admitted, though [its oldest values may be refused](bug-value-from-before-a-fold-is-refused.md). At cluster version 12 it is recorded as unstated,
 and a release that would read the values from before and after it alike is then refused.
 
 We found one more case while fixing it. A fold that also added a field could be deleted once its own old schema was retired, though it still converted an older one's values. That is refused too.
