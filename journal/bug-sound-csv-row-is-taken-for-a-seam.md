@@ -1,6 +1,6 @@
 # A sound CSV row was taken for the start of another file
 
-`sound_csv_row_is_taken_for_a_seam`. Fixed in part.
+`sound_csv_row_is_taken_for_a_seam`. **Open.**
 
 **Who found it.** An independent tester.
 
@@ -8,10 +8,8 @@
 
 **The cause.** [An earlier fix](bug-marked-foreign-header-is-a-row.md) split every row by the other separators, and looked for names. It also stops where all cells but one name fields.
 
-**The fix.** A sound row is split by another separator only if its key has that in it, as a header with that separator would make it.
+**What failed.** We split a sound row by another separator only if its key had that in it. That [let a real header through](bug-header-with-another-separator-is-imported-again.md), and was undone.
 
-**What is left.** `bob,email,phone` still stops the import, if `email` and `phone` are fields. The same bytes are a second file whose key's column is called `bob`, and to go on would fill the wrong fields. Only the user can say which, with `--one-header`.
+**What is left.** All three still stop the import. `bob,email,phone` does if `email` and `phone` are fields. The same bytes are a second file whose key's column is called `bob`, and to go on would fill the wrong fields. Only the user can say which, with `--one-header`.
 
-**Test.** `TestImportStopsWhereAnotherFileMayBegin`. [The tester's script](../test/bugs/real/sound_csv_row_is_taken_for_a_seam/run.py) is expected to fail for the case that is left.
-
-**Cost.** None.
+**Test.** `TestImportStopsWhereAnotherFileMayBegin`. [The tester's script](../test/bugs/real/sound_csv_row_is_taken_for_a_seam/run.py) is expected to fail.

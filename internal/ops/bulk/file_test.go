@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,9 +104,15 @@ func TestCellsAreReadByTheirFieldsWithoutAGuess(t *testing.T) {
 		{"at", "2027-01-02 10:30:00.25+01", "", `"2027-01-02T10:30:00.25+01:00"`}, {"at", "2027-01-02 10:30:00", "", ""}, {"at", "01/02/2027", "", ""},
 		{"tags", "[1]", "", "[1]"}, {"tags", "a,b", "", ""},
 	} {
-		text, want := fmt.Sprintf("box;id;%s\nk;7;%s\n", c.column, c.cell), fmt.Sprintf("k 7 {%q:%s}", c.column, c.want)
+		text, want := fmt.Sprintf("box;id;%s\nk;i;%s\n", c.column, c.cell), fmt.Sprintf("k i {%q:%s}", c.column, c.want)
 		if c.want == "" {
 			want = "line 2: " + c.column
+		}
+		wantLines(t, text, transcript(text, byID, Dialect{Decimal: c.decimal, OneHeader: true}), want)
+		numbered := strings.Replace(text, "k;i;", "k;7;", 1)
+		wantLines(t, numbered, transcript(numbered, byID, Dialect{Decimal: c.decimal}), strings.Replace(want, "k i", "k 7", 1))
+		if slices.Contains([]string{"NaN", "-e3", "x", "a,b"}, c.cell) { // the row is all words, as a header is
+			want = "stop: line 2 is bad (" + c.column
 		}
 		wantLines(t, text, transcript(text, byID, Dialect{Decimal: c.decimal}), want)
 	}
@@ -228,9 +235,11 @@ func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 		"box,cents\nk,5\n\"crate\", \"euros\"\nl,7\n":         "k load\nstop: line 3",
 		"box,cents\nk,5\ncrate,\"euros, 2027\"\nl,7\n":        "k load\nstop: line 3",
 		"box,note\nk,a\ncrate, harbour\nl,b\n":                "k load\nstop: line 3",
+		"note,box\na,k\nnote;box;Weight,kg\nb;l;7,5\n":        "k load\nstop: line 3",
+		"box,note\nk,post|box|paid\nl,b\n":                    "stop: line 2",
+		"box;note\nk;\"post, box, paid\"\nl;b\n":              "stop: line 2",
+		"box,cents\ninbox,x\nk,1,2\nl,7\n":                    "stop: line 2 is bad (cents", // for its words, and not for the key's name in "inbox"
 		// Nothing marks these.
-		"box,note\nk,post|box|paid\nl,b\n":                                   "k load\nl load",
-		"box;note\nk;\"post, box, paid\"\nl;b\n":                             "k load\nl load",
 		"box,note\nk,box;crate\ninbox,note\nl,a\ufeffb\nm,\"a\nbox;note\"\n": "k load\ninbox load\nl load\nm load",
 		"box,cents\ninbox,$5\nk,1,2\nm,\nn\nl,7\n":                           "line 2: cents\nline 3: it has 3\nline 4: cents\nline 5: it has 1\nl load",
 		"box,note,cents\nk,a,\nl,b,7\n":                                      "line 2: cents\nl load",
@@ -240,6 +249,8 @@ func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 			t.Errorf("%q with one header gave\n%s", text, got)
 		}
 	}
+	const mistyped = "box,cents\ninbox,x\nk,1,2\nl,7\n"
+	wantLines(t, mistyped, transcript(mistyped, l, Dialect{OneHeader: true}), "line 2: cents\nline 3: it has 3\nl load")
 }
 
 func TestTitleOfAJoinedFileIsNoRow(t *testing.T) {

@@ -20,13 +20,13 @@ func isMarked(line []byte) bool {
 }
 
 // mayBeHeader takes a row both as it was read and as its text. It is true if all cells but one are names, and at least two;
-// if the row is bad and has the key's name; or if its key holds another separator, which gives it the key's name and one more.
+// if the row is bad and has the key's name; or if another separator gives it the key's name and one more.
 func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
 	if len(row) > 2 && (t.isName(row[0]) || t.isName(row[1])) && t.countNames(row) >= len(row)-1 {
 		return true
 	}
 	for _, separator := range separators {
-		if !bad && (separator == t.separator || !strings.ContainsRune(row[t.sources[0]], separator)) {
+		if !bad && (separator == t.separator || !bytes.ContainsRune(text, separator)) {
 			continue
 		}
 		cells := headings(strings.Split(strings.ReplaceAll(string(text), `"`, ""), string(separator)))
@@ -43,7 +43,7 @@ func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
 
 // mayHeadRows is true of a bad line that could be a header of unknown names, above rows that would fit this table.
 func (t *table) mayHeadRows(row []string, text []byte, flaw error) bool {
-	if errors.Is(flaw, errEmptyCell) { // as it would be in each row below a column without a name
+	if errors.Is(flaw, errEmptyCell) { // the commonest bad row, though a header may lack a name too
 		return false
 	}
 	width, unquoted := len(t.header), strings.ReplaceAll(string(text), `"`, "")
