@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -49,6 +50,9 @@ that it has printed, so if it is killed it may print that page again, and never 
 					err = dropFirstPage(cursorFile)
 				} else if err == nil {
 					saved, err = c.repeatFirstPage(cursorFile)
+				}
+				if err == nil {
+					err = files.RemoveUnfinished(filepath.Dir(cursorFile), func(name string) bool { return name == filepath.Base(cursorFile)+firstPageSuffix })
 				}
 				if o.Cursor = strings.TrimSpace(string(saved)); err != nil {
 					return fmt.Errorf("--cursor-file: %w", err)

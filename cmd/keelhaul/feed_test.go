@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/test/must"
 	"github.com/keelhaul/keelhaul/test/solo"
 )
 
@@ -39,4 +40,21 @@ func TestFeedThatEndsInItsFirstPageMissesNoErasure(t *testing.T) {
 		t.Error("the first page is still kept")
 	}
 	expect(t, feed, exitOK, "^$")
+}
+
+func TestFeedRemovesAFirstPageThatAKillLeftHalfSaved(t *testing.T) {
+	t.Parallel()
+	url, stop := solo.Start(actor.Define("diary", actor.Feed[diary](), actor.On[jot]("jot")))
+	t.Cleanup(stop)
+	dir := t.TempDir()
+	stays := map[string]bool{".cursor.first123": false, ".cursor.first.swp": true, ".cursor2.first123": true, "cursor.first123": true}
+	for name := range stays {
+		must.Do(t, os.WriteFile(dir+"/"+name, []byte("private"), 0o600))
+	}
+	expect(t, "feed diary --start copy --cursor-file "+dir+"/cursor --timeout 1m --url "+url, exitOK, "")
+	for name, want := range stays {
+		if _, err := os.Stat(dir + "/" + name); (err == nil) != want {
+			t.Errorf("%s is kept: %t", name, !want)
+		}
+	}
 }

@@ -94,8 +94,17 @@ func (w *webhook) claim(ctx context.Context) (_ map[string]string, err error) {
 		return nil, err
 	} else if w.lock, err = lock(ctx, w.file(w.part, ".lock")); err != nil {
 		return nil, err
+	} else if err := files.RemoveUnfinished(w.folder, w.isIdleFirstPage); err != nil {
+		return nil, err
 	}
 	return w.cursors()
+}
+
+// isIdleFirstPage is true of the files that no other writer may be saving: this part's, and those of a run with another number of parts.
+func (w *webhook) isIdleFirstPage(name string) bool {
+	part, isFirst := strings.CutSuffix(strings.Replace(name, "-of-", "/", 1), ".first")
+	_, parts, _ := strings.Cut(w.part, "/")
+	return isFirst && (part == w.part || !strings.HasSuffix(part, "/"+parts))
 }
 
 // lock waits until this process alone has a file, which it keeps until it closes that.

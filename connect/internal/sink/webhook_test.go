@@ -95,3 +95,18 @@ func TestEachRequestOfAWebhookHasATimeLimitOfItsOwn(t *testing.T) {
 		must.Do(t, w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{emptyState, emptyState, emptyState}, Cursor: "1"}))
 	})
 }
+
+func TestWebhookRemovesAFirstPageThatAKillLeftHalfSaved(t *testing.T) {
+	w := &webhook{folder: t.TempDir(), part: "1/2", http: new(http.Client)}
+	stays := map[string]bool{".1-of-2.first123": false, ".3-of-12.first123": false, ".2-of-2.first123": true}
+	for name := range stays {
+		must.Do(t, os.WriteFile(w.folder+"/"+name, []byte("private"), 0o600))
+	}
+	must.Get(w.claim(t.Context()))
+	defer w.close()
+	for name, want := range stays {
+		if _, err := os.Stat(w.folder + "/" + name); (err == nil) != want {
+			t.Errorf("%s is kept: %t", name, !want)
+		}
+	}
+}
