@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -113,6 +116,9 @@ keys rule out. So it also refuses until you have said that their folders are gon
 					return nil
 				}
 				nodes, cluster, err := c.surveyKeys(cmd.Context(), folder)
+				if err := folder.NextCovers(nodes.certificates(), hosts); err != nil {
+					return fmt.Errorf("nothing was changed: %w", err)
+				}
 				if err = errors.Join(err, nodes.err()); err == nil {
 					err = c.needGivenUpListed(cmd.Context(), cluster)
 				}
@@ -194,6 +200,7 @@ type nodeKeys struct {
 	Name    string `json:"name"`
 	Current bool   `json:"current"`
 	Verdict string `json:"verdict"`
+	served  []*x509.Certificate
 }
 
 type keysSurvey []nodeKeys
@@ -205,6 +212,13 @@ func (s keysSurvey) err() error {
 		}
 	}
 	return nil
+}
+
+func (s keysSurvey) certificates() (all []*x509.Certificate) {
+	for _, n := range s {
+		all = append(all, n.served...)
+	}
+	return all
 }
 
 // surveyKeys returns a survey together with an error if it may lack a node.
@@ -221,20 +235,21 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, a
 	survey := make(keysSurvey, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
 		var has []string
+		var served []*x509.Certificate
 		for _, a := range answers {
 			if a.err == nil && a.Node == n.Name && a.Cluster == cluster.ID {
-				has = append(has, a.Fingerprint)
+				has, served = append(has, a.Fingerprint), append(served, a.served...)
 			}
 		}
 		switch own := answers[i]; {
 		case len(has) == 0 && own.err != nil:
-			survey[i] = nodeKeys{n.Name, false, "unknown: " + own.err.Error()}
+			survey[i] = nodeKeys{n.Name, false, "unknown: " + own.err.Error(), served}
 		case len(has) == 0:
-			survey[i] = nodeKeys{n.Name, false, fmt.Sprintf("unknown: another node, %s, answered at %s; give every node's own address in --url", own.Node, n.URL)}
+			survey[i] = nodeKeys{n.Name, false, fmt.Sprintf("unknown: another node, %s, answered at %s; give every node's own address in --url", own.Node, n.URL), served}
 		case slices.ContainsFunc(has, func(fingerprint string) bool { return fingerprint != want }):
-			survey[i] = nodeKeys{n.Name, false, "not these; copy cluster.key and tokens.json to it"}
+			survey[i] = nodeKeys{n.Name, false, "not these; copy cluster.key and tokens.json to it", served}
 		default:
-			survey[i] = nodeKeys{n.Name, true, "current"}
+			survey[i] = nodeKeys{n.Name, true, "current", served}
 		}
 	}
 	if cluster.Initialized && !cluster.InMajority || !cluster.Initialized && cluster.Awaited != "" {
@@ -246,7 +261,8 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, a
 // keysAnswer speaks for the node that it names, whichever was meant: an address may be a load balancer's, or reused.
 type keysAnswer struct {
 	api.Keys
-	err error
+	served []*x509.Certificate
+	err    error
 }
 
 // askForKeys returns the answer at each node's URL, in order, and then those at the other addresses of --url.
@@ -267,6 +283,11 @@ func (c *cli) askForKeys(ctx context.Context, nodes []api.Node) []keysAnswer {
 	for i, url := range urls {
 		asking.Go(func() {
 			a := &answers[i]
+			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+				if conn, ok := got.Conn.(*tls.Conn); ok {
+					a.served = conn.ConnectionState().PeerCertificates
+				}
+			}})
 			if a.err = c.callNode(ctx, http.MethodGet, url, "/v1/keys", nil, &a.Keys); a.err != nil || a.Node != "" {
 				return
 			}

@@ -2,18 +2,23 @@ package main
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 func output(t *testing.T, line string) (string, int) {
@@ -157,5 +162,29 @@ func TestRotationTakesAnEarlierReleasesSilenceOnlyWithoutARecovery(t *testing.T)
 			view := api.Cluster{Standing: api.Standing{ID: "c1", Node: "n1", InMajority: true}, Initialized: true, Nodes: []api.Node{{Name: "n1", URL: "http://" + r.Host, Speaks: c.speaks}}}
 			_ = json.NewEncoder(w).Encode(map[string]any{"/v1/keys": api.Keys{Fingerprint: current, Node: "n1", Cluster: "c1"}, "/v1/cluster": view}[r.URL.Path])
 		}), c.exit, c.says)
+	}
+}
+
+// The node takes any keys, as one of an earlier release does.
+func TestRotationNeedsTheHostsOfEveryNodesCertificate(t *testing.T) {
+	folder := keys.Folder(t.TempDir())
+	must.Do(t, folder.Create("harbour-1", "freight.example"))
+	ring := must.Get(keys.Open(env.System(slog.New(slog.DiscardHandler)), folder, []string{"127.0.0.1", "harbour-1", "n1.freight.example"}))
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{
+			"/v1/keys":    api.Keys{Fingerprint: must.Get(folder.Fingerprint()), Node: "n1", Cluster: "c1"},
+			"/v1/cluster": api.Cluster{Standing: api.Standing{ID: "c1"}, Nodes: []api.Node{{Name: "n1", URL: "https://" + r.Host}}},
+		}[r.URL.Path])
+	}))
+	node.Listener = tls.NewListener(node.Listener, ring.APIConfig())
+	node.Start()
+	defer node.Close()
+	rotate := "keys rotate " + string(folder) + " --timeout 1m --ca " + folder.Path(keys.CAFile) + " --url https://" + node.Listener.Addr().String()
+	const refusal = "nothing was changed.*--hosts freight.example,harbour-1'"
+	expect(t, rotate+" --hosts freight.example", exitFailed, refusal)
+	expect(t, rotate+" --hosts freight.example --unchecked", exitOK, "Step 1")
+	expect(t, rotate, exitFailed, refusal)
+	for _, step := range []string{"1", "2", "3"} {
+		expect(t, rotate+" --hosts freight.example,harbour-1", exitOK, "Step "+step)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -87,6 +88,9 @@ func (a authority) issueAPI(hosts []string, now time.Time) (tls.Certificate, err
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	for _, host := range hosts {
+		if a.isLimited() { // clients then refuse a certificate with an absolute name
+			host = strings.TrimSuffix(host, ".")
+		}
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else if host != "" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func (l *hostLimits) add(hosts []string) error {
 		}
 		if _, addresses, err := net.ParseCIDR(host); err == nil {
 			l.ranges = append(l.ranges, addresses)
-		} else if name := strings.ToLower(host); hostName.MatchString(name) {
+		} else if name := strings.ToLower(strings.TrimSuffix(host, ".")); hostName.MatchString(name) {
 			l.names = append(l.names, name)
 		} else {
 			return fmt.Errorf("the host %q is not a name like example.com, which covers all below it, nor an address, nor a range like 10.1.0.0/16", host)
@@ -86,24 +87,132 @@ func (g generation) limitsAfter(hosts []string) (hostLimits, error) {
 	if err != nil {
 		return hostLimits{}, err
 	}
-	return hostLimits{a.certificate.PermittedDNSDomains, a.certificate.PermittedIPRanges}, nil
+	return a.limits(), nil
 }
 
-// covers fails if clients would refuse a node's certificate. One host beyond the limits voids all of that.
-func (a authority) covers(hosts []string) error {
-	if len(a.certificate.PermittedDNSDomains) == 0 {
+// flag is the --hosts that gives these limits.
+func (l hostLimits) flag() string {
+	var ranges, stated []string
+	for _, addresses := range l.ranges {
+		if !addresses.IP.IsLoopback() {
+			ranges = append(ranges, addresses.String())
+		}
+	}
+	names := slices.DeleteFunc(slices.Clone(l.names), func(name string) bool { return slices.Contains(ownHosts, name) })
+	if len(names) == 0 { // to state none would give the private ones
+		names = []string{"localhost"}
+	}
+	if len(ranges) == 0 {
+		ranges = []string{"127.0.0.1"}
+	} else if slices.Equal(ranges, privateRanges) {
+		ranges = nil
+	}
+	for _, host := range append(names, ranges...) {
+		if !slices.Contains(stated, host) {
+			stated = append(stated, host)
+		}
+	}
+	return "--hosts " + strings.Join(stated, ",")
+}
+
+// flagWith is the --hosts that also allows some hosts of a certificate.
+func (l hostLimits) flagWith(hosts []string) (string, error) {
+	l = hostLimits{slices.Clone(l.names), slices.Clone(l.ranges)}
+	for _, host := range hosts {
+		if l.add([]string{strings.TrimPrefix(host, "*.")}) != nil {
+			return "", fmt.Errorf("a node's host must be a name or an address, with no scheme or port, and %q is not", host)
+		}
+	}
+	return l.flag(), nil
+}
+
+func (a authority) limits() hostLimits {
+	return hostLimits{a.certificate.PermittedDNSDomains, a.certificate.PermittedIPRanges}
+}
+
+func (a authority) isLimited() bool { return len(a.certificate.PermittedDNSDomains) > 0 }
+
+// lacks returns the hosts for which clients would refuse a certificate. One of them voids it for the others too.
+func (a authority) lacks(hosts []string) []string {
+	if !a.isLimited() {
 		return nil
 	}
-	someTime := always.Add(apiValidity)
-	issued, err := a.issueAPI(hosts, someTime)
+	client := x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: always.Add(apiValidity)}
+	client.Roots.AddCert(a.certificate)
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
+		issued, err := a.issueAPI([]string{host}, client.CurrentTime)
+		if err == nil {
+			_, err = issued.Leaf.Verify(client)
+		}
+		return err == nil
+	})
+}
+
+// covers fails if clients would refuse this node's certificate.
+func (a authority) covers(hosts []string) error {
+	lacked := a.lacks(hosts)
+	if len(lacked) == 0 {
+		return nil
+	}
+	flag, err := a.limits().flagWith(lacked)
+	return cmp.Or(err, fmt.Errorf("the keys are not for this node's host %s. For a new cluster, run 'keelhaul keys new DIR %s' on an empty folder, "+
+		"or else rotate with 'keelhaul keys rotate DIR %[2]s'. Add the other nodes' hosts to that list", strings.Join(lacked, ", "), flag))
+}
+
+// NextCovers fails if a rotation with some stated hosts would void the certificates that nodes now issue for themselves.
+// A node of an earlier release takes such keys, and loses its clients.
+func (f Folder) NextCovers(served []*x509.Certificate, stated []string) error {
+	text, err := os.ReadFile(f.Path(ClusterFile))
 	if err != nil {
 		return err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(a.certificate)
-	if _, err := issued.Leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: someTime}); err != nil {
-		return fmt.Errorf("the keys are not for all of this node's hosts, %s; give every node's in --hosts, "+
-			"to 'keelhaul keys new' for a new cluster or else to 'keelhaul keys rotate': %w", strings.Join(hosts, ","), err)
+	s, err := parseSecret(text)
+	if err != nil {
+		return err
 	}
-	return nil
+	var hosts []string
+	for _, g := range s.Generations {
+		a, err := g.authority()
+		if err != nil {
+			return err
+		}
+		for _, c := range served {
+			if c.CheckSignatureFrom(a.certificate) == nil {
+				hosts = append(hosts, c.DNSNames...)
+				for _, address := range c.IPAddresses {
+					hosts = append(hosts, address.String())
+				}
+			}
+		}
+	}
+	limits, err1 := s.Generations[len(s.Generations)-1].limitsAfter(stated)
+	trial, err2 := newGeneration(0, limits)
+	next, err3 := trial.authority()
+	if err := cmp.Or(err1, err2, err3); err != nil || !next.isLimited() {
+		return err
+	}
+	slices.Sort(hosts)
+	if i := slices.IndexFunc(hosts, func(host string) bool { return strings.HasSuffix(host, ".") }); i >= 0 {
+		return fmt.Errorf("the new keys cannot be for a name that ends in a dot; first give the nodes and their clients %s in place of %q", strings.TrimSuffix(hosts[i], "."), hosts[i])
+	}
+	lacked := next.lacks(slices.Compact(hosts))
+	if len(lacked) == 0 {
+		return nil
+	}
+	flag, err := limits.flagWith(lacked)
+	return cmp.Or(err, fmt.Errorf("the new keys would not be for the nodes' host %s; run 'keelhaul keys rotate DIR %s'", strings.Join(lacked, ", "), flag))
+}
+
+// keepsLimits fails for a rotation that an earlier release's command has begun, whose new keys are for every site.
+func keepsLimits(cluster string) error {
+	s, err := parseSecret([]byte(cluster))
+	if err != nil {
+		return err
+	}
+	older, err1 := s.Generations[0].authority()
+	newer, err2 := s.Generations[len(s.Generations)-1].authority()
+	if err := cmp.Or(err1, err2); err != nil || s.Use != s.Generations[0].Number || !older.isLimited() || newer.isLimited() {
+		return err
+	}
+	return fmt.Errorf("an earlier release's command made the new keys, and they could vouch for any site; run this release's 'keelhaul keys rotate DIR %s'", older.limits().flag())
 }

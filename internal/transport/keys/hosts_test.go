@@ -2,7 +2,9 @@ package keys
 
 import (
 	"crypto/x509"
+	"fmt"
 	"log/slog"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -72,4 +74,55 @@ func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
 		}
 	}
 	wantHosts(t, f, "n1.example harbour-1", "bank.example")
+}
+
+// advised returns the hosts that a refusal says to give.
+func advised(t *testing.T, refusal error) []string {
+	t.Helper()
+	found := regexp.MustCompile(`DIR --hosts ([^' ]+)'`).FindStringSubmatch(fmt.Sprint(refusal))
+	if found == nil {
+		t.Fatalf("no command is given in: %v", refusal)
+	}
+	return strings.Split(found[1], ",")
+}
+
+func TestRefusalOfAHostSaysWhatToType(t *testing.T) {
+	for _, c := range []struct{ stated, node, want string }{
+		{"", "n1 localhost 10.0.0.1", "internal local svc n1"},
+		{"", "parcelwise parcelwise.default.svc", "internal local svc parcelwise"},
+		{"n2", "N1.example. *.freight.example", "n2 n1.example freight.example"},
+		{"10.1.0.0/16", "203.0.113.1", "internal local svc 10.1.0.0/16 203.0.113.1/32"},
+	} {
+		f, next := Folder(t.TempDir()), Folder(t.TempDir())
+		must.Do(t, f.Create(strings.Fields(c.stated)...))
+		_, refusal := openAs(f, strings.Fields(c.node)...)
+		hosts := advised(t, refusal)
+		must.Do(t, next.Create(hosts...))
+		if _, err := openAs(next, strings.Fields(c.node)...); err != nil || strings.Join(hosts, " ") != c.want {
+			t.Errorf("%s is told to give %s, and then: %v", c.node, hosts, err)
+		}
+	}
+}
+
+func TestAbsoluteNameIsTheSameHost(t *testing.T) {
+	for _, stated := range []string{"", "cluster.local", "cluster.local."} {
+		f := Folder(t.TempDir())
+		must.Do(t, f.Create(strings.Fields(stated)...))
+		wantHosts(t, f, "n1.cluster.local. n1.cluster.local", "bank.example.")
+	}
+}
+
+func TestRotationByAnEarlierReleaseDoesNotDropTheLimits(t *testing.T) {
+	f := Folder(t.TempDir())
+	must.Do(t, f.Create())
+	ring := must.Get(openAs(f))
+	s := must.Get(parseSecret([]byte(ring.state.Load().cluster)))
+	s.Generations = append(s.Generations, must.Get(newGeneration(2, hostLimits{})))
+	must.Do(t, f.writeSecret(s))
+	hosts := advised(t, ring.reread())
+	must.Get(openAs(f)) // a restart must not keep a node down
+	for range Done {
+		must.Get(f.RotateIf(ring.reread, hosts...))
+	}
+	wantHosts(t, f, "n1.internal 10.0.0.1", "bank.example")
 }

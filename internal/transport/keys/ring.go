@@ -143,6 +143,11 @@ func (r *Ring) take(c contents) error {
 	if same && now.Sub(old.loaded).Abs() < apiRenewal {
 		return nil
 	}
+	if old != nil && old.cluster != c.cluster { // a node that starts has no other keys to go on with
+		if err := keepsLimits(c.cluster); err != nil {
+			return err
+		}
+	}
 	s := &state{contents: c, loaded: now}
 	if err := s.load(r.hosts); err != nil {
 		return err
