@@ -77,7 +77,16 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 }
 
 // beforeBreaks fails if the cluster may have lost records by the time already. The trail knows nothing of a break that the source was not resumed after.
+// After a break that only the ledger has, it tells of another copy of the cluster.
 func (s Start) beforeBreaks(p saved, e *ends) error {
+	parted := len(p.breaks)
+	for parted > 0 && !slices.Contains(e.breaks, p.breaks[parted-1]) { // from the end, since a cluster keeps only its latest dates
+		parted--
+	}
+	if parted < len(p.breaks) && s.time.UnixMilli() > p.breaks[parted] {
+		return fmt.Errorf(`the source has sent records to another copy of the cluster, which was restored or recovered at %s; `+
+			`give "oldest", or a time no later than that`, time.UnixMilli(p.breaks[parted]).UTC().Format(time.RFC3339))
+	}
 	since := slices.DeleteFunc(slices.Clone(e.breaks), func(date int64) bool { return slices.Contains(p.breaks, date) })
 	if len(since) == 0 {
 		return nil

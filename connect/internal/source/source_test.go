@@ -175,3 +175,28 @@ func TestTrailPassesNoRecordAtAnOffsetThatIsGivenOutAgain(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestResumeRefusesATimeAfterTheSourceWentToAnotherCopyOfTheCluster(t *testing.T) {
+	const hour = 3_600_000
+	for name, c := range map[string]struct {
+		ledger, cluster []int64
+		time            int64
+		refused         bool
+	}{
+		"a later backup of the old cluster":    {[]int64{2 * hour}, []int64{4 * hour}, 3 * hour, true},
+		"one just after the move":              {[]int64{2 * hour}, []int64{4 * hour}, 2*hour + 1000, true},
+		"one after a break that both have":     {[]int64{hour, 2 * hour}, []int64{hour, 4 * hour}, 3 * hour, true},
+		"one between two moves":                {[]int64{hour, 3 * hour}, []int64{4 * hour}, 2 * hour, true},
+		"one whose restore has no date":        {[]int64{2 * hour}, nil, 3 * hour, true},
+		"the first backup again":               {[]int64{2 * hour}, []int64{4 * hour}, hour, false},
+		"the time that the refusal names":      {[]int64{2 * hour}, []int64{4 * hour}, 2 * hour, false},
+		"a backup of the new cluster":          {[]int64{2 * hour}, []int64{2 * hour, 4 * hour}, 3 * hour, false},
+		"the oldest date has left the cluster": {[]int64{hour, 2 * hour}, []int64{2 * hour, 4 * hour}, 3 * hour, false},
+	} {
+		p := saved{bookmark: bookmark{basis: basis{History: "before"}, Trail: trail{{0, 0}}}, breaks: c.ledger}
+		_, err := Start{time: time.UnixMilli(c.time)}.place(p, &ends{basis: basis{History: "after"}, breaks: c.cluster})
+		if (err != nil) != c.refused {
+			t.Errorf("%s: got %v, and refused should be %t", name, err, c.refused)
+		}
+	}
+}
