@@ -18,7 +18,7 @@ seeds: ## Run the tests on fresh seeds: make seeds COUNT=20 PACKAGES=./internal/
 	$(SUITE) -seed 0 -count $(or $(COUNT),1) $(PACKAGES)
 
 # A few tests are about sheer volume, and would take the race detector many minutes each.
-BULKY = TestAMultitudeOfFailingTimers|TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
+BULKY = TestNeededCopiesSpare|TestAMultitudeOfFailingTimers|TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
 CORE = ./client $(addprefix ./internal/,admission cluster/directory cluster/membership cluster/witness gateway gateway/express gateway/router host journal node replication storage/disk storage/wal transport)
 race: ## Run the tests of the core under the race detector, which needs a C compiler
 	$(SUITE) -race -skip '$(BULKY)' $(CORE)

@@ -353,10 +353,12 @@ Only the [known issues](../README.md#known-issues) say which are open, whatever 
 Those whose mechanism has been replaced [follow these](#superseded-stamps-and-probes).
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
+- [`absolute_name_keeps_a_node_from_starting`](bug-absolute-name-keeps-a-node-from-starting.md) A node with an absolute name could not start under new keys.
 - [`actortest_admits_a_changed_request`](bug-actortest-admits-a-changed-request.md) `actortest` admitted a release that a cluster refuses.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
+- [`added_name_stops_a_source_at_its_next_start`](bug-added-name-stops-a-source-at-its-next-start.md) An added name stopped a source at its next start.
 - [`added_partition_is_not_read`](bug-added-partition-is-not-read.md) A new partition went unread for five minutes.
 - [`address_within_methods_grows`](bug-address-within-methods-grows.md) Within a ByMethods type, an address of four bytes comes back in sixteen.
 - [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stops its actor.
@@ -392,6 +394,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`batch_of_floats_stops_the_node`](bug-batch-of-floats-stops-the-node.md) A batch of tiny floats ended a node.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
 - [`batches_queue_for_handshakes`](bug-batches-queue-for-handshakes.md) Behind a load balancer, the Go client starved on its turns at handshakes.
+- [`binary_form_resizes_mixed_addresses`](bug-binary-form-resizes-mixed-addresses.md) A binary form does not keep addresses of both lengths.
 - [`binary_state_shares_buffer`](bug-binary-state-shares-buffer.md) A binary state that used its buffer again overwrote the host's copy.
 - [`binary_views_outgrow_memory`](bug-binary-views-outgrow-memory.md) Reads of binary states were counted by their stored size.
 - [`blocked_log_stops_repair_and_sigterm`](bug-blocked-log-stops-repair-and-sigterm.md) A log that was not read stopped repairs and SIGTERM.
@@ -416,6 +419,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
 - [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
 - [`cancelled_write_spoils_a_clean_stop`](bug-cancelled-write-spoils-a-clean-stop.md) A cancelled write made a source's stop unclean.
+- [`cascade_drops_a_live_actors_row`](bug-cascade-drops-a-live-actors-row.md) An unrelated refusal set off a cascade.
 - [`catching_up_eats_the_ballast_on_ext4`](bug-catching-up-eats-the-ballast-on-ext4.md) Catching up used the ballast's room on ext4.
 - [`catching_up_fills_a_disk`](bug-catching-up-fills-a-disk.md) A node with little room filled its disk again as it caught up.
 - [`certificate_lacks_a_services_names`](bug-certificate-lacks-a-services-names.md) The manifest's certificate lacked two names of its Service.
@@ -429,6 +433,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`clean_stop_then_new_id_counts_twice`](bug-clean-stop-then-new-id-counts-twice.md) The documented change of a source's ids counted fees twice.
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
 - [`client_is_slow_to_find_a_node_again`](bug-client-is-slow-to-find-a-node-again.md) A Python or TypeScript client was slow to find a node again.
+- [`client_reads_zero_behind_methods`](bug-client-reads-zero-behind-methods.md) A Go client read 0 for a moved field of a ByMethods type or an embedded struct.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clients_keep_to_the_first_address_of_a_name`](bug-clients-keep-to-the-first-address-of-a-name.md) Clients keep to the first address of a name.
 - [`clients_starve_an_actors_mail`](bug-clients-starve-an-actors-mail.md) Mail waited for as long as clients kept its receiver's mailbox full.
@@ -507,6 +512,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`dry_run_stops_at_half_an_emoji`](bug-dry-run-stops-at-half-an-emoji.md) A dry run ended at half an emoji.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
+- [`earlier_command_drops_the_keys_limits`](bug-earlier-command-drops-the-keys-limits.md) A rotation by an earlier command dropped the keys' limits.
 - [`embedded_pointer_sets_an_omitted_zero`](bug-embedded-pointer-sets-an-omitted-zero.md) An omitted zero behind an embedded pointer became a given one.
 - [`embedded_type_is_never_loaded`](bug-embedded-type-is-never-loaded.md) An embedded type's Loaded was not called.
 - [`emptied_types_grant_every_type`](bug-emptied-types-grant-every-type.md) A token whose last type was taken away reached every type.
@@ -524,6 +530,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
+- [`ended_parent_takes_a_live_childs_row`](bug-ended-parent-takes-a-live-childs-row.md) An ended parent takes a live child's row.
 - [`ended_states_give_room_back_late`](bug-ended-states-give-room-back-late.md) Ended actors gave their room back only after minutes or hours.
 - [`ending_actors_fills_every_disk`](bug-ending-actors-fills-every-disk.md) Turns that ended actors filled every disk.
 - [`equal_webhook_says_not_applied`](bug-equal-webhook-says-not-applied.md) A webhook said Unavailable while an equal call applied the event.
@@ -531,6 +538,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
 - [`erased_actors_calls_wait_for_good`](bug-erased-actors-calls-wait-for-good.md) After any loss, an erased actor's calls wait for an operator.
 - [`erasing_many_timers_outgrows_memory`](bug-erasing-many-timers-outgrows-memory.md) Erasing many timers outgrows memory.
+- [`erasure_drops_news_that_awaits_a_release`](bug-erasure-drops-news-that-awaits-a-release.md) An erasure dropped new mail that only awaited a release.
 - [`erasure_keeps_a_parked_answer`](bug-erasure-keeps-a-parked-answer.md) An erasure left a service's answer in a parked sequel.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
@@ -547,6 +555,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`export_mixes_two_histories`](bug-export-mixes-two-histories.md) An export mixed two histories.
 - [`export_of_large_state_outgrows_memory`](bug-export-of-large-state-outgrows-memory.md) Export of large state outgrows memory.
 - [`export_resumes_on_a_given_up_nodes_word`](bug-export-resumes-on-a-given-up-nodes-word.md) An export resumed on the word of a node that was given up.
+- [`export_shows_an_erased_actor`](bug-export-shows-an-erased-actor.md) An export gave erased actors a state that they never had.
 - [`export_waits_for_one_slow_node`](bug-export-waits-for-one-slow-node.md) An export waited for one slow node.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
@@ -572,6 +581,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`feed_page_outgrows_its_limit`](bug-feed-page-outgrows-its-limit.md) A page of the feed had 31 MiB, where 4 are promised.
 - [`feed_readers_outgrow_memory`](bug-feed-readers-outgrow-memory.md) A crowd of new readers outgrew a node's memory, and none was served.
 - [`feed_refuses_a_byte_order_mark`](bug-feed-refuses-a-byte-order-mark.md) The feed and operators' routes refused a byte-order mark.
+- [`fence_makes_connectors_restart_each_other`](bug-fence-makes-connectors-restart-each-other.md) The fence made sound connectors restart each other.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
 - [`field_hidden_from_json_is_lost`](bug-field-hidden-from-json-is-lost.md) A field that was hidden from JSON was not stored.
 - [`first_python_clients_get_unknown_codes`](bug-first-python-clients-get-unknown-codes.md) The first Python clients get codes that they do not know.
@@ -581,6 +591,8 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`flush_syncs_the_log_for_each_table`](bug-flush-syncs-the-log-for-each-table.md) A flush on a slow disk took two syncs of the log for each of its tables.
+- [`fold_beside_a_retyped_enum_is_admitted`](bug-fold-beside-a-retyped-enum-is-admitted.md) A fold was admitted if it also retyped an enum.
+- [`foreign_key_stops_a_refill`](bug-foreign-key-stops-a-refill.md) A foreign key stopped a refill.
 - [`foreign_store_tag_loses_a_field`](bug-foreign-store-tag-loses-a-field.md) Another library's tag made the upgrade drop a field.
 - [`forged_feed_cursor_names_other_keys`](bug-forged-feed-cursor-names-other-keys.md) A forged cursor of the feed named keys beyond its token's prefix.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
@@ -619,6 +631,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`handler_hangs_in_every_sandbox`](bug-handler-hangs-in-every-sandbox.md) A handler that hangs in every sandbox cannot be told sound or deadly.
 - [`handlers_erasure_erases_twice`](bug-handlers-erasure-erases-twice.md) The repeat of a handler's erasure erased later turns.
 - [`hanging_unmarshaler_ends_a_node`](bug-hanging-unmarshaler-ends-a-node.md) An unmarshaler that hangs can still end a node.
+- [`header_with_another_separator_is_imported_again`](bug-header-with-another-separator-is-imported-again.md) A second header with another separator was imported as data again.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
@@ -670,6 +683,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`kill_after_old_folders_condemns_the_keeper`](bug-kill-after-old-folders-condemns-the-keeper.md) A kill just after `recover --old-folders` condemned the keeper.
 - [`kill_after_the_fix_holds_mended_code`](bug-kill-after-the-fix-holds-mended-code.md) A kill brought back the hold on code that had been mended.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
+- [`killed_feed_command_keeps_erased_states`](bug-killed-feed-command-keeps-erased-states.md) A killed feed command left states in a hidden file.
 - [`killed_feed_command_misses_an_erasure`](bug-killed-feed-command-misses-an-erasure.md) The feed command, killed in its first page, never told of an erasure.
 - [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
@@ -698,17 +712,21 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
 - [`late_failure_quotes_an_erased_state`](bug-late-failure-quotes-an-erased-state.md) A kept panic showed an erased state.
+- [`late_joiner_shuts_out_restarted_founders`](bug-late-joiner-shuts-out-restarted-founders.md) A change of the table shuts out founders that restarted during init.
 - [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
 - [`later_read_vouches_for_a_lost_position`](bug-later-read-vouches-for-a-lost-position.md) A later read vouches for a position that a recovery has lost.
 - [`later_sends_pass_lost_ones`](bug-later-sends-pass-lost-ones.md) After a forced recovery, later sends passed the lost ones.
+- [`later_timer_passes_a_chain_after_an_outage`](bug-later-timer-passes-a-chain-after-an-outage.md) After an outage, a later timer passes a chain of earlier ones.
 - [`leader_elected_twice_in_one_term`](bug-leader-elected-twice-in-one-term.md) One node was elected twice in one term, and two logs forked.
 - [`leader_that_cannot_apply_keeps_its_shard`](bug-leader-that-cannot-apply-keeps-its-shard.md) A leader that could not apply its log kept its shard.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
+- [`library_line_hides_a_crashs_report`](bug-library-line-hides-a-crashs-report.md) A library's line hid a crash's report.
 - [`library_struct_stops_the_upgrade`](bug-library-struct-stops-the-upgrade.md) A library's struct with a hidden field could not be stored in any way.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
 - [`limping_nodes_trade_a_shard`](bug-limping-nodes-trade-a-shard.md) Two nodes with slow links passed a shard back and forth.
+- [`line_of_refused_rows_blocks_an_unrelated_swap`](bug-line-of-refused-rows-blocks-an-unrelated-swap.md) A line of refused rows kept an unrelated swap refused.
 - [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
@@ -743,6 +761,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`made_up_value_outgrows_memory`](bug-made-up-value-outgrows-memory.md) A made-up value took all the memory of an unchanged program.
 - [`mail_counts_no_parked_on_a_silent_shard`](bug-mail-counts-no-parked-on-a-silent-shard.md) `keelhaul mail` counted nothing as parked on a silent shard.
 - [`mail_list_omits_losses_while_it_scans`](bug-mail-list-omits-losses-while-it-scans.md) `keelhaul mail` left out losses while the scan went on.
+- [`mail_listed_before_the_upgrade_repeats`](bug-mail-listed-before-the-upgrade-repeats.md) Mail that was listed at version 11 is applied twice at version 12.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
@@ -755,6 +774,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`many_swaps_stay_refused`](bug-many-swaps-stay-refused.md) A cycle of over 200 unique values stayed refused.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
 - [`marked_foreign_header_is_a_row`](bug-marked-foreign-header-is-a-row.md) Foreign headers that could be told from rows were not.
+- [`marshaler_hides_an_omitted_move`](bug-marshaler-hides-an-omitted-move.md) A marshaler hides a move between two omitted fields.
 - [`mended_disk_stays_unreadable`](bug-mended-disk-stays-unreadable.md) A disk that was mended stayed unreadable.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
 - [`missed_split_is_not_replayed`](bug-missed-split-is-not-replayed.md) A recovery dropped the turns of a shard whose split the sound replica had missed.
@@ -787,6 +807,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
 - [`not_yet_blocks_the_next_message`](bug-not-yet-blocks-the-next-message.md) An early message in doubt blocked the one that it waited for.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
+- [`old_addresses_fail_every_turn`](bug-old-addresses-fail-every-turn.md) After the upgrade, an unchanged program could add no address.
 - [`old_client_reads_zero`](bug-old-client-reads-zero.md) An older Go client can still read 0 for a moved field.
 - [`old_clients_watch_ends_at_the_upgrade`](bug-old-clients-watch-ends-at-the-upgrade.md) An old client's watch ended at the upgrade.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
@@ -808,6 +829,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_host_repeats_an_erased_reply`](bug-old-host-repeats-an-erased-reply.md) A replaced host gave a repeat a reply that had been erased.
 - [`old_host_uses_up_a_calls_attempts`](bug-old-host-uses-up-a-calls-attempts.md) In a deploy, old hosts gave up calls that they had never made.
 - [`old_keeper_lets_sends_pass_lost_ones`](bug-old-keeper-lets-sends-pass-lost-ones.md) After a forced recovery, a node of the last release let sends pass lost ones.
+- [`old_node_confirms_what_is_not_so`](bug-old-node-confirms-what-is-not-so.md) The command took an old node's word for `set` and `vouch --all`.
 - [`old_node_denies_a_new_feed`](bug-old-node-denies-a-new-feed.md) In a deploy, an old node denied the feed that the new ones had begun.
 - [`old_node_is_given_newer_values`](bug-old-node-is-given-newer-values.md) An old node kept shards that it could not read, beside a new one that could.
 - [`old_node_lists_beyond_the_prefix`](bug-old-node-lists-beyond-the-prefix.md) On an older node, a listing by prefix gave every actor.
@@ -827,6 +849,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
 - [`one_brokers_power_cut_repeats_turns`](bug-one-brokers-power-cut-repeats-turns.md) One broker's power cut had a sink write turns twice.
+- [`one_crash_holds_a_handler_with_scratch_memory`](bug-one-crash-holds-a-handler-with-scratch-memory.md) One crash held a busy handler that needs much memory for a moment.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
@@ -925,9 +948,11 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
+- [`refill_keeps_a_removed_type`](bug-refill-keeps-a-removed-type.md) A refill keeps the data of a removed type.
 - [`refused_batches_are_not_counted`](bug-refused-batches-are-not-counted.md) Refused batches are not counted.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
+- [`refused_small_copy_stops_a_shard`](bug-refused-small-copy-stops-a-shard.md) A refused small copy stopped a shard.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
 - [`refused_state_keeps_an_erased_row`](bug-refused-state-keeps-an-erased-row.md) An erased actor kept its row in PostgreSQL if its next state was refused.
 - [`refused_watches_of_one_actor_stop_sends`](bug-refused-watches-of-one-actor-stop-sends.md) Refused watches of one actor stopped a client's sends.
@@ -936,8 +961,10 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
 - [`relay_takes_the_head_of_a_report`](bug-relay-takes-the-head-of-a-report.md) On busy cores, a crash's report lost its head, and values reached the log.
+- [`release_leaves_a_revived_doubt`](bug-release-leaves-a-revived-doubt.md) No release frees doubtful mail that its receiver's recovery has parked again.
 - [`release_leaves_mail_behind_a_gap`](bug-release-leaves-mail-behind-a-gap.md) A release leaves mail parked behind a gap, if its sender was recovered since.
 - [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
+- [`release_leaves_revived_news_parked`](bug-release-leaves-revived-news-parked.md) No release freed news that its receiver's recovery had parked again.
 - [`released_losses_hide_later_ones`](bug-released-losses-hide-later-ones.md) Released losses hid later ones.
 - [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
 - [`remade_table_gets_no_copy`](bug-remade-table-gets-no-copy.md) A table that was dropped and made again got no copy.
@@ -952,6 +979,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
 - [`repair_fills_a_zones_other_disk`](bug-repair-fills-a-zones-other-disk.md) One node's death filled the other disk of its zone.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
+- [`repeat_of_a_hung_copy_is_unverified`](bug-repeat-of-a-hung-copy-is-unverified.md) A true repeat gets `id_unverified` while an earlier run of it hangs.
 - [`repeat_overtakes_a_skip`](bug-repeat-overtakes-a-skip.md) A true repeat that came just after a skip was dropped.
 - [`repeatable_read_stops_a_postgres_sink`](bug-repeatable-read-stops-a-postgres-sink.md) Under repeatable read, a sink of several parts stopped and asked for a refill.
 - [`repeated_bad_record_stops_a_source`](bug-repeated-bad-record-stops-a-source.md) One bad event that came twice stopped a source for good.
@@ -962,6 +990,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`replaced_pods_are_slow_to_meet`](bug-replaced-pods-are-slow-to-meet.md) Replaced pods were slow to meet.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
 - [`replayed_erasure_pays_twice`](bug-replayed-erasure-pays-twice.md) A replayed erasure pays twice.
+- [`reserves_of_many_services_outgrow_memory`](bug-reserves-of-many-services-outgrow-memory.md) The reserves of many services outgrow a node's memory.
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
 - [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md) A new cluster never serves if most founders restart during `init`.
 - [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
@@ -973,6 +1002,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_again_waits_for_its_first_url`](bug-restore-again-waits-for-its-first-url.md) An interrupted restore could not go on while its first node was dead.
 - [`restore_counts_held_time_against_deadlines`](bug-restore-counts-held-time-against-deadlines.md) A restore counted an earlier hold against deadlines.
 - [`restore_fills_small_disks`](bug-restore-fills-small-disks.md) A restore onto disks that were too small ended their nodes.
+- [`restore_forgets_a_fold`](bug-restore-forgets-a-fold.md) A backup of version 11 can be restored under a release from before a fold.
 - [`restore_lists_released_mail_as_lost`](bug-restore-lists-released-mail-as-lost.md) A restore listed released losses again.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
 - [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
@@ -980,9 +1010,13 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
 - [`restore_unmarks_a_kept_turns_call`](bug-restore-unmarks-a-kept-turns-call.md) A restore took the mark off a call that a recovery had kept.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
+- [`resume_by_a_later_backup_skips_lost_records`](bug-resume-by-a-later-backup-skips-lost-records.md) `resume` with a later backup's time skipped lost records.
+- [`resume_loses_a_backfill`](bug-resume-loses-a-backfill.md) `resume` left out the records of a backfill.
 - [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
 - [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md) The rows of retired disks are outside every budget.
+- [`retried_letter_counts_twice_in_another_source`](bug-retried-letter-counts-twice-in-another-source.md) A retried dead letter counted twice in another source.
+- [`retried_news_pays_a_lost_call_again`](bug-retried-news-pays-a-lost-call-again.md) A retry of mail that only awaited a release paid a lost call again.
 - [`retried_refusal_counts_twice_after_restore`](bug-retried-refusal-counts-twice-after-restore.md) A refused record that had been put back counted twice after a restore.
 - [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
@@ -1004,6 +1038,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rolling_id_change_buries_sound_records`](bug-rolling-id-change-buries-sound-records.md) A deploy that moved a message's id made dead letters of sound records.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`rotation_through_an_old_node_asks_for_no_gone`](bug-rotation-through-an-old-node-asks-for-no-gone.md) A rotation took an old node's silence for "nothing was given up".
+- [`rotation_with_hosts_cuts_off_old_nodes_clients`](bug-rotation-with-hosts-cuts-off-old-nodes-clients.md) A rotation with --hosts cut off the clients of earlier nodes.
 - [`rows_below_a_bad_header_are_sent`](bug-rows-below-a-bad-header-are-sent.md) The rows below a foreign header that read as a bad line were sent.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
@@ -1052,11 +1087,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md) A proxy that closes in silence delays a far Go client's sends.
 - [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
 - [`simulator_takes_an_old_roster_for_whole`](bug-simulator-takes-an-old-roster-for-whole.md) The simulator blamed a node for giving up a disk that it had emptied itself.
+- [`sink_keeps_states_from_before_a_migrate`](bug-sink-keeps-states-from-before-a-migrate.md) A sink keeps states from before a `Migrate`.
+- [`sink_parts_deadlock_over_swaps`](bug-sink-parts-deadlock-over-swaps.md) Parts of a PostgreSQL sink deadlock while actors swap unique values.
 - [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
 - [`skip_at_a_once_erased_actor_is_untraced`](bug-skip-at-a-once-erased-actor-is-untraced.md) A skip at an actor that was once erased lost its trace.
 - [`skip_drops_the_later_beats`](bug-skip-drops-the-later-beats.md) To skip one parked beat dropped all that had come due since.
 - [`skip_of_alike_mail_drops_the_true_repeat`](bug-skip-of-alike-mail-drops-the-true-repeat.md) A skip of new mail that was like listed mail let the true repeat be dropped too.
 - [`skip_on_parked_ends_a_call_unannounced`](bug-skip-on-parked-ends-a-call-unannounced.md) Skip on the Parked page ended a call unannounced, and dropped its sequel.
+- [`skipped_repeat_is_listed_as_lost`](bug-skipped-repeat-is-listed-as-lost.md) A skipped repeat was listed as plainly lost.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
 - [`slow_actor_holds_others_parked_timers`](bug-slow-actor-holds-others-parked-timers.md) A slow actor kept other actors' messages parked.
 - [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hid a clock that was ahead, and timers fired early.
@@ -1096,6 +1134,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
 - [`sound_csv_row_is_taken_for_a_seam`](bug-sound-csv-row-is-taken-for-a-seam.md) Sound csv row is taken for a seam.
+- [`sound_recovery_demands_overwrite`](bug-sound-recovery-demands-overwrite.md) A sound recovery demands `--overwrite`.
 - [`sound_settings_are_refused`](bug-sound-settings-are-refused.md) Stricter settings refused sound ones.
 - [`source_stays_with_a_cut_off_broker`](bug-source-stays-with-a-cut-off-broker.md) A source went on fetching from a leader that had been replaced.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
@@ -1136,7 +1175,9 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
 - [`swapped_unique_values_stay_refused`](bug-swapped-unique-values-stay-refused.md) Two rows that swapped unique values stayed refused.
 - [`sweep_fills_the_disk_for_good`](bug-sweep-fills-the-disk-for-good.md) The sweep of an upgrade left a cluster that refused sends for good.
+- [`sweep_lists_only_some_old_values`](bug-sweep-lists-only-some-old-values.md) The sweep listed only some of the old values that it left.
 - [`sweep_of_pending_calls_outgrows_memory`](bug-sweep-of-pending-calls-outgrows-memory.md) The sweep of pending calls outgrew a node's memory.
+- [`swept_sink_keeps_its_refused_mark`](bug-swept-sink-keeps-its-refused-mark.md) A sink's cursor still said `refused:` after a sweep.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
 - [`timers_wait_behind_one_actors_backlog`](bug-timers-wait-behind-one-actors-backlog.md) Timers waited behind one actor's backlog.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
@@ -1205,6 +1246,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
+- [`value_from_before_a_fold_is_refused`](bug-value-from-before-a-fold-is-refused.md) After the upgrade, a value from before a folded field is refused.
 - [`varying_member_stops_a_newer_client`](bug-varying-member-stops-a-newer-client.md) A member from the clock stopped a newer Go client.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`voters_copy_asks_for_no_room`](bug-voters-copy-asks-for-no-room.md) A voter whose copy did not fit never got the room of a disk that was set aside.
