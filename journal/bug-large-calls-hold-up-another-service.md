@@ -1,6 +1,6 @@
 # Large calls held up another service
 
-`large_calls_hold_up_another_service`. Fixed. No release had it.
+`large_calls_hold_up_another_service`. Fixed in part. No release had it.
 
 **Who found it.** An independent tester.
 
@@ -11,6 +11,8 @@ and 12 once [each service could make one attempt](bug-slow-services-hold-up-a-qu
 
 **The fix.** It may hold those 6 MiB in any number of calls, or a quarter of the budget if that is less.
 
-**Test.** `TestBugLargeCallsHoldUpAnotherService`.
+**Test.** `TestCallsWithinTheirServicesReservePassLargeOnes` has 12 calls, and the first script holds. `TestBugLargeCallsHoldUpAnotherService` has 20, on a smaller budget than that script's, and is expected to fail: only 16 leave.
+
+An independent tester found that `TestLargeCallsWaitForMemory` measures no memory. With both calls of `letGo` removed it still passed, while a real node peaked at 526 MiB and not 190. That gap is still there.
 
 **Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond that reserve, services still share the budget.
