@@ -92,7 +92,7 @@ sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=4
 sabotage: ## Break each safeguard in turn, and show what catches it
 	go run ./test/sabotage $(if $(JOBS),-jobs $(JOBS))
 
-bugs: ## Run the tests of the open bugs, which are expected to fail; some need root
+bugs: out/kafka ## Run the tests of the open bugs, which are expected to fail; needs Maven, and some need root
 	go run ./test/bugs $(if $(JOBS),-jobs $(JOBS)) $(BUGS)
 
 FUZZTIME ?= 30s

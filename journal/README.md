@@ -949,6 +949,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
 - [`refill_keeps_a_removed_type`](bug-refill-keeps-a-removed-type.md) A refill keeps the data of a removed type.
+- [`refill_keeps_an_erased_state`](bug-refill-keeps-an-erased-state.md) A refill keeps an erased actor's state.
 - [`refused_batches_are_not_counted`](bug-refused-batches-are-not-counted.md) Refused batches are not counted.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
@@ -1011,6 +1012,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_unmarks_a_kept_turns_call`](bug-restore-unmarks-a-kept-turns-call.md) A restore took the mark off a call that a recovery had kept.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
 - [`resume_by_a_later_backup_skips_lost_records`](bug-resume-by-a-later-backup-skips-lost-records.md) `resume` with a later backup's time skipped lost records.
+- [`resume_by_the_old_clusters_backup_skips_records`](bug-resume-by-the-old-clusters-backup-skips-records.md) `resume` by the time of the old cluster's backup skipped records.
 - [`resume_loses_a_backfill`](bug-resume-loses-a-backfill.md) `resume` left out the records of a backfill.
 - [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
@@ -1144,6 +1146,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`spoiled_sector_takes_acknowledged_turn`](bug-spoiled-sector-takes-acknowledged-turn.md) A power cut in one write spoiled the acknowledged write before it.
 - [`sql_null_hides_a_sealed_types_fields`](bug-sql-null-hides-a-sealed-types-fields.md) A sql.Null hid a new field of a sealed type.
 - [`stale_half_keeps_its_other_half_down`](bug-stale-half-keeps-its-other-half-down.md) A replica that missed a split kept the other half down.
+- [`stale_rows_stop_a_refilled_sink`](bug-stale-rows-stop-a-refilled-sink.md) The deletion of stale rows holds up a refilled sink.
 - [`stale_split_recurses`](bug-stale-split-recurses.md) After a split, routing recursed until the stack overflowed.
 - [`stale_survivor_blocks_recovery`](bug-stale-survivor-blocks-recovery.md) An old copy that stayed on as a witness blocked a forced recovery.
 - [`stalled_batch_counts_a_thousand_sends`](bug-stalled-batch-counts-a-thousand-sends.md) A stalled batch of two sends counted as a thousand.
@@ -1206,6 +1209,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`two_recoveries_at_once`](bug-two-recoveries-at-once.md) Two recoveries at once restarted the directory on two nodes.
 - [`two_rotations_pass_one_check`](bug-two-rotations-pass-one-check.md) Two rotations pass one check.
 - [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
+- [`two_sources_letters_breed`](bug-two-sources-letters-breed.md) The letters of a record that two sources refuse never run out.
 - [`typed_feed_zeroes_a_renamed_field`](bug-typed-feed-zeroes-a-renamed-field.md) A typed feed gave zeros for a renamed field.
 - [`typed_read_zeroes_a_hidden_field`](bug-typed-read-zeroes-a-hidden-field.md) A Go client read 0 for a field that JSON passes over.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
