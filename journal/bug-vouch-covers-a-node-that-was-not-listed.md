@@ -12,4 +12,4 @@
 
 **Test.** `TestVouchCoversOnlyTheStartsThatWereListed` and `TestVouchConfirmsWhatItHasListed`.
 
-**Cost.** A node that restarts during the question needs a second command. A node of an earlier release is bound by its disk alone, and if the command asks such a node, nothing is bound.
+**Cost.** A node that restarts during the question needs a second command. A node of an earlier release is bound by its disk alone, and the command [confirms nothing through such a node](bug-old-node-confirms-what-is-not-so.md).

@@ -60,3 +60,26 @@ func TestVouchConfirmsWhatItHasListed(t *testing.T) {
 		t.Errorf("it confirmed %s", last.Load())
 	}
 }
+
+func TestVouchConfirmsNothingThroughANodeThatCannotBindIt(t *testing.T) {
+	url := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "confirm") {
+			t.Errorf("it confirmed %s", body)
+		}
+		saying(200, `{"nodes": [{"name": "n1", "waiting": "for n2"}]}`)(w, r)
+	})
+	var log strings.Builder
+	c := &cli{in: strings.NewReader("yes\n"), out: io.Discard, log: &log}
+	if exit := c.run(t.Context(), []string{"vouch", "--all", "--url", url}); exit != exitFailed || !strings.Contains(log.String(), "earlier release") {
+		t.Errorf("it exits with %d, and says %q", exit, log.String())
+	}
+}
+
+func TestWithdrawalIsConfirmedOnlyByANodeThatAsksEveryMember(t *testing.T) {
+	through := func(node string) string {
+		return " --url " + scripted(t, saying(200, `{"node": "`+node+`", "initialized": true, "in_majority": true, "nodes": [{"name": "old", "speaks": 11}, {"name": "new", "speaks": 12}]}`))
+	}
+	expect(t, "set disks-never-restored false"+through("old"), exitFailed, "earlier release.*put no folder back")
+	expect(t, "set disks-never-restored false"+through("new"), 0, "is false")
+	expect(t, "set disks-never-restored true"+through("old"), 0, "disks-never-restored is")
+}

@@ -138,10 +138,15 @@ keys rule out. So it also refuses until you have said that their folders are gon
 // givenUpVersion is spoken by the nodes that list the given-up disks.
 const givenUpVersion = 12
 
+// viewerSpeaks reports whether the node that gave a view knows a cluster version.
+func viewerSpeaks(cluster api.Cluster, version uint32) bool {
+	return slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == cluster.Node && n.Speaks >= version })
+}
+
 // needGivenUpListed fails if the view is an earlier release's, and a recovery may have given up disks.
 // Such a recovery restarts the directory, which that release shows only in a metric.
 func (c *cli) needGivenUpListed(ctx context.Context, cluster api.Cluster) error {
-	if !cluster.Initialized || slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == cluster.Node && n.Speaks >= givenUpVersion }) {
+	if !cluster.Initialized || viewerSpeaks(cluster, givenUpVersion) {
 		return nil
 	}
 	var metrics plainText

@@ -14,6 +14,9 @@ import (
 
 const neverRestoredUsage = "no data folder is ever put back from a copy or a snapshot, so a rebooted node need not wait for absent peers"
 
+// withdrawalVersion is spoken by the nodes that confirm a withdrawal only once every member has saved it.
+const withdrawalVersion = 12
+
 func (c *cli) setCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change a setting of the cluster"}
 	cmd.AddCommand(&cobra.Command{
@@ -38,6 +41,9 @@ acknowledged messages may be lost. Set it to false before you put one back.`,
 			}
 			if err := c.insist(cmd.Context(), set); err != nil {
 				return err
+			} else if !never && !viewerSpeaks(cluster, withdrawalVersion) {
+				return fmt.Errorf("the change is recorded, but node %s runs an earlier release, and cannot say whether every member has saved it: "+
+					"run this again with an upgraded node as --url, and put no folder back until it has succeeded", cluster.Node)
 			}
 			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "disks-never-restored is %v.\n", cluster.DisksNeverRestored) })
 		},

@@ -61,15 +61,19 @@ func (c *cli) vouchAll(ctx context.Context, request api.VouchAll) error {
 	case !request.Confirm && c.json:
 		return nil
 	case !request.Confirm && waiting > 0:
+		shown := api.VouchAll{Confirm: true}
+		for _, v := range answer.Nodes {
+			if refused(v) {
+				continue
+			} else if v.Start == "" {
+				return errors.New("nothing was changed, since the node that answered runs an earlier release, and would vouch for nodes that are not listed too: " +
+					"ask an upgraded node with --url, or run `keelhaul --url NODE vouch` for each of these")
+			}
+			shown.Only = append(shown.Only, v.Start)
+		}
 		fmt.Fprintf(c.log, "\nIf no folder of %s was put back from a copy or a snapshot, type yes: ", count(waiting, "waiting node"))
 		if c.readLine(ctx) != "yes" {
 			return errors.New("not confirmed; nothing was changed")
-		}
-		shown := api.VouchAll{Confirm: true}
-		for _, v := range answer.Nodes {
-			if !refused(v) && v.Start != "" {
-				shown.Only = append(shown.Only, v.Start)
-			}
 		}
 		return c.vouchAll(ctx, shown)
 	case waiting < len(answer.Nodes):

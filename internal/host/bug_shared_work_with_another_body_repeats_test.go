@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -71,7 +72,27 @@ func TestNewsPassesOnceTheListIsReleasedOrStruckOff(t *testing.T) {
 				}
 				time.Sleep(10 * time.Second)
 				s.want("in the end", "x y")
+				if holds := s.host.Load().MailHolds(); len(holds) > 0 {
+					s.t.Errorf("in the end, the host says %+v", holds)
+				}
 			})
 		})
 	}
+}
+
+func TestHostSaysThatMailAwaitsARelease(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x")
+		survivors := []replica{s.copyOf(shop), s.copyOf(away)}
+		s.play("a")
+		s.recover(survivors...)
+		s.forgotten(pb.ScanQuestion_LIST)
+		if holds := s.host.Load().MailHolds(); len(holds) != 1 || holds[0].Reason != api.HeldForTraced {
+			s.t.Errorf("with a piece on the list, the host says %+v", holds)
+		}
+		s.play("a")
+		if holds := s.host.Load().MailHolds(); len(holds) > 0 {
+			s.t.Errorf("once that is struck off, the host says %+v", holds)
+		}
+	})
 }

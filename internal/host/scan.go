@@ -40,10 +40,10 @@ func (s *scan) run() {
 	var losses sync.WaitGroup
 	defer losses.Wait()
 	losses.Go(func() {
-		if scanner.ListLosses() == nil { // or the next host goes on with it
+		if scanner.ListLosses(forgotten) == nil { // or the next host goes on with it
 			s.hold.Store(nil)
 			s.complete.Store(true)
-			scanner.AwaitUpgrade()
+			scanner.AwaitUpgrade(forgotten)
 		}
 	})
 	s.relay.serve(s.outbox, forgotten)
@@ -86,6 +86,8 @@ func (h *Host) MailHolds() (holds []api.MailHold) {
 			holds = append(holds, *hold)
 		} else if sh.scan.forgotten.Load().Untraced() {
 			holds = append(holds, api.MailHold{Shard: sh.session.Shard(), Reason: api.HeldForRelease})
+		} else if sh.scan.forgotten.Load().Unreleased() {
+			holds = append(holds, api.MailHold{Shard: sh.session.Shard(), Reason: api.HeldForTraced})
 		}
 	}
 	return holds

@@ -50,6 +50,9 @@ const (
 	tagRoot = 'r' // root, and a slice that had a piece with it
 )
 
+// rootAt is where the root is in a key that begins with one.
+const rootAt = sliceKeyLen + 1
+
 // anyRoot stands for the root of mail that could not be traced.
 var anyRoot = make([]byte, rootLen)
 
@@ -87,6 +90,8 @@ type Forgotten struct {
 	blind  bool        // it had rows of tagBlind when the session began
 	empty  atomic.Bool // and so it stays
 
+	upgraded atomic.Bool // see pieces_inherited.go
+
 	striking *semaphore.Weighted // of which a strike takes one, and whoever keeps them out allStrikes
 }
 
@@ -105,6 +110,9 @@ func (f *Forgotten) Empty() bool { return f == nil || f.empty.Load() }
 
 // Check returns a run of a route's mail as it must be delivered. It waits for the disk, and perhaps for other shards.
 func (f *Forgotten) Check(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
+	if err := f.upgrade(); err != nil {
+		return nil, err
+	}
 	run, err := f.strike(r, run)
 	if err != nil {
 		return nil, err
@@ -118,6 +126,9 @@ const runBytes = 32 << 10
 // Clears is for a route whose oldest piece is parked, and reports whether that is free of doubt. The
 // repeats that would clear it may wait behind it, so it first checks the mail from one number up to another.
 func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
+	if err := f.upgrade(); err != nil {
+		return false, err
+	}
 	for first < end {
 		run, _, err := f.s.Outbox(r, first, MaxMails, runBytes)
 		if err != nil || len(run) == 0 {
@@ -166,17 +177,19 @@ func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 	return err
 }
 
-// alikeRows has the listed pieces, of any root, that one is like.
-func alikeRows(r Route, m *pb.Mail) replication.Span {
+// firstAlike finds a listed piece, of any root, that one is like.
+func (s *Session) firstAlike(r Route, m *pb.Mail) ([]byte, error) {
 	alike := alikeKey(ownerOf(r.From), r.To.String(), m.Message)
-	if !m.Timed {
-		alike = append(alike, contentOf(m.Body)...)
+	if m.Timed {
+		return s.firstKey(prefixed(alike))
+	} else if key, err := s.firstKey(prefixed(slices.Concat(alike, contentOf(m.Body)))); key != nil || err != nil {
+		return key, err
 	}
-	return prefixed(alike)
+	return s.firstKey(prefixed(slices.Concat(alike, unknownContent)))
 }
 
 func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
-	key, err := f.s.firstKey(alikeRows(r, m))
+	key, err := f.s.firstAlike(r, m)
 	if key != nil {
 		m.Doubt = pb.Doubt_LISTED_ALIKE
 	} else if err == nil && f.blind {
@@ -192,6 +205,15 @@ func (f *Forgotten) Untraced() bool {
 	}
 	key, _ := f.s.firstKey(prefixed(forgottenKey(f.s.desc.Range.Start, tagRoot, anyRoot)))
 	return key != nil
+}
+
+// Unreleased reports whether this shard's list has traced mail for which that of all recovered shards is parked.
+func (f *Forgotten) Unreleased() bool {
+	if f.Empty() {
+		return false
+	}
+	first, err := f.s.eachTagged(CursorAt(f.s.desc.Range.Start), []byte{tagAlike}, 0, nil)
+	return err == nil && first.Slice() < f.s.desc.Range.End
 }
 
 func listedRoot(m *pb.Mail) []byte {
@@ -219,8 +241,10 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 				if has(alike, slices.Concat(alike, struck[string(alike)])) {
 					struck[string(alike)] = slices.Concat(it.Key()[len(alike):], []byte{0})
 					run[i] = f.s.drop(r, m, step)
-					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())},
-						&pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), contentOf(m.Body), it.Key()[len(alike):])})
+					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())})
+					for _, content := range [][]byte{contentOf(m.Body), unknownContent} {
+						step.Rows = append(step.Rows, &pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), content, it.Key()[len(alike):])})
+					}
 				}
 			}
 			if it.Error() != nil {

@@ -26,9 +26,9 @@ func (w world) scanned(s *journal.Session) *journal.Session {
 	w.Must(w.Nodes[0].Store.Recover(rig.Shard, s.Range(), 2, 1))
 	s, _ = w.host(w.Nodes[0], week)
 	scanner := journal.Scanner{Session: s, Peers: s.Answer, Waits: func(ident.Slice, error) {}}
-	_, err := scanner.List()
+	forgotten, err := scanner.List()
 	w.Must(err)
-	w.Must(scanner.ListLosses())
+	w.Must(scanner.ListLosses(forgotten))
 	return s
 }
 

@@ -39,16 +39,20 @@ func (s *Session) owesCount() (bool, error) {
 	return unnumbered, err
 }
 
-// needRecordedReleases fails while the rows lack a release, or the number of a loss.
+// needRecordedReleases fails while the rows lack a release, the number of a loss, or what parks mail until a release.
 func (s *Session) needRecordedReleases() error {
-	if owes, err := s.owesCount(); !owes || err != nil {
+	owing := s.owesCount
+	if s.scan().GetStage() == pb.Scan_DONE {
+		owing = s.owesRecord
+	}
+	if owes, err := owing(); !owes || err != nil {
 		return err
 	}
 	return ErrScanning
 }
 
 // AwaitUpgrade comes after [Scanner.ListLosses], and does what that had to leave for a later cluster version. It returns at the latest with the session.
-func (sc Scanner) AwaitUpgrade() {
+func (sc Scanner) AwaitUpgrade(f *Forgotten) {
 	s := sc.Session
 	for s.scan().GetRootsAt() != 0 && !s.notesNumbers() {
 		if !wake.After(s.ctx, scanRetry) {
@@ -56,12 +60,14 @@ func (sc Scanner) AwaitUpgrade() {
 		}
 	}
 	sc.Waits = func(ident.Slice, error) {} // no mail does
-	_ = sc.recordReleases()                // the next host does it, if the session has ended
+	_ = sc.recordReleases(f)               // the next host does it, if the session has ended
 }
 
-func (sc Scanner) recordReleases() error {
+func (sc Scanner) recordReleases(f *Forgotten) error {
 	s := sc.Session
 	if owes, err := s.owesRecord(); !owes || err != nil {
+		return err
+	} else if err := f.upgrade(); err != nil {
 		return err
 	}
 	counts, err := s.owesCount()

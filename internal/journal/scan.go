@@ -63,6 +63,10 @@ func (sc Scanner) List() (*Forgotten, error) {
 		}
 	}
 	series, err := s.readSeries()
+	upgraded := s.notesNumbers()
+	if err == nil && upgraded {
+		err = s.addAlikeRows()
+	}
 	if err == nil && s.scan().Stage == pb.Scan_PIECES && s.scan().Cursor == nil {
 		err = sc.learnOfLosses(series)
 	}
@@ -83,18 +87,22 @@ func (sc Scanner) List() (*Forgotten, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Forgotten{s: s, blind: blind, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
+	f := &Forgotten{s: s, blind: blind, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}
+	if err := sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots); err != nil || !upgraded {
+		return f, err
+	}
+	return f, f.copyUnreleased()
 }
 
 // ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.
-func (sc Scanner) ListLosses() error {
+func (sc Scanner) ListLosses(f *Forgotten) error {
 	if err := sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses); err != nil {
 		return err
 	}
 	if err := sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses); err != nil {
 		return err
 	}
-	return sc.recordReleases()
+	return sc.recordReleases(f)
 }
 
 // stage does what is left of one.

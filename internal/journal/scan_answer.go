@@ -225,8 +225,11 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
 func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
-	const rootAt = sliceKeyLen + 1
 	if q.For == pb.ScanQuestion_ROOT && bytes.Equal(q.Cursor[2:], unreleasedRoot) {
+		if inherited, err := s.hasInheritedPieces(); inherited || err != nil { // the asker has heard of the upgrade first
+			a.Roots = [][]byte{q.Cursor}
+			return err
+		}
 		// Any number of slices may have had this one, so the answer is of the rest of the shard.
 		a.Next, err = s.eachTagged(q.Cursor[:2], []byte{tagAlike}, 0, nil)
 		if Cursor(a.Next).Slice() < s.desc.Range.End {

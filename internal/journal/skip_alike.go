@@ -16,7 +16,7 @@ var errNoLongerAlike = api.Errorf(api.CodeConflict, "that message was not skippe
 // reserveAlike comes before a skip, which takes a piece for the repeat of one with its route and name. If it is news after all,
 // the true repeat is yet to come, and must be parked and not dropped. The caller keeps strikes out.
 func (f *Forgotten) reserveAlike(r Route, m *pb.Mail) error {
-	var decided []*pb.Row
+	decided := f.s.note(ownerOf(r.From), r.To.String(), noteJudged, m.Number) // a release may end the doubt before the next delivery
 	err := f.s.walk(prefixed(alikeKey(ownerOf(r.From), r.To.String(), m.Message)), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
 			root, err := it.Value()
@@ -58,7 +58,7 @@ func (s *Session) commitRows(all []*pb.Row) error {
 // SkipNeedsLeave reports whether mail that is parked for a doubt may be skipped only after [Forgotten.AllowSkip].
 func (s *Session) SkipNeedsLeave(doubt pb.Doubt) bool {
 	switch doubt {
-	case pb.Doubt_LISTED_SUM, pb.Doubt_LISTED_ALIKE, pb.Doubt_UNRELEASED:
+	case pb.Doubt_LISTED_SUM, pb.Doubt_LISTED_ALIKE, pb.Doubt_UNRELEASED, pb.Doubt_LOST_AT_BOTH:
 		return true
 	case pb.Doubt_LISTED_ROOT, pb.Doubt_UNTRACED:
 		return s.notesNumbers() // an earlier release would take it for a sum

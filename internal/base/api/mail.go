@@ -18,6 +18,7 @@ type MailHold struct {
 const (
 	HeldForScan    = "scan"    // it has yet to find out what mail it has forgotten
 	HeldForRelease = "release" // some of that cannot be traced, so all its mail is parked
+	HeldForTraced  = "traced"  // its list has traced mail that awaits a release, so the mail of recovered shards is parked
 )
 
 // Forgotten is mail that a forced recovery has made one of its ends forget.

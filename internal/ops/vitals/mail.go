@@ -35,6 +35,12 @@ func MailHolds(v *api.Vitals) (found []api.Finding) {
 			Problem: fmt.Sprintf("All mail from %s is parked, since a recovery has forgotten mail that cannot be traced.", count(n, "shard")),
 			Advice:  "See `keelhaul mail`, skip the parked messages that are repeats, and run `keelhaul mail release`.",
 		})
+	} else if n := len(holds[api.HeldForTraced]); n > 0 {
+		found = append(found, api.Finding{
+			Check: "mail_held", Severity: api.Critical, Nodes: nodes[api.HeldForTraced],
+			Problem: fmt.Sprintf("New mail from recovered shards is parked, since mail that a recovery has made %s forget has not been sent again.", count(n, "shard")),
+			Advice:  "See `keelhaul mail`, send the lost messages again, skip the parked messages that are repeats, and run `keelhaul mail release`.",
+		})
 	}
 	return found
 }

@@ -26,3 +26,11 @@ func TestDiagnosisSaysWhyRecoveredMailWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestDiagnosisSaysThatMailAwaitsARelease(t *testing.T) {
+	v := &api.Vitals{Reports: map[string]*api.Report{"n1": {MailHolds: []api.MailHold{{Shard: 1, Reason: api.HeldForTraced}}}}}
+	v.Cluster.Nodes = []api.Node{{Name: "n1"}}
+	if found := vitals.MailHolds(v); len(found) != 1 || found[0].Check != "mail_held" || !strings.Contains(found[0].Advice, "mail release") {
+		t.Errorf("the findings are %+v", found)
+	}
+}
