@@ -32,6 +32,7 @@ type Conversion struct{ conversion values.Conversion }
 //
 // Where nothing tells two forms apart, they must come to the same value, or the turn fails. That is so for a value that has just New's fields
 // but is from before a field that the conversion folds in, and for a field that has changed from one enum or decimal to another. Give such a field a new name.
+// [SameMeaning] or [EarlierMeaning] settles the first case.
 //
 // A client's body is read as the type that it fits. If it fits both, as when that field was left out, they must
 // come to the same New, or it gets 400. To rule that out, do not tag the new field omitempty or omitzero.

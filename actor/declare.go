@@ -45,6 +45,15 @@ func SameMeaning[Old, New any]() {
 	values.DeclareSameMeaning(reflect.TypeFor[Old](), reflect.TypeFor[New]())
 }
 
+// EarlierMeaning declares the opposite of [SameMeaning]: whichever release saved a value with just New's fields, and lacked
+// the [Convert] from Old to New, came before it. Such a value is converted, with the fields that it lacks at zero.
+// That is untrue if a release has ever deleted the Convert, and the runtime cannot check it. Call it from an init function.
+//
+// It is only for a Convert that an earlier Keelhaul has admitted, and lets no new one pass.
+func EarlierMeaning[Old, New any]() {
+	values.DeclareEarlierMeaning(reflect.TypeFor[Old](), reflect.TypeFor[New]())
+}
+
 // UnchangedMarshalers declares that the marshalers of T, and the types that they store, have not changed since the oldest value
 // that is left from before cluster version 11 was saved. That is also so of a type that never wrote one. The runtime cannot check it.
 //

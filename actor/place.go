@@ -164,7 +164,8 @@ func (p *place) read(data []byte, into any) (fits bool, err error) {
 		reflect.ValueOf(into).Elem().Set(other.Elem())
 	case err != nil || !values.Equal(into, other.Interface()):
 		return true, fmt.Errorf("it could be a %v or a %v, and actor.Convert makes them differ: "+
-			"if it was written by neither, add a Convert from the type that wrote it; or else give the field that has changed a new name", p.typ, p.forms()[forms[0]])
+			"if it was written by neither, add a Convert from the type that wrote it; if it is from before a field that the Convert folds in, "+
+			"declare actor.EarlierMeaning to convert it or actor.SameMeaning not to; or else give the field that has changed a new name", p.typ, p.forms()[forms[0]])
 	}
 	return true, nil
 }

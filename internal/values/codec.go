@@ -115,6 +115,8 @@ func (c *Codec) Forms(data []byte) ([]int, error) {
 	r, _, err := c.readingOf(data)
 	if err != nil {
 		return nil, err
+	} else if r.folds != nil {
+		return c.settle(r), nil
 	}
 	return r.chosen, nil
 }
@@ -228,6 +230,9 @@ type reading struct {
 	forms  []resolution
 	chosen []int
 	total  bool // no value can fail
+	// folds has the forms that leave the choice open, if the writer has just the present fields.
+	folds []int
+	blind bool // as the writer's schema says
 }
 
 func (s schema) reading(writer schema) *reading {
@@ -237,6 +242,9 @@ func (s schema) reading(writer schema) *reading {
 		r.forms[0].refuse("was saved by a release that converts from this one's type: keep every actor.Convert")
 	} else if i := r.chosen[0]; i > 0 && len(r.chosen) == 1 && s.mayRepeat(i, writer, r.forms) {
 		r.forms[i].refuse("may have been converted already, from a type that has since changed or gone: keep every actor.Convert, and each struct within its old type as it was")
+	}
+	if r.blind = writer.blind; len(r.chosen) > 1 && s.forms[0].is(w) && !s.forms[r.chosen[0]].is(w) {
+		r.folds = s.foldsAfter(writer, r.forms)
 	}
 	r.total = len(r.forms[r.chosen[0]].misfits) == 0 && !s.forms[r.chosen[0]].hasLeaves() && !w.has(kindWord)
 	return r
@@ -284,13 +292,23 @@ func (s schema) choose(writer schema, reads []resolution) []int {
 	if best != 0 && reads[0].distance()[0] == 0 && (writer.blind && (!isWriter(best) || isWriter(0)) || resolve(s.forms[best].node, s.forms[0].node, "").retypesWord) {
 		return []int{best, 0}
 	}
-	// A writer that has the present fields and lacks a conversion may be from before a field that the conversion folds in.
-	for i := 1; i < len(s.forms) && best == 0; i++ {
-		if !superseded[i] && reads[i].distance()[0] == 0 && isWriter(0) {
-			return []int{i, 0}
+	if best == 0 && isWriter(0) {
+		if folds := s.foldsAfter(writer, reads); folds != nil {
+			return []int{folds[0], 0}
 		}
 	}
 	return []int{best}
+}
+
+// foldsAfter is for a writer that has the present fields. If it lacks a conversion, it may be from before a field that the conversion folds in.
+func (s schema) foldsAfter(writer schema, reads []resolution) (folds []int) {
+	superseded, _ := s.supersededBy(writer, reads)
+	for i := 1; i < len(s.forms); i++ {
+		if !superseded[i] && reads[i].distance()[0] == 0 {
+			folds = append(folds, i)
+		}
+	}
+	return folds
 }
 
 // mayRepeat reports whether an earlier form could be one that the writer converted from, changed past recognition.

@@ -26,6 +26,27 @@ func AskMeaning(from, to reflect.Type) string {
 	return fmt.Sprintf("give each field whose meaning changes a new stored name, or if none does, call actor.SameMeaning[%s, %s]() in an init function", shortName(from), shortName(to))
 }
 
+var earlierMeanings sync.Map // as sameMeanings
+
+// DeclareEarlierMeaning takes the program's word that a value with just a conversion's new fields, whose writer lacked the conversion, came before it.
+func DeclareEarlierMeaning(from, to reflect.Type) {
+	earlierMeanings.Store([2]reflect.Type{from, to}, true)
+}
+
+// settle returns the forms for a value that may be from before some folds, by what the program has said of those.
+func (c *Codec) settle(r *reading) []int {
+	for _, i := range r.folds {
+		types := [2]reflect.Type{c.forms[i].typ, c.forms[0].typ}
+		_, earlier := earlierMeanings.Load(types)
+		if same := SameMeaning(types[0], types[1]); earlier && !same && !r.blind {
+			return []int{i}
+		} else if earlier || !same || resolve(c.forms[i].node, c.forms[0].node, "").retypesWord { // only the old type may read its word
+			return []int{i, 0}
+		}
+	}
+	return []int{0}
+}
+
 // Overlap says how near a conversion's result is to the earlier values that it takes.
 type Overlap int
 

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // There is no Raft group yet to settle a race between two calls of Init, so each
@@ -76,6 +77,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
+		charter.Schemas = gate.Restored(charter.Schemas, r.ClusterVersion)
 		if err := d.canRestore(r); err != nil {
 			return err
 		}

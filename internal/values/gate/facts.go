@@ -15,7 +15,24 @@ type Meaning int
 const (
 	Unstated Meaning = iota + 1
 	Same
+	// Unknown marks a conversion in a backup from before [LeavesVersion], until a release has run on it.
+	Unknown Meaning = -1
 )
+
+// Restored is the record that a cluster begins with, given its backup's. One from before [LeavesVersion] does not say which
+// release ran last. An upgrade shows that, since it changes no stored type, but a backup may be given to any release.
+func Restored(record string, version uint32) string {
+	r, err := Parse(record)
+	if err != nil || record == "" || version >= LeavesVersion { // each node reports a damaged one
+		return record
+	}
+	for i, e := range r.Schemas {
+		if e.Meaning == 0 && !e.ReadOnly && len(values.IDs(e.Schema)) > 1 {
+			r.Schemas[i].Meaning = Unknown
+		}
+	}
+	return r.String()
+}
 
 // before lists the written schemas of an entry's place that were recorded before it, which is all of them if it is new.
 func (r Record) before(e Entry) []Entry {
@@ -24,6 +41,11 @@ func (r Record) before(e Entry) []Entry {
 		entries = entries[:i]
 	}
 	return slices.DeleteFunc(entries, func(e Entry) bool { return e.ReadOnly })
+}
+
+// follows reports whether an entry is recorded, and was admitted after another.
+func (r Record) follows(e, earlier Entry) bool {
+	return slices.ContainsFunc(r.Schemas, e.equals) && slices.ContainsFunc(r.before(e), earlier.equals)
 }
 
 // meaningOf is what a release's entry says of its conversions from some schemas. It is 0 if there is nothing to record.
@@ -47,6 +69,9 @@ func (r Record) informed(e, own Entry) (_ Entry, changed bool) {
 		e.Unmarked = own.codec.Unmarked(e.Schema)
 		changed = e.Unmarked != nil
 	}
+	if e.Meaning == Unknown {
+		e.Meaning, changed = 0, true
+	}
 	// A release that has since added a field still speaks for the conversion that it has kept.
 	if e.Meaning != Same && own.codec.Continues(e.Schema) && !r.skips(e, own, values.Alike) {
 		if m := meaningOf(own, r.before(e)); m > e.Meaning {
@@ -63,6 +88,9 @@ func (r Record) misreadings(recorded, own Entry) []values.Misfit {
 	misfits := own.codec.CompareUnmarked(recorded.Schema, recorded.Unmarked)
 	if recorded.Meaning == Unstated && r.skips(recorded, own, values.Alike) {
 		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and this release would read the values from before and after it alike: " + keepConvert})
+	} else if recorded.Meaning == Unknown && r.skips(recorded, own, values.Alike) && !r.follows(own, recorded) {
+		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and the backup does not say whether its cluster had deleted that: " +
+			"restore under a release that has the Convert, and if it changes no meaning, actor.SameMeaning"})
 	}
 	return misfits
 }
