@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -13,20 +14,38 @@ const (
 	callsPart = 2
 	// serviceShare is how much of what is free there one service's calls may hold.
 	serviceShare = 1. / 2
-	// serviceReserve is what a service may hold whatever the others do, up to a quarter of the budget.
-	// It is what one of the largest attempts takes, which must always be able to leave.
+	// serviceReserve is what a service may hold whatever the others do, up to a quarter of the budget and an equal part of the ceiling.
+	// It is what one of the largest attempts takes.
 	serviceReserve = 3 * limits.Message
+	// callsCeiling is how many times the budget all calls may hold, however many services there are.
+	callsCeiling = 4
 )
+
+// callBudget is that budget. A service may go beyond it by its reserve, or by one attempt, but none beyond the ceiling.
+type callBudget struct {
+	*admission.Budget
+	reserve int
+	line    chan struct{} // held by the service that is next to go beyond the budget
+}
+
+func newCallBudget(memory int64, services int) *callBudget {
+	limit := memory / callsPart
+	reserve := min(serviceReserve, limit/4, callsCeiling*limit/int64(max(services, 1)))
+	return &callBudget{admission.NewBudget(limit), int(reserve), make(chan struct{}, 1)}
+}
+
+// belowCeiling leaves out the size of the next attempt, which must be able to leave however large it is.
+func (b *callBudget) belowCeiling() bool { return b.Used() < callsCeiling*b.Limit() }
 
 // callMemory is what one service's attempts have of that budget. They may last for minutes,
 // so each service waits in a line of its own, and one that is slow keeps no other waiting.
 type callMemory struct {
-	budget *admission.Budget
+	budget *callBudget
 	holder admission.Holder
 	line   chan struct{} // held by the call that is next, or small calls would pass a large one for ever
 }
 
-func newCallMemory(budget *admission.Budget) *callMemory {
+func newCallMemory(budget *callBudget) *callMemory {
 	return &callMemory{budget: budget, holder: admission.Holder{Share: serviceShare}, line: make(chan struct{}, 1)}
 }
 
@@ -38,27 +57,46 @@ func attemptBytes(call *pb.Timer) int {
 // claim takes so many bytes. If it must wait for them, it first calls letGo, since what waits must hold no row.
 // It reports false if ctx ends first.
 func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admission.Claim, ok bool) {
-	claim := m.budget.Claim(&m.holder)
+	b, claim := m.budget, m.budget.Claim(&m.holder)
 	if bytes == 0 {
 		return claim, true
 	}
-	fits := func() bool {
+	letGo = sync.OnceFunc(letGo)
+	fits := func() bool { return b.Fits(admission.Promised, m.holder.Weight(), bytes) }
+	mayGrow := func() bool {
 		held := m.holder.Weight()
-		return held == 0 || held+bytes <= min(serviceReserve, int(m.budget.Limit()/4)) || m.budget.Fits(admission.Promised, held, bytes)
+		return held == 0 || held+bytes <= b.reserve || fits()
 	}
-	select {
-	case m.line <- struct{}{}:
-		if ok = fits(); !ok {
-			letGo()
-		}
-	default:
-		if letGo(); !acquire(ctx, m.line) {
-			return claim, false
-		}
+	if !b.awaitTurn(ctx, m.line, mayGrow, letGo) {
+		return claim, false
 	}
 	defer func() { <-m.line }()
-	if ok = ok || m.budget.Await(ctx, fits); ok {
-		claim.Set(bytes)
+	if !fits() {
+		if !b.awaitTurn(ctx, b.line, b.belowCeiling, letGo) {
+			return claim, false
+		}
+		defer func() { <-b.line }()
 	}
-	return claim, ok
+	claim.Set(bytes)
+	return claim, true
+}
+
+// awaitTurn waits to be the first in a line, and then for room. Unless it reports false, the caller must leave the line.
+func (b *callBudget) awaitTurn(ctx context.Context, line chan struct{}, room func() bool, letGo func()) bool {
+	select {
+	case line <- struct{}{}:
+		if room() {
+			return true
+		}
+		letGo()
+	default:
+		if letGo(); !acquire(ctx, line) {
+			return false
+		}
+	}
+	if !b.Await(ctx, room) {
+		<-line
+		return false
+	}
+	return true
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -34,7 +33,7 @@ type service struct {
 	memory       *callMemory
 }
 
-func newService(s *app.Service, budget *admission.Budget) service {
+func newService(s *app.Service, budget *callBudget) service {
 	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1), newCallMemory(budget)}
 }
 
@@ -44,7 +43,8 @@ func (h *Host) service(name string) service {
 	if s, ok := h.services[name]; ok {
 		return s
 	}
-	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory(h.Memory)} // they end at once
+	brief := &callBudget{Budget: h.Memory, line: make(chan struct{}, 1)} // they end at once
+	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory(brief)}
 }
 
 // calls makes a shard's calls to the outside.

@@ -207,7 +207,7 @@ func New(c Config) *Host {
 			h.forecasts[handler].name = typ.Name + "/" + message
 		}
 	}
-	forCalls := admission.NewBudget(c.Memory.Limit() / callsPart)
+	forCalls := newCallBudget(c.Memory.Limit(), len(c.Services))
 	for name, s := range c.Services {
 		h.services[name] = newService(s, forCalls)
 	}

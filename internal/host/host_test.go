@@ -120,6 +120,11 @@ func inRoomyWorld(t *testing.T, test func(*testing.T, *world)) { inWorldOf(t, 1<
 
 func inWorldOf(t *testing.T, storeMemory int64, test func(*testing.T, *world)) {
 	t.Parallel()
+	inOnlyWorld(t, storeMemory, test)
+}
+
+// inOnlyWorld runs beside no other test, for those that look at the whole process.
+func inOnlyWorld(t *testing.T, storeMemory int64, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{Rig: rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}, StoreMemory: storeMemory}), t: t}
 		w.moveTo(w.Nodes[0])

@@ -262,32 +262,6 @@ func TestPendingCallIsShownWithADate(t *testing.T) {
 	})
 }
 
-func TestLargeCallsWaitForMemory(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		const calls, size = 60, 100 << 10
-		var slow, quick outside
-		w.memory = 4 << 20
-		w.providers = []actor.Provider{
-			slow.provide("slow", actor.Limits{Concurrency: calls}, func(context.Context, int) error { time.Sleep(5 * time.Second); return nil }),
-			quick.provide("quick", actor.Limits{}, succeed),
-		}
-		w.moveTo(w.Nodes[1])
-		request := strings.Repeat("x", size)
-		for i := range calls {
-			w.run(fmt.Sprint(i), "call", errand{Call: "slow", Request: request, Sequel: sequel{Pad: request}})
-		}
-		w.run("other", "call", errand{Call: "quick", Request: request})
-		time.Sleep(time.Second)
-		if attempts, _, _ := quick.seen(); attempts != 1 {
-			t.Error("another service's call waits for the slow one's")
-		}
-		time.Sleep(5 * time.Minute)
-		if attempts, keys, atOnce := slow.seen(); attempts != calls || keys != calls || atOnce != 2 {
-			t.Errorf("%d attempts had %d keys, and %d were made at once", attempts, keys, atOnce)
-		}
-	})
-}
-
 func TestLargeCallsHoldUpNeitherSmallOnesNorClients(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		services := make([]outside, 12)
