@@ -13,6 +13,6 @@ and 12 once [each service could make one attempt](bug-slow-services-hold-up-a-qu
 
 **Test.** `TestCallsWithinTheirServicesReservePassLargeOnes` has 12 calls, and the first script holds. `TestBugLargeCallsHoldUpAnotherService` has 20, on a smaller budget than that script's, and is expected to fail: only 16 leave.
 
-An independent tester found that `TestLargeCallsWaitForMemory` measures no memory. With both calls of `letGo` removed it still passed, while a real node peaked at 526 MiB and not 190. That gap is still there.
+An independent tester found that `TestLargeCallsWaitForMemory` measures no memory. With both calls of `letGo` removed it still passed, while a real node peaked at 526 MiB and not 190. The test now counts the rows in the heap, and fails if a call that waits keeps its row.
 
-**Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond that reserve, services still share the budget.
+**Cost.** The most that a service can hold beyond the budget is as before, but smaller calls now reach it too. Beyond that reserve, services still share the budget. [Many services have smaller reserves](bug-reserves-of-many-services-outgrow-memory.md).

@@ -12,4 +12,4 @@
 
 **Test.** `TestLargeCallsHoldUpNeitherSmallOnesNorClients`. The tester's script holds.
 
-**Cost.** Each service may hold one call beyond the budget.
+**Cost.** Each service may hold one call beyond the budget, up to [a ceiling for all](bug-reserves-of-many-services-outgrow-memory.md).
