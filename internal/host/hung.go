@@ -23,9 +23,12 @@ type hung struct {
 }
 
 type hungActor struct {
-	runs    map[hungKey]int
+	runs    map[hungKey]hungRuns
 	overran time.Time // last
 }
+
+// hungRuns counts all of a message's, and those that had yet to decode its body.
+type hungRuns struct{ all, inBody int }
 
 type hungKey struct {
 	source      string
@@ -38,20 +41,24 @@ func (j *job) hungKey() hungKey {
 }
 
 // count is told +1 of a run that is abandoned, -1 if it returns, and 0 of an overrun in the sandbox.
-func (s *hung) count(a ident.Actor, j *job, delta int) {
+func (s *hung) count(a ident.Actor, j *job, delta int, inBody bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.by == nil {
 		s.by = map[ident.Actor]*hungActor{}
 	}
 	if s.by[a] == nil {
-		s.by[a] = &hungActor{runs: map[hungKey]int{}}
+		s.by[a] = &hungActor{runs: map[hungKey]hungRuns{}}
 	}
 	h, key := s.by[a], j.hungKey()
 	if delta >= 0 {
 		h.overran = time.Now()
 	}
-	if h.runs[key] += delta; h.runs[key] == 0 {
+	runs := h.runs[key]
+	if runs.all += delta; inBody {
+		runs.inBody += delta
+	}
+	if h.runs[key] = runs; runs == (hungRuns{}) {
 		delete(h.runs, key)
 	}
 	if len(h.runs) == 0 {
@@ -62,14 +69,25 @@ func (s *hung) count(a ident.Actor, j *job, delta int) {
 
 // look reports whether this very message still hangs, and if so, whether it is too soon to try it again.
 func (s *hung) look(a ident.Actor, j *job) (hangs, resting bool) {
+	runs, lately := s.runsOf(a, j)
+	return runs.all > 0, runs.all > 0 && lately
+}
+
+// lookAtBody is [hung.look] for a call that only decodes the body, to which a handler that hangs is nothing.
+func (s *hung) lookAtBody(a ident.Actor, j *job) (hangs, resting bool) {
+	runs, lately := s.runsOf(a, j)
+	return runs.inBody > 0, runs.inBody > 0 && lately
+}
+
+func (s *hung) runsOf(a ident.Actor, j *job) (_ hungRuns, lately bool) {
 	if !s.any.Load() {
-		return false, false
+		return hungRuns{}, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.by[a]
-	if h == nil || h.runs[j.hungKey()] <= 0 {
-		return false, false
+	if h == nil {
+		return hungRuns{}, false
 	}
-	return true, time.Since(h.overran) < hungRest
+	return h.runs[j.hungKey()], time.Since(h.overran) < hungRest
 }

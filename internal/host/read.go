@@ -108,7 +108,7 @@ func (r *stateRead) leavePlace() {
 	r.placed = false
 }
 
-func (r *stateRead) hangs(int) {}
+func (r *stateRead) hangs(int, bool) {}
 
 func (r *stateRead) takeOver(why error) {
 	if why == errOverran {

@@ -159,7 +159,7 @@ func (r redelivery) identify(body []byte, schema uint32) (app.Identity, error) {
 	if err := a.reserve(j, size); err != nil {
 		return app.Identity{}, err
 	}
-	hangs, resting := a.shard.hung.look(a.actor, j)
+	hangs, resting := a.shard.hung.lookAtBody(a.actor, j)
 	if resting {
 		return app.Identity{}, nil
 	}
@@ -177,7 +177,7 @@ func (r redelivery) identify(body []byte, schema uint32) (app.Identity, error) {
 	return out.Output.Identity, nil
 }
 
-func (r redelivery) hangs(delta int) { r.j.hangs(delta) }
+func (r redelivery) hangs(delta int, inBody bool) { r.j.hangs(delta, inBody) }
 
 // takeOver is not the job's own, which would say that the message is not applied.
 func (r redelivery) takeOver(error) {

@@ -56,7 +56,7 @@ func (p *workers) close() {
 
 func (p *workers) work(t task) {
 	w := new(worker)
-	w.alarm, w.renew = newWatchdog(w.overrun), w.renewAlarm
+	w.alarm, w.renew, w.bodyRead = newWatchdog(w.overrun), w.renewAlarm, w.leaveBody
 	defer w.alarm.close()
 	for ; t != nil; t = p.rest() {
 		if !t.perform(w) {
@@ -83,16 +83,28 @@ type worker struct {
 	alarm *watchdog
 	renew func() error // [worker.renewAlarm], made once
 	taken takenTurn
+
+	bodyRead func() // [worker.leaveBody], made once
+	vacate   func() // gives back the call's place among the readers of bodies; may be nil
+
 	// What is running, for the alarm.
 	call  quarantine.Call
 	shard *shard
 	owner callOwner
+	stage atomic.Int32
 }
+
+// The stages of a call. The first to leave beforeBody decides, so that a hang is uncounted as it was counted.
+const (
+	beforeBody = iota
+	pastBody
+	hungInBody
+)
 
 // callOwner is a turn or a read, as a worker needs it if its call does not return.
 type callOwner interface {
 	// hangs is told +1 when the call overruns, and -1 if it returns after all.
-	hangs(delta int)
+	hangs(delta int, inBody bool)
 	// takeOver fails the call, and carries on in place of the goroutine that made it.
 	takeOver(why error)
 }
@@ -112,6 +124,8 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 		j.refreshTime(&w.call.Input)
 	}
 
+	w.stage.Store(beforeBody)
+	w.vacate, w.call.Input.BodyRead = w.call.Input.BodyRead, w.bodyRead
 	note := sh.Quarantine.Note(&w.call)
 	defer note.End()
 	w.shard, w.owner = sh, owner
@@ -134,7 +148,7 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 }
 
 // forget keeps an idle worker from holding on to its last call.
-func (w *worker) forget() { w.call, w.shard, w.owner = quarantine.Call{}, nil, nil }
+func (w *worker) forget() { w.call, w.shard, w.owner, w.vacate = quarantine.Call{}, nil, nil, nil }
 
 // renewAlarm is an [app.Input]'s Renew.
 func (w *worker) renewAlarm() error {
@@ -145,13 +159,21 @@ func (w *worker) renewAlarm() error {
 	return w.shard.session.Context().Err()
 }
 
+// leaveBody is an [app.Input]'s BodyRead.
+func (w *worker) leaveBody() {
+	if w.stage.CompareAndSwap(beforeBody, pastBody); w.vacate != nil {
+		w.vacate()
+	}
+}
+
 func (w *worker) overrun() {
 	w.countHung(+1)
 	w.owner.takeOver(errOverran)
 }
 
 func (w *worker) countHung(delta int) {
-	w.owner.hangs(delta)
+	w.stage.CompareAndSwap(beforeBody, hungInBody)
+	w.owner.hangs(delta, w.stage.Load() == hungInBody)
 	w.shard.Quarantine.Abandon(&w.call, delta)
 }
 
@@ -167,7 +189,7 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 	r, err := w.run(a.shard, j)
 	if sandbox.Is(err, sandbox.Overran) { // in a sandbox
 		j.slow = true
-		a.shard.hung.count(a.actor, j, 0)
+		a.shard.hung.count(a.actor, j, 0, false)
 	}
 	if sandbox.Is(err, sandbox.Held) { // kills can hold a sound call, and must not park it at once
 		j.slow = true
@@ -175,7 +197,7 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 	return r.Output, err
 }
 
-func (j *job) hangs(delta int) { j.to.shard.hung.count(j.to.actor, j, delta) }
+func (j *job) hangs(delta int, inBody bool) { j.to.shard.hung.count(j.to.actor, j, delta, inBody) }
 
 func (j *job) takeOver(why error) {
 	a := j.to
