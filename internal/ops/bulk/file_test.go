@@ -147,7 +147,7 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {"},
 		{text: "box,id,note,cents\nk,note,id,5\n", want: `k note {"note":"id","cents":5}`},
 		{text: "box,id,note\ncrate,note,id\nk,a,7\n", want: "stop: line 2 is another header"},
-		{"box,id,note\nk,note,id\nk,box,id\nbox,id,note\n", "k note {\nk box {\nbox id {", Dialect{OneHeader: true}},
+		{"box,id,note\nk,note,id\nk,box,id\nbox,id,note\n", `k note {"note":"id"}` + "\nk box {\nbox id {", Dialect{OneHeader: true}},
 		{text: "box,id,note,to.port\r\n\r\nk\"\r\nk,1,\"a\r\nb\nc\r\r\n.\",\"d\ne\r\nf\"\r\n", want: "line 3: it has a stray\n" + `k 1 {"note":"a\r\nb\nc\r\r\n.","to":{"port":"d\ne\r\nf"}}`},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
 		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
@@ -229,6 +229,9 @@ func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 		"box,note,to.port\nk,a,b\ncrate,paid,Kilos\nl,true,1": "k load\nstop: line 3",
 		"box,cents\nk,5\nbox,euros\nl,7\n":                    "k load\nstop: line 3",
 		"box,cents\nk,5\ncrate,euros\nl,7\n":                  "k load\nstop: line 3",
+		"box,cents\nk,5\n,euros\nl,7\n":                       "k load\nstop: line 3",
+		"cents,box,note\n5,k,a\n,crate,ref\n7,l,b\n":          "k load\nstop: line 3",
+		"cents,box\n5,k\n\"\",\"crate\"\n7,l\n":               "k load\nstop: line 3",
 		"box,cents,note\nk,5,\ncrate,euros,\nl,7,\n":          "k load\nstop: line 3",
 		"box,cents\nk,5crate,euros\nl,7\n":                    "stop: line 2",
 		"box,cents\nk,5\ncrate;euros\nl;7,5\n":                "k load\nstop: line 3",
@@ -242,6 +245,8 @@ func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 		// Nothing marks these.
 		"box,note\nk,box;crate\ninbox,note\nl,a\ufeffb\nm,\"a\nbox;note\"\n": "k load\ninbox load\nl load\nm load",
 		"box,cents\ninbox,$5\nk,1,2\nm,\nn\nl,7\n":                           "line 2: cents\nline 3: it has 3\nline 4: cents\nline 5: it has 1\nl load",
+		"box,cents\n,5\nl,7\n":                                               "line 2: it has no value\nl load",
+		"cents,box,kilos\n,k,2\n7,l,2\n":                                     "line 2: cents\nl load",
 		"box,note,cents\nk,a,\nl,b,7\n":                                      "line 2: cents\nl load",
 	} {
 		wantLines(t, text, transcript(text, l, Dialect{}), want)

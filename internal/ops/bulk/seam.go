@@ -43,7 +43,7 @@ func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
 
 // mayHeadRows is true of a bad line that could be a header of unknown names, above rows that would fit this table.
 func (t *table) mayHeadRows(row []string, text []byte, flaw error) bool {
-	if errors.Is(flaw, errEmptyCell) { // the commonest bad row, though a header may lack a name too
+	if errors.Is(flaw, errEmptyCell) && row[0] != "" { // the commonest bad row, though a header may lack a later name too
 		return false
 	}
 	width, unquoted := len(t.header), strings.ReplaceAll(string(text), `"`, "")
@@ -61,14 +61,14 @@ func (t *table) mayHeadRows(row []string, text []byte, flaw error) bool {
 	})
 }
 
-// couldBeNames is true of two words or more, and no number or date.
+// couldBeNames is true of two words or more, and no number or date. An empty first cell counts as a word, since pandas and R head their index so.
 func couldBeNames(cells []string) bool {
 	words := 0
-	for _, cell := range cells {
+	for i, cell := range cells {
 		letter, digit := strings.IndexFunc(cell, unicode.IsLetter), strings.IndexFunc(cell, unicode.IsDigit)
 		if digit >= 0 && (letter < 0 || digit < letter) {
 			return false
-		} else if strings.TrimSpace(cell) != "" {
+		} else if i == 0 || strings.TrimSpace(cell) != "" {
 			words++
 		}
 	}
