@@ -14,4 +14,11 @@
 - `each_timer_waits_anew_for_an_endless_chain`: each later timer waited for 32 steps of its own, so only 41 of 150 had fired 16 s after the last was due.
 - `many_short_chains_count_as_an_endless_one`: the steps of all chains were counted together, so the order was still wrong.
 
+**Why no rule keeps the whole order and starves nobody.** Let a timer be due at T. In program A(n), a chain takes n steps that are due before T, each set by the one before, and ends.
+In program B it never ends, as when each step sets the next for its own due time. Handlers are opaque, so until step n has run, a host sees the same of A(n) and of B.
+To keep A(n)'s order, the timer must not fire before step n. That holds for every n, so in B it never fires, against promise 4.
+
+**Nor does it help to follow only chains that advance.** Those end, since due times are whole milliseconds. But one whose steps are a millisecond apart and take two falls behind for ever, with no fault.
+A timer that is set for an hour after its start would then be an hour late, where 15 s are promised. Any bound on that wait breaks the order of some longer chain.
+
 **Test.** `test/bugs/real/later_timer_passes_a_chain_after_an_outage/run.py`, which is expected to fail.
