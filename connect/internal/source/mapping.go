@@ -59,16 +59,26 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	if message.Key == "" {
 		message.Key = string(r.Key)
 	}
-	if message.ID == "" && topics.Header(r, headerPrefix+"read-by") != string(m.Name) {
-		message.ID = firstID(r) // another source's letter, of a record that this one has read too
-	}
 	if message.ID == "" {
-		message.ID = topics.Header(r, headerID) // of a dead letter that has been put back
+		message.ID = m.carriedID(r)
 	}
 	if message.ID == "" {
 		message.ID, message.Ordering = m.place(r), client.InOrderNew
 	}
 	return message, nil
+}
+
+// carriedID is the id that a dead letter has when it is put back, if it has one.
+func (m *mapping) carriedID(r *kgo.Record) string {
+	if m.isAnothersLetter(r) {
+		return firstID(r)
+	}
+	return topics.Header(r, headerID)
+}
+
+// isAnothersLetter reports whether a record was put back for another source of the topic. For this one it repeats the original.
+func (m *mapping) isAnothersLetter(r *kgo.Record) bool {
+	return firstID(r) != "" && topics.Header(r, headerPrefix+"read-by") != string(m.Name)
 }
 
 // firstID is, for a dead letter that is back in its topic, the id that the original had in sources which go by the place.

@@ -34,11 +34,11 @@ type partition struct {
 	owned     bool
 	producer  *api.Producer // new with each assignment; nil unless the topic is compacted
 	entry     entry
-	copied    bool             // the ledger has the entry
-	bare      bool             // Kafka's tools have set the group's offset, which has yet to get its bookmark back
-	inherited int64            // from this offset on, earlier owners have had no record applied
-	refused   map[int64]string // the ids, by offset, of the records that a replay passes over
-	committed kgo.EpochOffset  // by this member
+	copied    bool  // the ledger has the entry
+	bare      bool  // Kafka's tools have set the group's offset, which has yet to get its bookmark back
+	inherited int64 // from this offset on, earlier owners have had no record applied
+	refused   refusals
+	committed kgo.EpochOffset // by this member
 }
 
 func (o *offsets) options() []kgo.Opt {
@@ -108,7 +108,7 @@ func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.
 	return starts, nil
 }
 
-func (o *offsets) refusedIn(p *partition) map[int64]string {
+func (o *offsets) refusedIn(p *partition) refusals {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return p.refused

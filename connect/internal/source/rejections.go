@@ -121,9 +121,9 @@ func (rs *rejections) bury(ctx context.Context, dead []rejection) error {
 	} else if !maps.Equal(declared, c.declared) {
 		return errNewDeclaration
 	}
-	letters := make([]*kgo.Record, len(dead))
-	for i, r := range dead {
-		letters[i] = c.deadLetter(r.Record, r.problem)
+	letters, err := c.newLetters(ctx, dead)
+	if err != nil {
+		return err
 	}
 	for _, result := range c.kafka.ProduceSync(ctx, letters...) {
 		// A broker rejects a whole batch for its size, so each is tried alone before it is cut down.
@@ -136,40 +136,16 @@ func (rs *rejections) bury(ctx context.Context, dead []rejection) error {
 			return fmt.Errorf("writing to the dead-letter topic %s: %w", c.DeadLetters, result.Err)
 		}
 	}
-	if time.Since(rs.logged) > time.Minute {
+	if len(letters) > 0 && time.Since(rs.logged) > time.Minute {
 		rs.logged = time.Now()
 		c.status.Log.Warn("records are going to the dead-letter topic", "partition", dead[0].Partition, "offset", dead[0].Offset, "code", dead[0].problem.Code)
 	}
+	c.status.DeadLetters.Add(float64(len(letters)))
 	for _, r := range dead {
 		c.status.Records.Inc()
-		c.status.DeadLetters.Inc()
 		r.finish()
 	}
 	return nil
-}
-
-// refusedBefore finds the refused records among those that some partitions are to read again. Such a letter may have been put back
-// under a new id, and then only its refusal, which a restore may have lost, kept the two from both counting.
-func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[int32]map[int64]string, error) {
-	ids := map[int32]map[int64]string{}
-	for number, entry := range entries {
-		if entry.Offset < entry.Replay {
-			ids[number] = map[int64]string{}
-		}
-	}
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	return ids, topics.ReadAll(ctx, e.brokers, string(e.DeadLetters), func(letter *kgo.Record) {
-		says := func(name string) string { return topics.Header(letter, headerPrefix+name) }
-		partition, _ := strconv.ParseInt(says("partition"), 10, 32)
-		offset, _ := strconv.ParseInt(says("offset"), 10, 64)
-		// Sources may share both topics. A letter of 79a1140c does not name its own.
-		ours := says("topic") == string(e.Topic) && cmp.Or(says("read-by"), string(e.Name)) == string(e.Name)
-		if entry := entries[int32(partition)]; ours && says("code") == string(client.CodeRefused) && entry.Offset <= offset && offset < entry.Replay {
-			ids[int32(partition)][offset] = says("id")
-		}
-	})
 }
 
 func isOurs(h kgo.RecordHeader) bool {
@@ -182,7 +158,7 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	message, _ := m.message(r)
 	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.DeleteFunc(slices.Clone(r.Headers), isOurs)}
 	for _, h := range [][2]string{
-		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, topics.Header(r, headerID), m.place(r)))},
+		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, m.carriedID(r), m.place(r)))},
 		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)}, {"read-by", string(m.Name)},
 		{"first-id", fmt.Sprintf("%.200s", cmp.Or(firstID(r), topics.Header(r, headerID), m.place(r)))},
 	} {

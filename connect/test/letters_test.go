@@ -1,0 +1,115 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// tollsBy is a source that takes the gate from the header of its own name.
+func tollsBy(name string) string {
+	return strings.NewReplacer("sources:\n", "", "$NAME-in", "$NAME-"+name, "shipment", "gate", "payment", "toll").Replace(paymentsIn) + "  key: {header: " + name + "}\n"
+}
+
+var twoTolls = servers + "sources:\n" + tollsBy("in") + tollsBy("out")
+
+// settled waits until both sources have finished so many records, and the dead letters are those of the named sources.
+func (w *world) settled(records int, readBy ...string) (letters []*kgo.Record) {
+	w.Helper()
+	w.wantCommitted(records)
+	eventually(w, records, func() any {
+		sum := 0
+		offsets, _ := w.kafka.admin.FetchOffsets(w.Context(), "keelhaul-connect."+w.name+"-out")
+		for _, offset := range offsets[w.topic("in")] {
+			sum += int(offset.At)
+		}
+		return sum
+	})
+	eventually(w, len(readBy), func() any {
+		sum := 0
+		ends, _ := w.kafka.admin.ListEndOffsets(w.Context(), w.topic("dead"))
+		for _, end := range ends[w.topic("dead")] {
+			sum += int(end.Offset)
+		}
+		return sum
+	})
+	dead := w.follow("dead")
+	eventually(w, readBy, func() any {
+		var got []string
+		letters = slices.SortedStableFunc(slices.Values(dead()), func(a, b *kgo.Record) int {
+			return strings.Compare(header(a, "keelhaul-read-by"), header(b, "keelhaul-read-by"))
+		})
+		for _, letter := range letters {
+			got = append(got, strings.TrimPrefix(header(letter, "keelhaul-read-by"), w.name+"-"))
+		}
+		return got
+	})
+	return letters
+}
+
+func withoutID(letter *kgo.Record) *kgo.Record {
+	return &kgo.Record{Key: letter.Key, Value: letter.Value, Headers: slices.DeleteFunc(slices.Clone(letter.Headers), func(h kgo.RecordHeader) bool { return h.Key == "keelhaul-id" })}
+}
+
+func TestRecordThatTwoSourcesRefuseCountsOnceInEach(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	c := w.run()
+	w.produce(record("k", "{}", "in", "north", "out", "south"))
+	letters := w.settled(1, "in", "out")
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.keelhaul("send", "gate/south", "open", "{}")
+	w.produce(withoutID(letters[0]))
+	w.settled(2, "in", "out")
+	c.stop()
+	c.start()
+	w.produce(withoutID(letters[1]))
+	w.settled(3, "in", "out")
+	w.wantState("gate/north", "trucks", 1)
+	w.wantState("gate/south", "trucks", 1)
+}
+
+func TestSourceWithNoLetterOfItsOwnWritesOneForAnothers(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	w.run()
+	w.produce(record("k", "{}", "in", "north"))
+	letters := w.settled(1, "in", "out")
+
+	// It is as invalid as before, and then is refused for the first time.
+	again := withoutID(letters[0])
+	w.produce(again)
+	w.settled(2, "in", "in", "out")
+	for i := range 2 {
+		w.produce(&kgo.Record{Key: again.Key, Value: again.Value, Headers: append(slices.Clone(again.Headers), kgo.RecordHeader{Key: "out", Value: []byte("south")})})
+		w.settled(3+i, append(slices.Repeat([]string{"in"}, 3+i), "out", "out")...)
+	}
+}
+
+func TestRecordThatTwoSourcesRefusedCountsOnceAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	c := w.run()
+	w.keelhaul("backup", w.dir+"/backup")
+	w.produce(record("k", "{}", "in", "north", "out", "south"))
+	letters := w.settled(1, "in", "out")
+	open := func() {
+		w.keelhaul("send", "gate/north", "open", "{}")
+		w.keelhaul("send", "gate/south", "open", "{}")
+	}
+	open()
+	w.produce(withoutID(letters[0]), withoutID(letters[1]))
+	w.settled(3, "in", "out")
+	w.Nodes[0].Kill()
+	w.restore()
+	open()
+	c.says("resume FILE $NAME-in oldest", "resume FILE $NAME-out oldest")
+	for _, source := range []string{"-in", "-out"} {
+		w.command(0, "goes on at offset 0", "resume", w.name+source, "oldest")
+	}
+	w.settled(3, "in", "out")
+	w.wantState("gate/north", "trucks", 1)
+	w.wantState("gate/south", "trucks", 1)
+}
