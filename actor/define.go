@@ -78,6 +78,9 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 			Name: name, Feed: k.feed, Keeping: k.keeping, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem, RewriteState: k.state.rewrite, RewriteItem: k.rewriteItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{}, Program: whole,
 		}
+		if len(k.state.earlier) > 0 {
+			t.MigratesTo = k.state.version()
+		}
 		k.describeIndexes(t)
 		for name, c := range k.collections {
 			t.Collections[name] = c.typ

@@ -8,6 +8,10 @@
 
 **The cause.** `refill` goes by the file, and a sink does not record which types it has written.
 
-**Open.** No fix has been tried. One must spare a type that has moved to another sink of the same schema or topic.
+**The fix.** In PostgreSQL, `_types` says which sink last wrote or refilled each table. In a topic, each record's header `keelhaul-sink` names its sink. `refill` also empties what those give to the sink, and so spares a type that has moved to another. It refuses if a foreign key refers to such a table, since the actors of those rows are live.
 
-**Test.** `TestBugRefillKeepsARemovedType` is expected to fail.
+**What remains.** Release 79a1140c recorded neither. A type that is taken away before this release has written it is not known to be the sink's.
+
+**Test.** `TestRefillEmptiesARemovedType`, which was `TestBugRefillKeepsARemovedType`, and the others in `connect/test/removed_type_test.go`.
+
+**Cost.** A header in each record of a topic.

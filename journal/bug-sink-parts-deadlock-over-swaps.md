@@ -1,6 +1,6 @@
 # Parts of a PostgreSQL sink deadlock while actors swap unique values
 
-`sink_parts_deadlock_over_swaps`. Open.
+`sink_parts_deadlock_over_swaps`.
 
 **Who found it.** An independent tester.
 
@@ -8,6 +8,8 @@
 
 **The cause.** It was first put down to sweeps that locked other parts' rows. Probably each of two parts changes a row, and then waits at the index for the value that the other gives up.
 
-**The fix.** None yet. Sweeps no longer take other parts' rows, but the script still had 3 deadlocks. Left to try: write a page again after a deadlock, or have parts take turns at a table that has such an index.
+**The fix.** A transaction that ends in a deadlock is run again, and the part goes on. An earlier attempt kept sweeps from taking other parts' rows, but the script still had 3 deadlocks.
 
-**Test.** `test/bugs/real/sink_parts_deadlock_over_swaps/run.py` is expected to fail.
+**Test.** `TestPageIsWrittenAgainAfterADeadlock`.
+
+**Cost.** The deadlocks still happen. Each takes PostgreSQL's `deadlock_timeout`, and shows in its log.

@@ -8,6 +8,10 @@
 
 **The cause.** `dropSomeStale` deletes 2,000 rows in one transaction, on the first part's connection, which has a minute for it. The transaction is undone, and the same batch is tried again. It came with the fix that lets such a table be refilled at all.
 
-**Open.** No fix has been tried. A batch would have to be bounded by its time, and not by its count.
+**The fix.** A batch has two seconds. If it outlasts them, the next has an eighth of the rows, and after a quick one twice as many. While batches get on, the pause after each is as long as it took.
 
-**Test.** `test/bugs/real/stale_rows_stop_a_refilled_sink/run.py` is expected to fail.
+**A like case.** A `NOT VALID` check failed the whole refill, since the rows that broke it could not be given the position 0. The refill now drops such checks and adds them again, in its one transaction.
+
+**Test.** `TestStaleRowsThatAreSlowToDeleteGoAFewAtATime` and `TestRefillGetsPastACheckThatIsNotValid`.
+
+**Cost.** Without an index the rows still take long to go, and the first part's pages wait up to two seconds at a time meanwhile.

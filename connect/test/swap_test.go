@@ -2,7 +2,11 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const (
@@ -88,3 +92,18 @@ func TestSwapDeletesNothingOfTheUsers(t *testing.T) {
 
 // gatesDealtWith counts those whose second sign is written or refused.
 const gatesDealtWith = "SELECT count(*) FROM keelhaul.gate WHERE position = 2 OR key IN (SELECT key FROM keelhaul._refused)"
+
+// The trigger stands for another part, with which the first two tries deadlock.
+func TestPageIsWrittenAgainAfterADeadlock(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.wantRows("CREATE SEQUENCE tries", "[]")
+	w.wantRows("CREATE FUNCTION clash() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF nextval(''tries'') < 3 THEN RAISE deadlock_detected; END IF; RETURN NULL; END'", "[]")
+	w.wantRows("CREATE TRIGGER clash AFTER INSERT ON keelhaul.shipment EXECUTE FUNCTION clash()", "[]")
+	w.pay("a", 1)
+	c := w.run()
+	w.wantRows(paid, "[[a 2]]")
+	if log := string(must.Get(os.ReadFile(c.file + ".log"))); strings.Contains(log, "40P01") {
+		t.Errorf("the part has ended:\n%s", log)
+	}
+}

@@ -78,6 +78,7 @@ func (f *feedRoute) serve(x *exchange) error {
 		return api.Errorf(api.CodeForbidden, "the key prefixes of token %q have changed while this request waited", x.grant.Name)
 	}
 	body := parts{last: strconv.AppendBool([]byte(`{"cursor":"`+page.Cursor+`","caught_up":`), page.CaughtUp)}
+	f.addStateVersions(&body, q.Types)
 	if len(page.Actors) > 0 {
 		f.actors.Add(body.addRecords("actors", page.Actors))
 	}
@@ -85,6 +86,20 @@ func (f *feedRoute) serve(x *exchange) error {
 	body.addOutlines(writers)
 	x.respondInParts(body, "}\n")
 	return nil
+}
+
+// addStateVersions lets a reader learn of a Migrate though no actor takes a turn.
+func (f *feedRoute) addStateVersions(body *parts, types []string) {
+	versions := map[string]uint32{}
+	for _, name := range types {
+		if typ := f.Types[name]; typ != nil && typ.MigratesTo != 0 {
+			versions[name] = typ.MigratesTo
+		}
+	}
+	if len(versions) > 0 {
+		text, _ := json.Marshal(versions, json.Deterministic(true)) // of names that the program has checked
+		body.last = append(append(body.last, `,"state_versions":`...), text...)
+	}
 }
 
 // query reads and checks a request, and waits until the node has time for it.

@@ -267,7 +267,7 @@ func (p *feedPage) withState(ctx context.Context, a ident.Actor) (api.FeedActor,
 	})
 	p.views[a.Type].note(len(state.Data), len(shown.Output.Reply))
 	shown, err = p.checkView(a, "state", shown, err)
-	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, Ended: state.Version == 0}, err
+	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, StateVersion: p.Types[a.Type].MigratesTo, Ended: state.Version == 0}, err
 }
 
 // The making of a page runs for feedSlice at a time, and for statesSlice once it shows states. A saturated node

@@ -11,19 +11,25 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/connect/internal/cluster"
 	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The sink's own tables cannot be a type's, whose names begin with a letter.
-const cursorsTable, samplesTable, sampledTable, refusedTable, erasedTable, staleTable = "_cursors", "_samples", "_sampled", "_refused", "_erased", "_stale"
+const (
+	cursorsTable, samplesTable, sampledTable, typesTable = "_cursors", "_samples", "_sampled", "_types"
+	refusedTable, erasedTable, staleTable, formerTable   = "_refused", "_erased", "_stale", "_former"
+)
 
 var ownTables = map[string]string{
 	cursorsTable: `(sink text, part text, cursor text NOT NULL, copying boolean NOT NULL, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
 	samplesTable: `(type text, key text, PRIMARY KEY (type, key))`,
 	sampledTable: `(sink text, part text, written timestamptz NOT NULL, PRIMARY KEY (sink, part))`,
+	typesTable:   `(type text PRIMARY KEY, sink text NOT NULL)`,
 	staleTable:   `(type text PRIMARY KEY, after text NOT NULL)`,
+	formerTable:  `(type text, key text COLLATE "C", position bigint NOT NULL, written timestamptz NOT NULL, asked boolean NOT NULL, PRIMARY KEY (type, key))`,
 	erasedTable:  `(type text, key text COLLATE "C", PRIMARY KEY (type, key))`,
 	refusedTable: `(type text, key text COLLATE "C", part text NOT NULL, position bigint NOT NULL, state bytea NOT NULL, reason text NOT NULL, tried timestamptz NOT NULL, PRIMARY KEY (type, key))`,
 }
@@ -39,19 +45,21 @@ const (
 // connection that also writes, so a connector that has lost the lock cannot write either.
 type tables struct {
 	*config.Sink
-	part   string
-	db     *pgx.Conn
-	cursor string // as the database has it, but for [incomplete]
-	status *job.Status
+	part    string
+	db      *pgx.Conn
+	cursor  string // as the database has it, but for [incomplete]
+	status  *job.Status
+	session *cluster.Session // nil in a refill
 
-	anyRefused bool      // the part may have rows in [refusedTable]
-	retried    time.Time // when those were last tried
-	nextDrop   time.Time // of stale rows
+	anyRefused bool           // the part may have rows in [refusedTable]
+	retried    time.Time      // when those were last tried
+	nextDrop   time.Time      // of stale rows
+	halvings   map[string]int // of [staleRows], by type
 	nextSweep  time.Time
 	swept      string // the type of the last sweep
 }
 
-func connectTables(ctx context.Context, s *config.Sink, part string, status *job.Status) (writer, error) {
+func connectTables(ctx context.Context, session *cluster.Session, s *config.Sink, part string, status *job.Status) (writer, error) {
 	settings, err := s.Postgres.Connection()
 	if err != nil {
 		return nil, err
@@ -59,7 +67,7 @@ func connectTables(ctx context.Context, s *config.Sink, part string, status *job
 	settings.ConnectTimeout = cmp.Or(settings.ConnectTimeout, 10*time.Second)
 	settings.RuntimeParams["client_encoding"] = "UTF8"
 	db, err := pgx.ConnectConfig(ctx, settings)
-	return &tables{Sink: s, part: part, db: db, status: status, anyRefused: true}, err
+	return &tables{Sink: s, part: part, db: db, status: status, session: session, anyRefused: true, halvings: map[string]int{}}, err
 }
 
 func (t *tables) close() {
@@ -76,7 +84,7 @@ func (t *tables) claim(ctx context.Context) (map[string]string, error) {
 		return nil, err
 	}
 	// Whatever follows a wait for a lock, here and in [tables.takeSamples], must see what the lock's holder has committed.
-	if _, err := t.db.Exec(ctx, `SET default_transaction_isolation = 'read committed'`); err != nil {
+	if _, err := t.db.Exec(ctx, `SET default_transaction_isolation = 'read committed'; SET `+guardSetting+` = 'on'`); err != nil {
 		return nil, err
 	}
 	// A statement that waited for the lock would keep its snapshot, and with that every dead row of the database.
@@ -155,6 +163,8 @@ func (t *tables) watch(ctx context.Context) error {
 	t.checkSamples(&batch)
 	if err := t.db.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
+	} else if err := t.guard(ctx); err != nil { // against the sinks of other schemas
+		return err
 	} else if err := t.retryRefused(ctx); err != nil {
 		return err
 	} else if err := t.dropStale(ctx); err != nil {
@@ -171,9 +181,9 @@ func (t *tables) create(name string) string {
 func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	err := t.store(ctx, page, false)
+	err := t.transact(ctx, func(tx pgx.Tx) error { return t.store(ctx, tx, page, false) })
 	if refusal(err) != nil {
-		err = t.store(ctx, page, true)
+		err = t.transact(ctx, func(tx pgx.Tx) error { return t.store(ctx, tx, page, true) })
 	}
 	if err != nil {
 		return fmt.Errorf("writing to PostgreSQL: %w", err)
@@ -182,13 +192,14 @@ func (t *tables) write(ctx context.Context, page client.FeedPage) error {
 	return nil
 }
 
-// store writes a page and its cursor in one transaction.
-func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) error {
+// store writes a page and its cursor.
+func (t *tables) store(ctx context.Context, tx pgx.Tx, page client.FeedPage, sifting bool) error {
 	var before, after pgx.Batch
 	put := t.put
 	if sifting {
 		put = t.putOrSetAside
 		before.Queue(`SET CONSTRAINTS ALL IMMEDIATE`) // a refusal at the commit would name no row
+		t.forgetErased(&before)                       // those whose stale rows a copy has replaced
 	}
 	t.checkSamples(&before)
 	actors := latest(page)
@@ -225,21 +236,20 @@ func (t *tables) store(ctx context.Context, page client.FeedPage, sifting bool) 
 		DO UPDATE SET cursor = excluded.cursor, copying = saved.copying AND excluded.copying, written = excluded.written`,
 		t.Name, t.part, page.Cursor, len(page.Turns) == 0 && !page.CaughtUp, t.cursor, incomplete, t.Types)
 	t.noteSampled(&after)
-	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
-		err := tx.SendBatch(ctx, &before).Close()
-		for _, alike := range slices.Concat(live, ended) {
-			if err == nil && len(alike) > 0 {
-				err = put(ctx, tx, alike)
-			}
-			if err == nil && sifting && len(alike) > 0 {
-				err = t.deleteErased(ctx, tx, page, alike[0].Type)
-			}
+	t.noteTypes(&after)
+	err := tx.SendBatch(ctx, &before).Close()
+	for _, alike := range slices.Concat(live, ended) {
+		if err == nil && len(alike) > 0 {
+			err = put(ctx, tx, alike)
 		}
-		if err != nil {
-			return err
+		if err == nil && sifting && len(alike) > 0 {
+			err = t.deleteErased(ctx, tx, page, alike[0].Type)
 		}
-		return tx.SendBatch(ctx, &after).Close()
-	})
+	}
+	if err != nil {
+		return err
+	}
+	return tx.SendBatch(ctx, &after).Close()
 }
 
 // put writes the rows of some actors of one type, or deletes them if all have ended.
@@ -298,6 +308,7 @@ func (t *tables) empty(ctx context.Context) error {
 		var batch pgx.Batch
 		batch.Queue(`DELETE FROM `+t.table(cursorsTable)+` WHERE sink = $1`, t.Name)
 		t.forgetUnlessBegun(&batch)
+		t.noteTypes(&batch)
 		return tx.SendBatch(ctx, &batch).Close()
 	})
 }

@@ -82,10 +82,12 @@ func (t *tables) dropStatement(name, keys, condition string) string {
 		"{keys}", keys, "{condition}", condition).Replace(dropProgram))
 }
 
-// forgetErased is for the actors that no longer wait, whose erased rows are thus deleted or replaced.
+// forgetErased is for the actors that no longer wait, whose erased rows are thus deleted or replaced, unless a refill has left them as stale.
 func (t *tables) forgetErased(batch *pgx.Batch) {
-	batch.Queue(`DELETE FROM `+t.table(erasedTable)+` e WHERE type = ANY ($1) AND NOT EXISTS
-		(SELECT FROM `+t.table(refusedTable)+` r WHERE r.type = e.type AND r.key = e.key)`, t.Types)
+	for _, name := range t.Types {
+		batch.Queue(`DELETE FROM `+t.table(erasedTable)+` e WHERE type = $1 AND NOT EXISTS (SELECT FROM `+t.table(refusedTable)+` r WHERE r.type = e.type AND r.key = e.key)
+			AND (SELECT r.position FROM `+t.table(name)+` r WHERE r.key = e.key) IS DISTINCT FROM 0`, name)
+	}
 }
 
 //go:embed sift.sql
@@ -119,7 +121,7 @@ func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) e
 
 func (t *tables) siftStatement(name string) string {
 	return `DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name)), "{type}", literal(name),
-		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer).Replace(siftProgram))
+		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer, "{guard}", literal(guardName)).Replace(siftProgram))
 }
 
 // literal is for DO, which takes no arguments.
@@ -165,15 +167,17 @@ func (t *tables) sweep(ctx context.Context) error {
 	if err != nil || t.swept == "" {
 		return err
 	}
-	var batch pgx.Batch
-	batch.Queue(`SELECT set_config('statement_timeout', $1, true)`, fmt.Sprint(sweepTime.Milliseconds()))
-	batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
-	t.forgetOtherCopies(&batch)
-	batch.Queue(`UPDATE `+t.table(refusedTable)+` SET reason = '' WHERE type = $1 AND part = $2`, t.swept, t.part)
-	batch.Queue(t.siftStatement(t.swept))
-	t.forgetErased(&batch)
-	err = pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error { return tx.SendBatch(ctx, &batch).Close() })
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "57014" { // out of time: the rows wait on, and are reported
+	err = t.transact(ctx, func(tx pgx.Tx) error {
+		var batch pgx.Batch
+		batch.Queue(`SELECT set_config('statement_timeout', $1, true)`, fmt.Sprint(sweepTime.Milliseconds()))
+		batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
+		t.forgetOtherCopies(&batch)
+		batch.Queue(`UPDATE `+t.table(refusedTable)+` SET reason = '' WHERE type = $1 AND part = $2`, t.swept, t.part)
+		batch.Queue(t.siftStatement(t.swept))
+		t.forgetErased(&batch)
+		return tx.SendBatch(ctx, &batch).Close()
+	})
+	if hasCode(err, outOfTime) { // the rows wait on, and are reported
 		return nil
 	}
 	return err

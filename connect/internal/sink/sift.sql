@@ -50,7 +50,7 @@ BEGIN
 			END IF;
 			IF failed = '{}' THEN -- the rows could not be blanked, or not be deleted
 				EXIT WHEN deleting
-					OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {name}::regclass AND NOT tgisinternal)
+					OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {name}::regclass AND NOT tgisinternal AND tgname <> {guard})
 					OR EXISTS (SELECT FROM pg_constraint WHERE confrelid = {name}::regclass)
 					OR EXISTS (SELECT FROM pg_class WHERE oid = {name}::regclass AND (relhasrules OR relhassubclass))
 					OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = {name}::regclass AND attnum > 0 AND NOT attisdropped

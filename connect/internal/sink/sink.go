@@ -44,10 +44,10 @@ type writer interface {
 type outOfStep struct{ error }
 
 // connect makes a writer, which calls lost if another connector may have taken its part.
-func connect(ctx context.Context, f *config.File, s *config.Sink, part string, status *job.Status, lost func(error)) (writer, error) {
+func connect(ctx context.Context, session *cluster.Session, f *config.File, s *config.Sink, part string, status *job.Status, lost func(error)) (writer, error) {
 	switch {
 	case s.Postgres != nil:
-		return connectTables(ctx, s, part, status)
+		return connectTables(ctx, session, s, part, status)
 	case s.Webhook != nil:
 		return connectWebhook(s, part)
 	}
@@ -69,7 +69,7 @@ func Run(ctx context.Context, f *config.File, s *config.Sink, part string, statu
 		return err
 	}
 	defer session.Close()
-	w, err := connect(ctx, f, s, part, status, session.Fail)
+	w, err := connect(ctx, session, f, s, part, status, session.Fail)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func Run(ctx context.Context, f *config.File, s *config.Sink, part string, statu
 		cursor, err = w.prepare(ctx)
 	}
 	if err == nil {
-		err = follow(ctx, session, s, options(s, part, cursor), w, status)
+		err = follow(ctx, session, s, part, cursor, w, status)
 	}
 	session.Fail(err)
 	if _, ok := errors.AsType[outOfStep](err); ok {
@@ -106,7 +106,9 @@ func options(s *config.Sink, part, cursor string) client.FeedOptions {
 }
 
 // follow reads each page while the one before it is being written.
-func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o client.FeedOptions, w writer, status *job.Status) error {
+func follow(ctx context.Context, session *cluster.Session, s *config.Sink, part, saved string, w writer, status *job.Status) error {
+	cursor, versions := splitCursor(saved)
+	o := options(s, part, cursor)
 	pages := make(chan client.FeedPage)
 	var ended error
 	go func() {
@@ -134,15 +136,18 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 		} else if !more {
 			break
 		}
+		versions.note(page)
+		page.Cursor = versions.behind(page.Cursor)
 		// The page that shows a copy to be over may have the cursor of the one before it.
-		if page.Cursor != o.Cursor || page.CaughtUp && !caughtUp {
+		if page.Cursor != saved || page.CaughtUp && !caughtUp {
 			if err := w.write(ctx, page); err != nil {
 				return err
 			}
 		}
-		o.Cursor, caughtUp = page.Cursor, caughtUp || page.CaughtUp
+		saved, caughtUp = page.Cursor, caughtUp || page.CaughtUp
 		stalled.Reset(stalledAfter)
 		status.Started()
+		status.Report("versions", versions.trouble(string(s.Name)))
 		status.Report("pages", nil)
 		status.Records.Add(float64(len(page.Actors) + len(page.Turns)))
 		status.Behind.Set(age(page).Seconds())
@@ -150,7 +155,7 @@ func follow(ctx context.Context, session *cluster.Session, s *config.Sink, o cli
 	switch {
 	case api.HasCode(ended, api.CodeExpired):
 		return outOfStep{errors.New("the sink's cursor is from before a restore or a forced recovery, or is another cluster's, or is older than the retention")}
-	case api.HasCode(ended, api.CodeInvalid) && o.Cursor != "":
+	case api.HasCode(ended, api.CodeInvalid) && saved != "":
 		return outOfStep{ended} // as when its types have changed
 	}
 	return ended
@@ -193,7 +198,7 @@ func Check(ctx context.Context, f *config.File, s *config.Sink, status *job.Stat
 	if err != nil {
 		return err
 	}
-	w, err := connect(ctx, f, s, Parts(s)[0], status, session.Fail)
+	w, err := connect(ctx, session, f, s, Parts(s)[0], status, session.Fail)
 	if err == nil {
 		w.close()
 	}
@@ -210,7 +215,7 @@ func Refill(ctx context.Context, f *config.File, s *config.Sink, status *job.Sta
 	var w writer
 	for _, part := range Parts(s) {
 		var err error
-		if w, err = connect(ctx, f, s, part, status, fail); err != nil {
+		if w, err = connect(ctx, nil, f, s, part, status, fail); err != nil {
 			return err
 		}
 		defer w.close()

@@ -2,7 +2,10 @@ package sink
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
+	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,12 +16,16 @@ import (
 // So they get the position 0, which any state replaces, and those that still have it after the copy are deleted.
 // [staleTable] has the types that may have such rows, and the key up to which the present pass has tried them.
 
-// staleRows is how many are deleted at once.
-const staleRows = 2000
+// At most staleRows are deleted at once, and fewer if that takes over staleTime, since the part's pages wait meanwhile.
+const staleRows, staleTime = 2048, 2 * time.Second
 
 // clear takes the rows from the sink's tables, or marks them as stale.
 func (t *tables) clear(ctx context.Context, tx pgx.Tx) error {
-	var all []string
+	removed, err := t.forgetRemoved(ctx, tx)
+	if err != nil {
+		return err
+	}
+	all := slices.Clone(removed)
 	for _, name := range t.Types {
 		all = append(all, t.table(name))
 	}
@@ -28,15 +35,25 @@ func (t *tables) clear(ctx context.Context, tx pgx.Tx) error {
 	} else if !referred {
 		_, err := tx.Exec(ctx, `TRUNCATE `+strings.Join(all, ", "))
 		return err
+	} else if len(removed) > 0 {
+		if _, err := tx.Exec(ctx, `TRUNCATE `+strings.Join(removed, ", ")); err != nil {
+			return t.aboutRemoved(err)
+		}
 	}
 	var batch pgx.Batch
+	batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`) // a table cannot be altered while checks are pending
+	t.forgetErased(&batch)                       // while the positions show which rows have been replaced
 	for _, name := range t.Types {
 		batch.Queue(`LOCK ` + t.table(name) + ` IN EXCLUSIVE MODE`) // against a writer that has other parts
-		batch.Queue(`UPDATE ` + t.table(name) + ` SET position = 0`)
+		t.keepPositions(&batch, name)
+		batch.Queue(`DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name))).Replace(markProgram)))
 		batch.Queue(`INSERT INTO `+t.table(staleTable)+` VALUES ($1, '') ON CONFLICT DO NOTHING`, name)
 	}
 	return tx.SendBatch(ctx, &batch).Close()
 }
+
+//go:embed mark.sql
+var markProgram string
 
 // dropStale is the first part's job, once every part's copy is over.
 func (t *tables) dropStale(ctx context.Context) error {
@@ -44,7 +61,8 @@ func (t *tables) dropStale(ctx context.Context) error {
 	if t.part != Parts(t.Sink)[0] || began.Before(t.nextDrop) {
 		return nil
 	}
-	defer func() { t.nextDrop = time.Now().Add(sweepRest * time.Since(began)) }()
+	rest := time.Duration(sweepRest)
+	defer func() { t.nextDrop = time.Now().Add(rest * time.Since(began)) }()
 	rows, _ := t.db.Query(ctx, `SELECT type, after, (SELECT count(*) FROM `+t.table(cursorsTable)+` WHERE sink = $2 AND NOT copying) = $3
 		FROM `+t.table(staleTable)+` WHERE type = ANY ($1) ORDER BY type`, t.Types, t.Name, len(Parts(t.Sink)))
 	passes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
@@ -54,8 +72,15 @@ func (t *tables) dropStale(ctx context.Context) error {
 	var trouble error
 	for _, pass := range passes {
 		trouble = fmt.Errorf("the rows of %s with the position 0 are from before a refill; they go after the copy, unless a foreign key forbids it", t.table(pass.Type))
+		var found, dropped bool
 		if err == nil && pass.Copied {
-			err = t.dropSomeStale(ctx, pass.Type, pass.After)
+			found, err = t.findErasures(ctx, pass.Type)
+		}
+		if err == nil && pass.Copied {
+			dropped, err = t.dropSomeStale(ctx, pass.Type, pass.After)
+		}
+		if found || dropped {
+			rest = 1
 		}
 	}
 	if err == nil {
@@ -64,18 +89,62 @@ func (t *tables) dropStale(ctx context.Context) error {
 	return err
 }
 
-// dropSomeStale leaves the row of an actor whose state waits in [refusedTable].
-func (t *tables) dropSomeStale(ctx context.Context, name, after string) error {
-	stale := `SELECT key FROM ` + t.table(name) + ` s WHERE position = 0`
-	next := stale + ` AND key > ` + literal(after) + ` AND NOT EXISTS (SELECT FROM ` + t.table(refusedTable) + ` r WHERE r.type = ` + literal(name) + ` AND r.key = s.key)`
-	return pgx.BeginFunc(ctx, t.db, func(tx pgx.Tx) error {
-		var last string
-		if err := tx.QueryRow(ctx, `SELECT coalesce(max(key), '') FROM (`+next+` ORDER BY key LIMIT $1) next`, staleRows).Scan(&last); err != nil {
+// dropSomeStale reports whether it has got on, so that the next try need not wait long.
+//
+// An actor whose state waits in [refusedTable] is live, so its row stays while something refers to it. If nothing does, the row goes
+// as it would have with a TRUNCATE, since the history may no longer show that the actor has been erased.
+func (t *tables) dropSomeStale(ctx context.Context, name, after string) (gotOn bool, _ error) {
+	stale, limit := `SELECT key FROM `+t.table(name)+` WHERE position = 0`, staleRows>>t.halvings[name]
+	var took time.Duration
+	err := t.transact(ctx, func(tx pgx.Tx) error {
+		var last, keys, unreferred string
+		if err := tx.QueryRow(ctx, `SELECT coalesce(max(key), ''), coalesce(array_agg(key), '{}')::text, (`+unreferredCondition+`)
+			FROM (`+stale+` AND key > $1 ORDER BY key LIMIT $2) next`, after, limit, t.table(name)).Scan(&last, &keys, &unreferred); err != nil {
 			return err
 		}
-		_, err := tx.Exec(ctx, `SET CONSTRAINTS ALL IMMEDIATE; `+t.dropStatement(name, next+` AND key <= `+literal(last), "position = 0")+`;
-			UPDATE `+t.table(staleTable)+` SET after = `+literal(last)+` WHERE type = `+literal(name)+`;
-			DELETE FROM `+t.table(staleTable)+` WHERE type = `+literal(name)+` AND NOT EXISTS (`+stale+`)`)
-		return err
+		some := stale + ` AND key = ANY (` + literal(keys) + `::text[])`
+		waits := `EXISTS (SELECT FROM ` + t.table(refusedTable) + ` r WHERE r.type = ` + literal(name) + ` AND r.key = s.key)`
+		var batch pgx.Batch
+		batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
+		if limit > 1 {
+			batch.Queue(`SELECT set_config('statement_timeout', $1, true)`, fmt.Sprint(staleTime.Milliseconds()))
+		}
+		if err := tx.SendBatch(ctx, &batch).Close(); err != nil {
+			return err
+		}
+		// The lock keeps anything from coming to refer to a row once it has been looked at.
+		began := time.Now()
+		_, err := tx.Exec(ctx, some+` FOR UPDATE; `+t.dropStatement(name, `SELECT key FROM `+t.table(name)+` s WHERE key IN (`+some+`) AND (NOT `+waits+` OR `+unreferred+`)`, "position = 0"))
+		if took = time.Since(began); err != nil {
+			return err
+		}
+		batch = pgx.Batch{}
+		batch.Queue(`SET LOCAL statement_timeout TO DEFAULT`)
+		batch.Queue(`SELECT count(*) < cardinality($1::text::text[]) FROM (`+stale+` AND key = ANY ($1::text::text[])) kept`, keys).QueryRow(func(row pgx.Row) error { return row.Scan(&gotOn) })
+		batch.Queue(`UPDATE `+t.table(staleTable)+` SET after = $2 WHERE type = $1`, name, last)
+		batch.Queue(`DELETE FROM `+t.table(staleTable)+` WHERE type = $1 AND NOT EXISTS (`+stale+`)`, name)
+		batch.Queue(`DELETE FROM `+t.table(formerTable)+` WHERE type = $1 AND NOT EXISTS (SELECT FROM `+t.table(staleTable)+` WHERE type = $1)`, name)
+		t.forgetErased(&batch)
+		return tx.SendBatch(ctx, &batch).Close()
 	})
+	if hasCode(err, outOfTime) && limit > 1 {
+		t.halvings[name] += min(3, bits.Len(uint(limit))-1)
+		return true, nil
+	} else if gotOn && took < staleTime/4 {
+		t.halvings[name] = max(t.halvings[name]-1, 0)
+	}
+	return gotOn, err
 }
+
+// unreferredCondition selects the text of a condition: that no foreign key refers to the row s of the table $3.
+// It is false if the sink may not see all the rows that could, or if a trigger or a rule of the user's might take some.
+const unreferredCondition = `SELECT coalesce(string_agg(CASE WHEN has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(conrelid, 'SELECT') AND NOT row_security_active(conrelid)
+	THEN format('NOT EXISTS (SELECT FROM %s r WHERE %s)', conrelid::regclass, (
+		SELECT string_agg(format('r.%I = s.%I', own.attname, other.attname) || CASE WHEN other.attcollation <> 0 THEN ' COLLATE ' ||
+			coalesce(nullif(own.attcollation, 0), other.attcollation)::regcollation ELSE '' END, ' AND ')
+		FROM unnest(conkey, confkey) pair(own_number, other_number), pg_attribute own, pg_attribute other
+		WHERE (own.attrelid, own.attnum, other.attrelid, other.attnum) = (conrelid, own_number, confrelid, other_number)))
+	ELSE 'false' END, ' AND '), 'true') || ' AND ' || NOT (
+		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $3::text::regclass AND NOT tgisinternal AND tgname <> '` + guardName + `')
+		OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $3::text::regclass))
+	FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE confrelid = $3::text::regclass`

@@ -24,6 +24,9 @@ import (
 // partitionsHeader says beside a cursor among how many partitions the keys were divided. A cursor of 79a1140c has none.
 const partitionsHeader = "partitions"
 
+// sinkHeader names the sink that has written an actor's record. One of 79a1140c has none.
+const sinkHeader = "keelhaul-sink"
+
 // topic writes each page in a transaction, which also puts its cursor in a compacted topic of the sink's own.
 //
 // A part belongs to whichever member of a consumer group is given that topic's one partition. This only keeps
@@ -32,7 +35,7 @@ type topic struct {
 	settings           *config.Kafka
 	name, cursorsTopic string
 	shape              topics.Shape // a cursor is for one id and one number of partitions
-	part, owner        string
+	sink, part, owner  string
 	types              []string
 	lost               func(error)
 
@@ -50,7 +53,7 @@ type topic struct {
 func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, part string, lost func(error)) (writer, error) {
 	t := &topic{
 		settings: settings, name: string(s.Topic), cursorsTopic: s.Name.Group() + ".cursors",
-		part: part, owner: s.Name.Group() + "." + strings.Replace(part, "/", "-of-", 1), types: s.Types, lost: lost,
+		sink: string(s.Name), part: part, owner: s.Name.Group() + "." + strings.Replace(part, "/", "-of-", 1), types: s.Types, lost: lost,
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	kafka, err := t.client()
@@ -137,16 +140,38 @@ type placedKey struct {
 	key       string
 }
 
-// liveKeys are those of the sink's types that compaction would keep.
+func (p placedKey) actorType() string {
+	name, _, _ := strings.Cut(p.key, "/")
+	return name
+}
+
+// liveKeys are those that compaction would keep, of the sink's types and of any that it was the last to write.
 func (t *topic) liveKeys(ctx context.Context) (map[placedKey]struct{}, error) {
-	live := map[placedKey]struct{}{}
-	return live, topics.ReadAll(ctx, t.settings, t.name, func(r *kgo.Record) {
+	live, writers := map[placedKey]struct{}{}, map[placedKey]string{}
+	err := topics.ReadAll(ctx, t.settings, t.name, func(r *kgo.Record) {
 		at := placedKey{r.Partition, string(r.Key)}
-		actorType, _, _ := strings.Cut(at.key, "/")
-		if delete(live, at); r.Value != nil && slices.Contains(t.types, actorType) {
+		delete(live, at)
+		if delete(writers, at); r.Value == nil {
+			return
+		} else if slices.Contains(t.types, at.actorType()) {
 			live[at] = struct{}{}
+		} else if writer := topics.Header(r, sinkHeader); writer == t.sink || writer == "" {
+			writers[at] = writer
 		}
 	})
+	// Records that name no sink go with the others of their type: any sink that had taken that over would have begun by emptying it.
+	removed := map[string]bool{}
+	for at, writer := range writers {
+		if writer == t.sink {
+			removed[at.actorType()] = true
+		}
+	}
+	for at := range writers {
+		if removed[at.actorType()] {
+			live[at] = struct{}{}
+		}
+	}
+	return live, err
 }
 
 func (t *topic) prepare(ctx context.Context) (string, error) {
@@ -180,8 +205,9 @@ func (t *topic) watch(ctx context.Context) error {
 
 func (t *topic) write(ctx context.Context, page client.FeedPage) (failure error) {
 	records, byKey := make([]*kgo.Record, 0, len(page.Actors)+len(page.Turns)+1), kgo.StickyKeyPartitioner(nil).ForTopic(t.name)
+	headers := []kgo.RecordHeader{{Key: sinkHeader, Value: []byte(t.sink)}}
 	add := func(a *api.FeedActor, value []byte, err error) {
-		r := &kgo.Record{Topic: t.name, Key: []byte(a.Type + "/" + a.Key), Value: value}
+		r := &kgo.Record{Topic: t.name, Key: []byte(a.Type + "/" + a.Key), Value: value, Headers: headers}
 		r.Partition = int32(byKey.Partition(r, t.shape.Partitions))
 		records, failure = append(records, r), cmp.Or(failure, err)
 	}

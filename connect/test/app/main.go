@@ -4,6 +4,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"os"
 
 	"github.com/keelhaul/keelhaul"
 	"github.com/keelhaul/keelhaul/actor"
@@ -52,7 +53,11 @@ type Ram struct{}
 func (Ram) Apply(*actor.Turn[Gate]) error { panic("the gate is rammed") }
 
 func main() {
-	gates := actor.Define("gate", actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"), actor.On[Toll]("toll"),
-		actor.On[Pass]("pass", actor.IgnoreUnknown, actor.IDFrom("/id"), actor.KeyFrom("/at/gate")))
+	parts := []actor.Part[Gate]{actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"), actor.On[Toll]("toll"),
+		actor.On[Pass]("pass", actor.IgnoreUnknown, actor.IDFrom("/id"), actor.KeyFrom("/at/gate"))}
+	if os.Getenv("MIGRATE") != "" {
+		parts = append(parts, actor.Migrate(1, func(old Gate) (Gate, error) { old.Trucks += 100; return old, nil }))
+	}
+	gates := actor.Define("gate", parts...)
 	keelhaul.App{Types: []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings, gates}}.Main()
 }

@@ -43,6 +43,8 @@ type FeedPage struct {
 	Cursor string      `json:"cursor"`
 	// CaughtUp says that the reader now has every turn that was acknowledged before its request.
 	CaughtUp bool `json:"caught_up"`
+	// StateVersions has, by type, the version of the state in the program of the node that answers. It leaves out those of 1.
+	StateVersions map[string]uint32 `json:"state_versions,omitempty"`
 	// Outlines is for the Go client's typed reads: see [HeaderOutline].
 	Outlines json.RawMessage `json:"outlines,omitempty"`
 }
@@ -54,6 +56,8 @@ type FeedActor struct {
 	State json.RawMessage `json:"state,omitempty"`
 	// StatePosition is the turn that State is as of. Beside a turn, it is that one or a later one.
 	StatePosition ident.Position `json:"state_position,omitempty"`
+	// StateVersion is the version whose form State has, if a Migrate has raised that above 1.
+	StateVersion uint32 `json:"state_version,omitempty"`
 	// Ended says that the actor stores no state as of then, so State is the zero state.
 	Ended bool `json:"ended,omitempty"`
 }

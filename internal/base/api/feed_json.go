@@ -59,6 +59,9 @@ func (w *recordWriter) actor(a *FeedActor) {
 	if a.StatePosition != 0 {
 		w.number(`,"state_position":`, uint64(a.StatePosition))
 	}
+	if a.StateVersion != 0 {
+		w.number(`,"state_version":`, uint64(a.StateVersion))
+	}
 	w.flag(`,"ended":true`, a.Ended)
 }
 

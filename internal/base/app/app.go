@@ -31,6 +31,8 @@ type Type struct {
 	IndexState func(State) ([]IndexEntry, error)
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
+	// MigratesTo is the version of the state that View shows, or 0 if the type has no Migrate.
+	MigratesTo uint32
 	// ViewItem is View for a value of one of the Collections.
 	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.

@@ -1,0 +1,94 @@
+package sink
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// A refill skips the turns that the sink had not read, and a copy does not show erasures. If the copy's state is refused, the stale
+// row that stays may thus be an erased one. So [formerTable] keeps each stale row's position, and when the sink last wrote
+// before the refill, and the actor's history says whether an erasure has followed.
+
+// keepPositions comes before the rows of a type lose theirs. Those that are still stale from an earlier refill keep their entries.
+func (t *tables) keepPositions(batch *pgx.Batch, name string) {
+	batch.Queue(`UPDATE `+t.table(formerTable)+` SET asked = false WHERE type = $1 AND asked`, name)
+	batch.Queue(`INSERT INTO `+t.table(formerTable)+` SELECT $1::text, key, position, (SELECT coalesce(max(written), now()) FROM `+t.table(cursorsTable)+` WHERE sink = $2), false
+		FROM `+t.table(name)+` WHERE position <> 0 ON CONFLICT (type, key) DO UPDATE SET position = excluded.position, written = excluded.written`, name, t.Name)
+}
+
+type formerRow struct {
+	Key      string
+	Position uint64
+	Written  time.Time
+}
+
+// findErasures lists such rows in [erasedTable], for their parts to delete. Once the copy is over, the feed brings any later erasure.
+func (t *tables) findErasures(ctx context.Context, name string) (gotOn bool, _ error) {
+	// At random, so that a shard which is down holds up only its own.
+	rows, _ := t.db.Query(ctx, `SELECT key, f.position, f.written FROM `+t.table(refusedTable)+` r JOIN `+t.table(formerTable)+` f USING (type, key)
+		WHERE type = $1 AND NOT asked ORDER BY random() LIMIT $2`, name, retriedRows)
+	waiting, err := pgx.CollectRows(rows, pgx.RowToStructByPos[formerRow])
+	if err != nil {
+		return false, err
+	}
+	asking, cancel := context.WithTimeout(ctx, staleTime)
+	defer cancel()
+	var asked, erased []string
+	var failure error
+	for _, row := range waiting {
+		is, err := t.erasedSince(asking, name, row)
+		if err != nil && len(asked) == 0 {
+			failure = fmt.Errorf("asking whether %q was erased before the refill: %w", name+"/"+row.Key, err)
+		}
+		if err != nil {
+			break
+		} else if asked = append(asked, row.Key); is {
+			erased = append(erased, row.Key)
+		}
+	}
+	if failure != nil {
+		t.status.Log.Warn(failure.Error()) // the row is reported as stale meanwhile
+	}
+	if len(asked) == 0 {
+		return false, nil
+	}
+	return true, t.transact(ctx, func(tx pgx.Tx) error {
+		var batch pgx.Batch
+		batch.Queue(`INSERT INTO `+t.table(erasedTable)+` SELECT $1::text, key FROM `+t.table(name)+` WHERE key = ANY ($2) AND position = 0 FOR SHARE ON CONFLICT DO NOTHING`, name, erased)
+		batch.Queue(`UPDATE `+t.table(formerTable)+` SET asked = true WHERE type = $1 AND key = ANY ($2)`, name, asked)
+		return tx.SendBatch(ctx, &batch).Close()
+	})
+}
+
+func (t *tables) erasedSince(ctx context.Context, name string, row formerRow) (bool, error) {
+	// A restore or a recovery gives positions to other turns, so after one it is the time that tells.
+	from, brokenMs := row.Position+1, int64(math.MaxInt64)
+	for _, ms := range t.session.BreaksMs {
+		if ms > row.Written.UnixMilli() {
+			from, brokenMs = 1, min(brokenMs, ms)
+		}
+	}
+	key := row.Key
+	if len(key) > ident.MaxKeyBytes { // see [storableKey]
+		raw, _ := hex.DecodeString(strings.TrimSpace(key[2:]))
+		key = string(raw)
+	}
+	for turn, err := range t.session.Client.History(ctx, name, key, from) {
+		later := uint64(turn.Position) > row.Position || turn.TimeMs >= brokenMs
+		if err != nil || !turn.Erased && !turn.Erases { // an erasure marks all the turns before it
+			return false, err
+		} else if later && (turn.Erases || turn.Outcome == api.Applied) { // one that is skipped may be marked without that
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,101 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// nowRows is [world.wantRows] without the wait.
+func (w *world) nowRows(statement, want string) {
+	w.Helper()
+	if rows := fmt.Sprint(w.sql(statement)); rows != want {
+		w.Fatalf("%s gives %s, want %s", statement, rows, want)
+	}
+}
+
+// fillTables runs a sink until it has shipment/a and gate/g.
+func (w *world) fillTables() {
+	w.pay("a", 1)
+	w.keelhaul("send", "gate/g", "open", "{}")
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows("SELECT s.key, g.key, copying FROM keelhaul.shipment s, keelhaul.gate g, keelhaul._cursors WHERE s.key = 'a'", "[[a g false]]")
+	c.stop()
+}
+
+var withoutShipments = servers + "sinks:\n" + strings.Replace(toPostgres, "shipment, ", "", 1)
+
+func TestRefillEmptiesARemovedType(t *testing.T) {
+	for name, change := range map[string]string{
+		"plain":                     "SET ROLE NONE",
+		"another table referred to": "CREATE TABLE notes (gate text REFERENCES keelhaul.gate)",
+		"another table dropped":     "DROP TABLE keelhaul.account",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.fillTables()
+			w.wantRows(change, "[]")
+			w.configure(strings.Replace(withoutShipments, "account, ", "", 1))
+			w.command(0, "is empty", "refill", w.name+"-sql")
+			w.nowRows(paid, "[]")
+		})
+	}
+}
+
+func TestRefillTakesNothingThatRefersToARemovedType(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.wantRows("CREATE TABLE notes (box text REFERENCES keelhaul.shipment ON DELETE CASCADE)", "[]")
+	w.wantRows("INSERT INTO notes VALUES ('a')", "[]")
+	w.configure(withoutShipments)
+	w.command(1, "no longer has", "refill", w.name+"-sql")
+	w.wantRows("DELETE FROM keelhaul._types WHERE type = 'shipment'", "[]")
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.nowRows("SELECT box, position FROM notes, keelhaul.shipment", "[[a 1]]")
+}
+
+func TestRefillSparesATypeThatHasMovedToAnotherSink(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.configure(servers + "sinks:\n" + strings.NewReplacer("-sql", "-other", ", account, gate", "").Replace(toPostgres))
+	w.command(0, "is empty", "refill", w.name+"-other")
+	w.run()
+	w.wantRows(paid, "[[a 1]]")
+	w.configure(withoutShipments)
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.nowRows(paid, "[[a 1]]")
+}
+
+func TestRefillOfATopicEmptiesARemovedTypeUnlessItHasMoved(t *testing.T) {
+	w := newWorld(t)
+	out := w.follow("out")
+	kept := func() any {
+		live := map[string]bool{}
+		for _, r := range out() {
+			if delete(live, string(r.Key)); r.Value != nil {
+				live[string(r.Key)] = true
+			}
+		}
+		return slices.Sorted(maps.Keys(live))
+	}
+	refill := func(name, types string) {
+		w.configure(servers + "sinks:\n" + strings.NewReplacer("-topic", name, "shipment", types).Replace(toTopic))
+		w.command(0, "is empty", "refill", w.name+name)
+	}
+	w.pay("a", 1)
+	w.keelhaul("send", "gate/g", "open", "{}")
+	refill("-first", "shipment, gate")
+	c := w.run()
+	eventually(t, "[gate/g shipment/a]", kept)
+	c.stop()
+	refill("-second", "gate")
+	eventually(t, "[shipment/a]", kept)
+	w.run()
+	eventually(t, "[gate/g shipment/a]", kept)
+	refill("-first", "account")
+	w.keelhaul("send", "gate/h", "open", "{}")
+	eventually(t, "[gate/g gate/h]", kept)
+}
