@@ -19,3 +19,9 @@ Both are restored from one earlier backup, and the message now goes by way of B.
 Nor can it park just those calls, since a lost message looks like a new one. It could only park all unnamed calls that come of mail, as the hold does until its release.
 
 That proves nothing for a cluster that a later release has founded. There, keys without the path would need a count that all shards share for each client's message, and a scan that restores it after a recovery.
+
+**A second reader's check.** The argument holds. It rests on two facts: that release puts the receiver's key into a scope's id, and a provider cannot look a call up by its request.
+It also reaches further than it says. Any cluster that 79a1140c founded may be restored from a backup of that time, and [no recorded moment of change helps](bug-timer-name-pays-twice.md#what-is-left), so its keys can never change.
+
+No such argument was found for a new cluster. The conflict in [the earlier entry](bug-generated-key-pays-twice.md) is none today, since mail of a listed root is parked. Nor is there a small fix: a sender cannot number its receivers in place of their keys,
+since a turn that is taken again may mail them in another order, and fixed keys would then pay twice. So this stays a bug, and is no stated limit.

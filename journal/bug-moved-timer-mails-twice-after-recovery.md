@@ -12,6 +12,6 @@
 
 **Test.** `TestMailThatComesAgainUnderAnotherRootIsParkedUntilARelease`. Four stories had required such mail to pass with no operator, and now have the release.
 
-**Cost.** New mail that looks like listed mail waits for the operator until the release. Each traced piece has a second row, and a timer's mail a flag. It needs cluster version 12, and knows nothing of recoveries and releases before that.
+**Cost.** New mail that looks like listed mail waits for the operator until the release. Each traced piece has a second row, and a timer's mail a flag. It needs cluster version 12. Earlier lists [get their rows at the upgrade](bug-mail-listed-before-the-upgrade-repeats.md).
 
 **What is left.** Mail with another root and another body that no timer sent still passes as news, as when two lost messages are sent again in the other order and the mail of the second holds the time. To park all mail with a listed route and name would cover that, and would hold up every new fee of a shipment that has lost one.

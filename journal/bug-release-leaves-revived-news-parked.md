@@ -8,7 +8,7 @@
 
 **The cause.** [An attempt at another bug](bug-shared-work-with-another-body-repeats.md) parked all mail of recovered shards until the release. A doubt ends when the sender asks about that very piece, and this sender had deleted it as delivered.
 
-**The fix.** That attempt was undone, so mail that is like nothing on a list of traced mail is applied at once. Mail that is parked for a doubt [still has this fault](bug-release-leaves-a-revived-doubt.md).
+**The fix.** That attempt was undone, so mail that is like nothing on a list of traced mail is applied at once. Mail that is parked for a doubt [had this fault too](bug-release-leaves-a-revived-doubt.md).
 
 **Test.** `TestBugReleaseLeavesRevivedNewsParked`, which failed before.
 

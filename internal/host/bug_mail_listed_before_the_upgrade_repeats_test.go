@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package host_test
 
 import (
@@ -52,6 +50,57 @@ func TestBugMailListedBeforeTheUpgradeRepeats(t *testing.T) {
 				s.forgotten(pb.ScanQuestion_RELEASE)
 				time.Sleep(time.Minute)
 				s.want("after the release", "x news")
+			})
+		})
+	}
+}
+
+func TestNewsPassesOnceAListFromBeforeTheUpgradeIsReleasedOrStruckOff(t *testing.T) {
+	for _, steps := range []string{
+		"release upgrade", "release upgrade failover", "release split upgrade", "release upgrade restore", "release upgrade wait recover",
+		"upgrade release", "upgrade release restore", "upgrade release recover", "a upgrade", "upgrade a", "upgrade wait a failover",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x; b: y")
+				s.forgetBeforeTheUpgrade(steps + " b")
+				s.want("in the end", "x y")
+			})
+		})
+	}
+}
+
+// What was skipped was news, so the true repeat must take its place.
+func TestSkipReservesMailThatWasListedBeforeTheUpgrade(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x; b: y")
+		s.forgetBeforeTheUpgrade("upgrade b")
+		s.skipParked()
+		s.play("a")
+		s.judge(func(string) bool { return false })
+		s.want("in the end", "x x")
+	})
+}
+
+// Both ends have lost y, whose call was made. It comes again while x is listed, and is rightly retried.
+func TestRetryOfMailThatIsOnlyLikeListedMailKeepsItsKeys(t *testing.T) {
+	for name, version := range map[string]uint32{"listed before the upgrade": journal.Baseline, "listed since": journal.Version} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.version.Store(version)
+				s.set("a: x; b: later>tick; tick: y; y: pay")
+				sender := s.copyOf(shop)
+				s.play("a")
+				receiver := s.copyOf(ledger)
+				s.play("b")
+				s.recover(sender, receiver)
+				s.forgotten(pb.ScanQuestion_LIST)
+				s.version.Store(journal.Version)
+				s.play("b")
+				s.judge(func(string) bool { return false })
+				if s.want("after the retry", "x y"); s.payments() != 1 {
+					s.t.Errorf("one payment has %d keys", s.payments())
+				}
 			})
 		})
 	}

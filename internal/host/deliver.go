@@ -157,7 +157,7 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
-	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt].reason
+	p.Record.Node, p.Record.Reason, p.Watched = sh.Name, doubts[doubt].reason, sh.session.Watches(doubt)
 	sh.complaint.Do(func() {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})

@@ -173,7 +173,7 @@ type order struct {
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
 
-	// The skip of mail that may repeat forgotten mail needs its sender's leave: see sums.go.
+	// A verdict on mail that may repeat forgotten mail needs its sender's leave: see sums.go.
 	piece   *pb.Pair
 	allowed bool
 }
@@ -188,11 +188,16 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		a.answerWhenConfirmed(j, errNotParked(a.actor, j.order.id))
 		return false, nil
 	}
-	if a.shard.gapReleased(p) { // it has its turn as if it were delivered anew
-		p.Doubtful, p.Doubt = false, pb.Doubt_NO_DOUBT
+	ended, err := a.shard.session.DoubtEnded(a.actor, p)
+	if err != nil {
+		return false, err
+	}
+	// Such mail has its turn as if it were delivered anew. So its calls have the keys that a lost turn's had.
+	if a.shard.gapReleased(p) || !j.order.skip && (ended || p.Doubt == pb.Doubt_LISTED_ALIKE) {
+		p.Doubtful, p.Doubt, p.Watched = false, pb.Doubt_NO_DOUBT, false
 	}
 	r := p.Record
-	if j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt)) && !j.order.allowed {
+	if (p.Watched || j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt))) && !j.order.allowed {
 		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return false, nil
@@ -237,6 +242,15 @@ func (sh *shard) gapReleased(p *pb.Stuck) bool {
 	return p.Doubt == pb.Doubt_BEHIND_GAP && sh.session.Released()
 }
 
+// released reports whether a release has let parked mail through, though its sender may never ask about it.
+func (sh *shard) released(a ident.Actor, p *pb.Stuck) bool {
+	if !sh.session.Released() {
+		return false
+	}
+	ended, _ := sh.session.DoubtEnded(a, p) // an error ends the session
+	return ended || sh.gapReleased(p)
+}
+
 func errNotParked(a ident.Actor, id string) error {
 	return api.Errorf(api.CodeNotFound, "%s has no parked message %.40q; if it had, its history shows what became of it", a, id)
 }
@@ -246,20 +260,20 @@ func errNotParked(a ident.Actor, id string) error {
 func (p *parking) run() {
 	turns := &retries{shard: p.shard, onNode: &p.nRetryingTurns}
 	calls := &retries{shard: p.shard, onNode: &p.nRetryingCalls, ofCalls: true}
-	gaps := &retries{shard: p.shard, onNode: &p.nRetryingTurns, ofGaps: true}
-	defer gaps.running.Wait()
+	freed := &retries{shard: p.shard, onNode: &p.nRetryingTurns, ofReleased: true}
+	defer freed.running.Wait()
 	defer turns.running.Wait()
 	defer calls.running.Wait()
 	ended := p.session.Context().Done()
 	for retryAt := time.Now(); ; {
 		count, released := int64(0), false
 		if p.eachParked(func(item journal.Listed) bool {
-			count, released = count+1, released || p.gapReleased(item.Stuck)
+			count, released = count+1, released || p.released(item.Actor, item.Stuck)
 			return true
 		}) != nil {
 			return
 		} else if released {
-			gaps.beginPass()
+			freed.beginPass()
 		}
 		p.count.Store(count)
 		if !time.Now().Before(retryAt) {

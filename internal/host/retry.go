@@ -29,9 +29,9 @@ const (
 // Parked calls are retried apart from the rest, since any number of them may wait for one slow service.
 type retries struct {
 	*shard
-	ofCalls bool
-	ofGaps  bool          // only the mail of which [shard.gapReleased] is true
-	onNode  *atomic.Int64 // how many actors are at this kind of retries, in all shards
+	ofCalls    bool
+	ofReleased bool          // only the mail of which [shard.released] is true
+	onNode     *atomic.Int64 // how many actors are at this kind of retries, in all shards
 
 	passing atomic.Bool
 	actors  sync.Map // of ident.Actor: those that are at it
@@ -53,7 +53,7 @@ func (r *retries) pass() {
 	var last ident.Actor
 	ctx, pace := r.session.Context(), admission.Puller{Queue: r.Queue}
 	_ = r.eachParked(func(item journal.Listed) bool { // an error ends the session
-		if item.Actor == last || r.ofCalls && item.Record.Service == "" || r.ofGaps && !r.gapReleased(item.Stuck) {
+		if item.Actor == last || r.ofCalls && item.Record.Service == "" || r.ofReleased && !r.released(item.Actor, item.Stuck) {
 			return true
 		}
 		last = item.Actor
@@ -93,8 +93,8 @@ func (r *retries) retry(actor ident.Actor) {
 	for from, more := "", true; more; more = from != "" {
 		var page []*pb.Stuck
 		page, from, _ = r.session.ParkedOf(actor, from, parkedPage) // an error ends the session
-		if r.ofGaps {
-			page = slices.DeleteFunc(page, func(p *pb.Stuck) bool { return !r.gapReleased(p) })
+		if r.ofReleased {
+			page = slices.DeleteFunc(page, func(p *pb.Stuck) bool { return !r.released(actor, p) })
 		} else {
 			page = toRetry(page, r.ofCalls)
 		}

@@ -40,10 +40,10 @@ func (s *scan) run() {
 	var losses sync.WaitGroup
 	defer losses.Wait()
 	losses.Go(func() {
-		if scanner.ListLosses() == nil { // or the next host goes on with it
+		if scanner.ListLosses(forgotten) == nil { // or the next host goes on with it
 			s.hold.Store(nil)
 			s.complete.Store(true)
-			scanner.AwaitUpgrade()
+			scanner.AwaitUpgrade(forgotten)
 		}
 	})
 	s.relay.serve(s.outbox, forgotten)
@@ -103,8 +103,8 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 		return nil, ErrNotHost
 	}
 	switch q.For {
-	case pb.ScanQuestion_SKIP:
-		return sh.scan.allowSkip(q)
+	case pb.ScanQuestion_SKIP, pb.ScanQuestion_RETRY:
+		return sh.scan.giveLeave(q)
 	case pb.ScanQuestion_RELEASE, pb.ScanQuestion_FORGET:
 		// A session has one epoch, so no recovery can add to its list after this.
 		if epoch, history := h.Recovered(journal.Cursor(q.Cursor).Slice()); history != ident.History(q.History) || epoch < sh.session.Epoch() {
@@ -121,6 +121,8 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 	// After a restore or a split, the shard's rows do not say at once that it has to scan again.
 	if reviews := q.For == pb.ScanQuestion_LIST || q.For == pb.ScanQuestion_RELEASE || q.For == pb.ScanQuestion_FORGET; reviews && sh.session.Epoch() > 0 && !sh.scan.complete.Load() {
 		return nil, journal.ErrScanning
+	} else if reviews && sh.scan.forgotten.Load().Upgrade() != nil {
+		return nil, ErrNotHost
 	}
 	answer, err := sh.session.Answer(ctx, q)
 	if err == journal.ErrEnded {

@@ -12,8 +12,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// unpark carries out an operator's order. The skip of mail that may repeat forgotten mail comes back undone,
-// and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
+// unpark carries out an operator's order. One for mail that may repeat forgotten mail comes back undone,
+// and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip] and [journal.Forgotten.NoteRetry].
 func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 	sh.accept(a, admission.Promised, &job{kind: orderJob, order: o, done: func(ack api.Ack, err error) {
 		if err != nil || o.piece == nil {
@@ -21,35 +21,45 @@ func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 			return
 		}
 		go func() {
-			if err := sh.scan.askToSkip(o.piece); err != nil {
+			if err := sh.scan.askLeave(o); err != nil {
 				done(api.Ack{}, err)
 			} else {
-				sh.unpark(a, &order{id: o.id, skip: true, allowed: true}, done)
+				sh.unpark(a, &order{id: o.id, skip: o.skip, allowed: true}, done)
 			}
 		}()
 	}})
 }
 
-// askToSkip asks again if an answer is lost on its way.
-func (s *scan) askToSkip(piece *pb.Pair) error {
+// askLeave asks again if an answer is lost on its way.
+func (s *scan) askLeave(o *order) error {
+	piece, question := o.piece, pb.ScanQuestion_RETRY
+	if o.skip {
+		question = pb.ScanQuestion_SKIP
+	} else if s.session.Epoch() > 0 && !s.complete.Load() { // the scan says which keys the retry must have
+		return journal.ErrScanning
+	}
 	ctx, cancel := context.WithTimeout(s.session.Context(), api.DefaultTimeout)
 	defer cancel()
 	from, _ := ident.ParseActor(piece.From)
 	for {
-		_, err := s.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{piece}})
+		_, err := s.peers()(ctx, &pb.ScanQuestion{For: question, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{piece}})
 		if _, answered := errors.AsType[*api.Error](err); answered || err == nil || !wake.After(ctx, firstRetry) {
 			return err
 		}
 	}
 }
 
-// allowSkip is the sender's part.
-func (s *scan) allowSkip(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+// giveLeave is the sender's part.
+func (s *scan) giveLeave(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
 	forgotten := s.forgotten.Load()
 	if forgotten == nil || len(q.Pairs) != 1 {
 		return nil, journal.ErrScanning
 	}
-	err := forgotten.AllowSkip(q.Pairs[0])
+	give := forgotten.AllowSkip
+	if q.For == pb.ScanQuestion_RETRY {
+		give = forgotten.NoteRetry
+	}
+	err := give(q.Pairs[0])
 	if err == journal.ErrEnded {
 		err = ErrNotHost
 	}

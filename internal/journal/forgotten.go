@@ -46,9 +46,13 @@ const (
 	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
 	tagRecords = 'c' // the slice has such a row for every release, also those from before cluster version 12
 	tagLost    = 'l' // a digest of the route → Forgotten
+	tagEnded   = 'e' // a digest of the route, and the number of a parked piece: see revived.go
 	// In the first slice of a recovered shard.
 	tagRoot = 'r' // root, and a slice that had a piece with it
 )
+
+// rootAt is where the root is in a key that begins with one.
+const rootAt = sliceKeyLen + 1
 
 // anyRoot stands for the root of mail that could not be traced.
 var anyRoot = make([]byte, rootLen)
@@ -84,6 +88,8 @@ type Forgotten struct {
 	blind  bool        // it had rows of tagBlind when the session began
 	empty  atomic.Bool // and so it stays
 
+	upgraded atomic.Bool // see [Forgotten.Upgrade]
+
 	striking *semaphore.Weighted // of which a strike takes one, and whoever keeps them out allStrikes
 }
 
@@ -102,6 +108,9 @@ func (f *Forgotten) Empty() bool { return f == nil || f.empty.Load() }
 
 // Check returns a run of a route's mail as it must be delivered. It waits for the disk, and perhaps for other shards.
 func (f *Forgotten) Check(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
+	if err := f.Upgrade(); err != nil {
+		return nil, err
+	}
 	run, err := f.strike(r, run)
 	if err != nil {
 		return nil, err
@@ -115,6 +124,9 @@ const runBytes = 32 << 10
 // Clears is for a route whose oldest piece is parked, and reports whether that is free of doubt. The
 // repeats that would clear it may wait behind it, so it first checks the mail from one number up to another.
 func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
+	if err := f.Upgrade(); err != nil {
+		return false, err
+	}
 	for first < end {
 		run, _, err := f.s.Outbox(r, first, MaxMails, runBytes)
 		if err != nil || len(run) == 0 {
@@ -159,22 +171,29 @@ func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 }
 
 // alikeRows has the listed pieces, of any root, that one is like.
-func alikeRows(r Route, m *pb.Mail) replication.Span {
+func alikeRows(r Route, m *pb.Mail) []replication.Span {
 	alike := alikeKey(ownerOf(r.From), r.To.String(), m.Message)
-	if !m.Timed {
-		alike = append(alike, contentOf(m.Body)...)
+	if m.Timed {
+		return []replication.Span{prefixed(alike)}
 	}
-	return prefixed(alike)
+	return []replication.Span{prefixed(slices.Concat(alike, contentOf(m.Body))), prefixed(slices.Concat(alike, unknownContent))}
 }
 
 func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
-	key, err := f.s.firstKey(alikeRows(r, m))
-	if key != nil {
-		m.Doubt = pb.Doubt_LISTED_ALIKE
-	} else if err == nil && f.blind {
-		return f.doubtBlind(r, m)
+	if f.blind { // first, since only that doubt has a retry give new keys
+		if err := f.doubtBlind(r, m); err != nil || m.Doubt != pb.Doubt_NO_DOUBT {
+			return err
+		}
 	}
-	return err
+	for _, rows := range alikeRows(r, m) {
+		if key, err := f.s.firstKey(rows); err != nil {
+			return err
+		} else if key != nil {
+			m.Doubt = pb.Doubt_LISTED_ALIKE
+			return nil
+		}
+	}
+	return nil
 }
 
 // Untraced reports whether all mail is in doubt, as far as this shard knows.
@@ -211,8 +230,10 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 				if has(alike, slices.Concat(alike, struck[string(alike)])) {
 					struck[string(alike)] = slices.Concat(it.Key()[len(alike):], []byte{0})
 					run[i] = f.s.drop(r, m, step)
-					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())},
-						&pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), contentOf(m.Body), it.Key()[len(alike):])})
+					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())})
+					for _, content := range [][]byte{contentOf(m.Body), unknownContent} {
+						step.Rows = append(step.Rows, &pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), content, it.Key()[len(alike):])})
+					}
 				}
 			}
 			if it.Error() != nil {

@@ -223,7 +223,7 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
 			return s.checked(err)
 		}
-		if lostOf(pair, &count, 0).Pieces == 0 {
+		if step.Rows = append(step.Rows, s.noteEndedDoubt(pair, to, &count)...); lostOf(pair, &count, 0).Pieces == 0 {
 			continue
 		}
 		digest, listed, settled := pairDigest(pair.From, pair.To), new(pb.Forgotten), new(pb.Forgotten)

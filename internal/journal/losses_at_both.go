@@ -50,10 +50,14 @@ func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) err
 		delivered, err := s.delivered(ownerOf(from), pair.To)
 		if err != nil {
 			return err
-		} else if pair.Above > delivered+series[from.Slice()] {
+		}
+		forgotten := pair.Above > delivered+series[from.Slice()]
+		if forgotten {
 			step.Scan.Series = max(step.Scan.Series, uint32(pair.Above/seriesNumbers)+1)
 			step.Rows = append(step.Rows, s.noteReturn(pair, delivered, pair.Above)...)
 			step.Rows = append(step.Rows, copyLosses(ownerOf(from), pair, delivered+series[from.Slice()])...)
+		}
+		if forgotten || pair.Above == 0 { // a loss from before the upgrade that has no number yet may lie anywhere
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(from.Slice(), tagBlind, pairDigest(pair.From, pair.To)), Value: []byte{}})
 		}
 	}

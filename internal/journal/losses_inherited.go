@@ -48,7 +48,7 @@ func (s *Session) needRecordedReleases() error {
 }
 
 // AwaitUpgrade comes after [Scanner.ListLosses], and does what that had to leave for a later cluster version. It returns at the latest with the session.
-func (sc Scanner) AwaitUpgrade() {
+func (sc Scanner) AwaitUpgrade(f *Forgotten) {
 	s := sc.Session
 	for s.scan().GetRootsAt() != 0 && !s.notesNumbers() {
 		if !wake.After(s.ctx, scanRetry) {
@@ -56,12 +56,14 @@ func (sc Scanner) AwaitUpgrade() {
 		}
 	}
 	sc.Waits = func(ident.Slice, error) {} // no mail does
-	_ = sc.recordReleases()                // the next host does it, if the session has ended
+	_ = sc.recordReleases(f)               // the next host does it, if the session has ended
 }
 
-func (sc Scanner) recordReleases() error {
+func (sc Scanner) recordReleases(f *Forgotten) error {
 	s := sc.Session
 	if owes, err := s.owesRecord(); !owes || err != nil {
+		return err
+	} else if err := f.Upgrade(); err != nil {
 		return err
 	}
 	counts, err := s.owesCount()

@@ -87,14 +87,14 @@ func (sc Scanner) List() (*Forgotten, error) {
 }
 
 // ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.
-func (sc Scanner) ListLosses() error {
+func (sc Scanner) ListLosses(f *Forgotten) error {
 	if err := sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses); err != nil {
 		return err
 	}
 	if err := sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses); err != nil {
 		return err
 	}
-	return sc.recordReleases()
+	return sc.recordReleases(f)
 }
 
 // stage does what is left of one.
@@ -219,10 +219,11 @@ func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Ro
 			row.Kind, root, alike = pb.Forgotten_UNTRACED, anyRoot, pairDigest(f.From, f.To)
 		}
 		from, _ := ident.ParseActor(f.From)
-		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
 		if row.Kind == pb.Forgotten_TRACED && s.notesNumbers() {
+			row.Content = f.Content
 			rows = append(rows, &pb.Row{Key: slices.Concat(alikeKey(ownerOf(from), f.To, f.Message), f.Content, be64(f.Number)), Value: root[:rootLen]})
 		}
+		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
 	}
 	return rows
 }

@@ -225,7 +225,6 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
 func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
-	const rootAt = sliceKeyLen + 1
 	if q.For == pb.ScanQuestion_ROOT {
 		key, err := s.firstKey(prefixed(forgottenKey(Cursor(q.Cursor).Slice(), tagPiece, q.Cursor[2:])))
 		if key != nil {

@@ -17,18 +17,20 @@ var errNoLongerAlike = api.Errorf(api.CodeConflict, "that message was not skippe
 // their true repeat is yet to come, and must be parked and not dropped. The caller keeps strikes out.
 func (f *Forgotten) reserveAlike(r Route, m *pb.Mail) error {
 	var decided []*pb.Row
-	err := f.s.walk(alikeRows(r, m), func(it *disk.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			root, err := it.Value()
-			if err != nil {
-				return err
+	for _, rows := range alikeRows(r, m) {
+		err := f.s.walk(rows, func(it *disk.Iterator) error {
+			for ok := it.First(); ok; ok = it.Next() {
+				root, err := it.Value()
+				if err != nil {
+					return err
+				}
+				decided = append(decided, decidedRow(r.From.Slice(), root))
 			}
-			decided = append(decided, decidedRow(r.From.Slice(), root))
+			return nil
+		})
+		if err := f.s.checked(err); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err := f.s.checked(err); err != nil {
-		return err
 	}
 	if !m.Summed {
 		if err := f.doubt(r, []*pb.Mail{m}); err != nil {

@@ -17,27 +17,22 @@ func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), 
 // AllowSkip is for a piece that is parked for its sender's doubt. It returns nil
 // once no later mail can be dropped in place of the listed pieces that it stands for.
 func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
-	if f.striking.Acquire(f.s.ctx, allStrikes) != nil {
+	if err := f.Upgrade(); err != nil {
+		return err
+	} else if f.striking.Acquire(f.s.ctx, allStrikes) != nil {
 		return ErrEnded
 	}
 	defer f.striking.Release(allStrikes)
-	r, err := f.s.routeOf(parked)
-	if err != nil {
+	r, sent, err := f.parkedPiece(parked)
+	if sent == nil {
 		return err
-	}
-	number := parked.Number - f.Series(r)
-	run, _, err := f.s.Outbox(r, number, 1, 0)
-	if err != nil || len(run) == 0 || run[0].Number != number {
-		return err // a further recovery has forgotten it, so it is on the list itself
-	}
-	if !run[0].Summed {
-		if err := f.reserveAlike(r, run[0]); err != nil {
+	} else if !sent.Summed {
+		if err := f.reserveAlike(r, sent); err != nil {
 			return err
 		}
-		// A release may end the doubt before the next delivery would note this.
-		return f.s.commitRows(f.s.note(ownerOf(r.From), r.To.String(), noteJudged, number))
+		return f.noteJudged(r, sent)
 	}
-	sum := run[0]
+	sum, run := sent, []*pb.Mail{sent}
 	for len(run) > 0 { // what is dropped waits behind it, emptied
 		for _, m := range run {
 			if m.Emptied == rootAndName(sum) {
@@ -53,4 +48,23 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	}
 	sum.Doubt = pb.Doubt_LISTED_SUM
 	return f.NoteDecided(r, []*pb.Mail{sum})
+}
+
+// parkedPiece is the outbox's copy of one. It is nil if that is delivered, or if a further recovery has forgotten it, so that it is on the list itself.
+func (f *Forgotten) parkedPiece(parked *pb.Pair) (Route, *pb.Mail, error) {
+	r, err := f.s.routeOf(parked)
+	if err != nil {
+		return r, nil, err
+	}
+	number := parked.Number - f.Series(r)
+	run, _, err := f.s.Outbox(r, number, 1, 0)
+	if err != nil || len(run) == 0 || run[0].Number != number {
+		return r, nil, err
+	}
+	return r, run[0], nil
+}
+
+// noteJudged comes before the verdict, since a release may end the doubt before the next delivery would note it.
+func (f *Forgotten) noteJudged(r Route, m *pb.Mail) error {
+	return f.s.commitRows(f.s.note(ownerOf(r.From), r.To.String(), noteJudged, m.Number))
 }

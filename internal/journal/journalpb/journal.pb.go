@@ -341,31 +341,33 @@ func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
 type ScanQuestion_For int32
 
 const (
-	ScanQuestion_RECEIVED  ScanQuestion_For = 0 // pairs whose sender is in the range
-	ScanQuestion_TRACES    ScanQuestion_For = 1 // the pieces of pairs
-	ScanQuestion_ROOTS     ScanQuestion_For = 2 // roots that are listed
-	ScanQuestion_ROOT      ScanQuestion_For = 3 // whether the root in the cursor is
-	ScanQuestion_SENT      ScanQuestion_For = 4 // pairs whose receiver is in the range
-	ScanQuestion_LIST      ScanQuestion_For = 5 // forgotten mail, for an operator
-	ScanQuestion_RELEASE   ScanQuestion_For = 6 // likewise, and takes all but traced mail off the list
-	ScanQuestion_FORGET    ScanQuestion_For = 7 // and that too
-	ScanQuestion_SKIP      ScanQuestion_For = 8 // whether the summed piece that a pair names may be skipped
-	ScanQuestion_ABANDONED ScanQuestion_For = 9 // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
+	ScanQuestion_RECEIVED  ScanQuestion_For = 0  // pairs whose sender is in the range
+	ScanQuestion_TRACES    ScanQuestion_For = 1  // the pieces of pairs
+	ScanQuestion_ROOTS     ScanQuestion_For = 2  // roots that are listed
+	ScanQuestion_ROOT      ScanQuestion_For = 3  // whether the root in the cursor is
+	ScanQuestion_SENT      ScanQuestion_For = 4  // pairs whose receiver is in the range
+	ScanQuestion_LIST      ScanQuestion_For = 5  // forgotten mail, for an operator
+	ScanQuestion_RELEASE   ScanQuestion_For = 6  // likewise, and takes all but traced mail off the list
+	ScanQuestion_FORGET    ScanQuestion_For = 7  // and that too
+	ScanQuestion_SKIP      ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
+	ScanQuestion_ABANDONED ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
+	ScanQuestion_RETRY     ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; from cluster version 12
 )
 
 // Enum value maps for ScanQuestion_For.
 var (
 	ScanQuestion_For_name = map[int32]string{
-		0: "RECEIVED",
-		1: "TRACES",
-		2: "ROOTS",
-		3: "ROOT",
-		4: "SENT",
-		5: "LIST",
-		6: "RELEASE",
-		7: "FORGET",
-		8: "SKIP",
-		9: "ABANDONED",
+		0:  "RECEIVED",
+		1:  "TRACES",
+		2:  "ROOTS",
+		3:  "ROOT",
+		4:  "SENT",
+		5:  "LIST",
+		6:  "RELEASE",
+		7:  "FORGET",
+		8:  "SKIP",
+		9:  "ABANDONED",
+		10: "RETRY",
 	}
 	ScanQuestion_For_value = map[string]int32{
 		"RECEIVED":  0,
@@ -378,6 +380,7 @@ var (
 		"FORGET":    7,
 		"SKIP":      8,
 		"ABANDONED": 9,
+		"RETRY":     10,
 	}
 )
 
@@ -3265,6 +3268,7 @@ type Stuck struct {
 	Doubt         Doubt    `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`     // why it is doubtful, from cluster version 11
 	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                             // it may have been applied in another form, so only an operator retries it
 	Scope         *Scope   `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
+	Watched       bool     `protobuf:"varint,9,opt,name=watched,proto3" json:"watched,omitempty"` // its sender doubts it, and notes any verdict that changes what comes of it; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3367,6 +3371,13 @@ func (x *Stuck) GetScope() *Scope {
 		return x.Scope
 	}
 	return nil
+}
+
+func (x *Stuck) GetWatched() bool {
+	if x != nil {
+		return x.Watched
+	}
+	return false
 }
 
 // Scan is how far a shard has come with it.
@@ -3597,7 +3608,7 @@ type Forgotten struct {
 	// In an answer.
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
-	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root
+	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root; from cluster version 12 in a traced piece's row too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4534,7 +4545,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
-	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xc2\x02\n" +
+	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xdc\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
@@ -4546,7 +4557,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x06 \x01(\fR\x05cause\x12-\n" +
 	"\x05doubt\x18i \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\xba\x02\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x18\n" +
+	"\awatched\x18\t \x01(\bR\awatched\"\xba\x02\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.keelhaul.journal.Scan.StageR\x05stage\x12\x16\n" +
@@ -4610,7 +4622,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x01(\x04R\x06judged\"3\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf6\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x82\x03\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -4619,7 +4631,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x16\n" +
-	"\x06losses\x18\b \x01(\bR\x06losses\"z\n" +
+	"\x06losses\x18\b \x01(\bR\x06losses\"\x85\x01\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -4632,7 +4644,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"\x06FORGET\x10\a\x12\b\n" +
 	"\x04SKIP\x10\b\x12\r\n" +
-	"\tABANDONED\x10\t\"\x9f\x01\n" +
+	"\tABANDONED\x10\t\x12\t\n" +
+	"\x05RETRY\x10\n" +
+	"\"\x9f\x01\n" +
 	"\n" +
 	"ScanAnswer\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +

@@ -2810,6 +2810,16 @@ func (m *Stuck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Watched {
+		i--
+		if m.Watched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Scope != nil {
 		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4706,6 +4716,9 @@ func (m *Stuck) SizeVT() (n int) {
 	if m.Scope != nil {
 		l = m.Scope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Watched {
+		n += 2
 	}
 	if len(m.CrashedIn) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CrashedIn)*8)) + len(m.CrashedIn)*8
@@ -12407,6 +12420,26 @@ func (m *Stuck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Watched = bool(v != 0)
 		case 90:
 			if wireType == 1 {
 				var v uint64
@@ -21748,6 +21781,26 @@ func (m *Stuck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Watched = bool(v != 0)
 		case 90:
 			if wireType == 1 {
 				var v uint64
