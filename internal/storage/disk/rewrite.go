@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
@@ -24,6 +25,8 @@ const (
 	mostRewritten = 8 << 20
 	// stepsInRoom is how many times a step must fit on the disk.
 	stepsInRoom = 3
+	// pilesInRoom is how many times level 0 must fit on the disk while nothing compacts it.
+	pilesInRoom = 4
 	// A span is rewritten if one of so many parts of it is dead. With the second it soon frees more than it has written.
 	// Any other must be sure to reach its end, or it would use up the room of the turns that delete.
 	worthRewriting, soonAhead = 64, 6
@@ -80,6 +83,13 @@ func (d *Disk) mayRewrite(w weight) bool {
 
 // unwieldy reports whether a rewrite of the span may need more room than turns leave.
 func (d *Disk) unwieldy(w weight) bool { return w.twice > buffersInFloor*d.buffer }
+
+// pilingUp reports whether a disk that holds no turn back yet may soon have more in level 0 than a rewrite has room for.
+// That level grows with every flush while compactions are put off, which they are long before the reserve is touched.
+func (d *Disk) pilingUp(usage vfs.DiskUsage) bool {
+	return d.compactions.resting.Load() > 0 && usage.AvailBytes >= reserveOf(usage, d.buffer) &&
+		uint64(d.db.Metrics().Levels[0].TablesSize) >= usage.AvailBytes/pilesInRoom
+}
 
 // mayFlatten reports whether to rewrite an unwieldy span while there is still room for that, though nothing of it need be dead.
 // It then is one layer of small tables, so that a later rewrite frees at each step what it has written.

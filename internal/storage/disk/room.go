@@ -177,6 +177,9 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 				flushed, logged = time.Now(), d.DB.log.Written()
 				d.flusher.begin()
 			}
+			if d.pilingUp(usage) {
+				wake.Up(s.pressed)
+			}
 			if usage.AvailBytes < 2*reserveOf(usage, s.buffer) && time.Since(reclaimed) >= reclaimEvery {
 				reclaimed = time.Now()
 				wake.Up(s.short)

@@ -54,9 +54,10 @@ func (c *scales) nextRound() {
 // charge counts the time since then towards the next rest.
 func (c *scales) charge(began time.Time) { c.took += time.Since(began) }
 
-// correct replaces an estimate, if the span can have dead rows or is unwieldy, and the disk holds turns back.
+// correct replaces an estimate, if the span can have dead rows or is unwieldy, and the disk holds turns back or is piling up.
 func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (_ weight, read bool, _ error) {
-	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) || estimate.dead == 0 && estimate.tables == 1 && !d.unwieldy(estimate) || estimate.size < d.buffer/8 {
+	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) && !d.pilingUp(usage) ||
+		estimate.dead == 0 && estimate.tables == 1 && !d.unwieldy(estimate) || estimate.size < d.buffer/8 {
 		return estimate, false, nil
 	}
 	w, known := c.earlier[estimate]
