@@ -8,7 +8,7 @@
 
 **The cause.** Not known. The tester suspects the retries: `screenClient` reads a whole receipt before it reserves room for its reply, for every actor of a batch at once.
 
-**An attempt to trace it.** On four busy cores the script held in 6 runs of 6, at 228 MiB or less. It also held in 2 of 2 with 79a1140c, so that shows no fix. Profiles at the peak had one or two replies in each stage, and no pile of receipts.
+**An attempt to trace it.** On four busy cores the script held in 6 runs of 6, at 228 MiB or less. It also held in 2 of 2 with 79a1140c, so that shows no fix. Profiles at the peak had one or two replies in each stage, and no pile of receipts. A later run on four cores held too, at 208 MiB.
 
 **What is left to try.** Take a profile on an idle machine, and bound those reads by bytes. We built no fix.
 

@@ -10,7 +10,7 @@
 
 **The fix.** A founder saves its identity when `init` reserves it. After a restart it is still a stranger. But if the table has never changed and names that identity,
 it writes the enrolment that it missed, and starts again. It is then a member that crashed just after enrolling, and the witnesses judge its disk as any other's.
-Its sync number stands still meanwhile, so an old copy cannot outgrow the marks that expose it.
+Its sync number stands still meanwhile, so an old copy cannot outgrow the marks that expose it. [After a change of the table](bug-late-joiner-shuts-out-restarted-founders.md) it does so only if it is refused as a new disk.
 
 **Tests.** `TestBugRestartDuringInitNeedsForcedRecovery`. `TestFolderFromDuringInitIsAnOldCopy` guards against the harm of the earlier attempt.
 

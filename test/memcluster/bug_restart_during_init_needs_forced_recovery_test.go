@@ -70,7 +70,11 @@ func TestBugRestartDuringInitNeedsForcedRecovery(t *testing.T) {
 }
 
 // The copy has the founder's identity, and none of what that has done since. With one replica, no other node has that either.
-func TestFolderFromDuringInitIsAnOldCopy(t *testing.T) {
+func TestFolderFromDuringInitIsAnOldCopy(t *testing.T) { folderFromDuringInit(t, false) }
+
+func TestFolderFromDuringInitIsAnOldCopyAfterAJoin(t *testing.T) { folderFromDuringInit(t, true) }
+
+func folderFromDuringInit(t *testing.T, joined bool) {
 	for how, end := range map[string]func(*memcluster.Node){"killed": (*memcluster.Node).Kill, "rebooted": (*memcluster.Node).PowerOff} {
 		for _, replicas := range []int{1, 3} {
 			t.Run(fmt.Sprint(replicas, " ", how), func(t *testing.T) {
@@ -82,6 +86,9 @@ func TestFolderFromDuringInitIsAnOldCopy(t *testing.T) {
 					time.Sleep(5 * time.Second)
 					for i := range accounts {
 						droppedVoterPay(t, c, first, i, "before")
+					}
+					if joined {
+						joinLate(t, c)
 					}
 					end(n)
 					n.FS = old
@@ -95,5 +102,42 @@ func TestFolderFromDuringInitIsAnOldCopy(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestBugLateJoinerShutsOutRestartedFounders(t *testing.T) {
+	for how, end := range map[string]func(*memcluster.Node){"killed": (*memcluster.Node).Kill, "rebooted": (*memcluster.Node).PowerOff} {
+		t.Run(how, func(t *testing.T) {
+			duringInit(t, 5, 3, func(t *testing.T, c *memcluster.Cluster) {
+				restarting := c.Nodes[3:5]
+				for _, n := range restarting {
+					end(n)
+				}
+				c.Net.Heal()
+				joinLate(t, c)
+				for _, n := range restarting {
+					n.Start()
+				}
+				time.Sleep(30 * time.Second)
+				for _, n := range c.Nodes {
+					if status, why := n.Get("/readyz"); status != http.StatusOK {
+						t.Fatalf("%s is not ready: %s", n.Config.Name, why)
+					}
+				}
+				for i := range 30 {
+					droppedVoterPay(t, c, restarting[0], i, "after")
+				}
+			})
+		})
+	}
+}
+
+// joinLate changes the table by one more node.
+func joinLate(t *testing.T, c *memcluster.Cluster) {
+	n := c.Add()
+	n.Start()
+	time.Sleep(15 * time.Second)
+	if _, routes := c.Nodes[0].Get("/v1/cluster"); !strings.Contains(routes, n.URL) {
+		t.Fatalf("the story failed: the late node is not listed in %s", routes)
 	}
 }

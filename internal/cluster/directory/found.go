@@ -254,11 +254,10 @@ func (d *Directory) enrol(b *disk.Batch, t *placement.Table) error {
 	return nil
 }
 
-// wasFounder reports whether a table that has never changed names an earlier life of this node. A cluster that
-// has changed its table has had a majority without that life, or else this disk is an old copy.
+// wasFounder reports whether an earlier life of this node has a seat, in a cluster that has had no recovery and no vouch.
 func (d *Directory) wasFounder(t *placement.Table) bool {
 	was := t.Member(d.Disk.Reserved())
-	return was != nil && t.Version == placement.FirstVersion && was.Name == d.Self.Name && !d.members.View().Alive(was.ID)
+	return was != nil && t.Seated(was.ID) && t.Version < vouchLeap && was.Name == d.Self.Name && !d.members.View().Alive(was.ID)
 }
 
 // resume enrols that life, and ends this one: see [disk.Disk.Resume].

@@ -61,7 +61,7 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 		if err := t.CheckVersion(d.Self.Version); err != nil {
 			return t, api.Errorf(api.CodeConflict, "%v", err)
 		}
-		if d.wasFounder(t) {
+		if t.Version == placement.FirstVersion && d.wasFounder(t) {
 			return t, d.resume(t)
 		}
 		if d.MayJoin != nil {
@@ -71,7 +71,10 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 		}
 		self := encodeMember(describedBy(placement.Member{}, d.Self))
 		leader, err := d.callLeader(d.ctx, t, &pb.Request{Kind: &pb.Request_Admit{Admit: self}})
-		if err != nil {
+		// Once the table has changed, this disk is more likely an old copy, which is best replaced. But a shard may need that life.
+		if api.HasCode(err, api.CodeConflict) && d.wasFounder(t) {
+			return t, d.resume(t)
+		} else if err != nil {
 			return t, err
 		}
 		if t, err = d.fetch(d.ctx, leader, t); err != nil {
