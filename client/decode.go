@@ -25,8 +25,9 @@ const outlineTries = 6
 // outlines has what each host last said of its types. That counts only for the answers which had
 // arrived when it was asked, since a deploy may come at any time. Those share one request.
 type outlines struct {
-	asked  atomic.Uint64 // counts the requests
-	byHost sync.Map      // of *hostOutlines, by URL
+	asked   atomic.Uint64 // counts the requests
+	byHost  sync.Map      // of *hostOutlines, by URL
+	tenures sync.Map      // of tenure, by the slice at which a shard begins
 }
 
 type hostOutlines struct {
@@ -77,6 +78,7 @@ func outlineHeader[T any]() http.Header {
 type origin struct {
 	at      arrival
 	writers []members.Outline // nil stands for hosts that have not said, and must be asked
+	token   ident.Token       // of a reply
 }
 
 // originOf is for an answer that has just come, with these outlines or none.
@@ -106,6 +108,8 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 			verdict = check(writer)
 		} else if suspect {
 			verdict = c.checkByAsking(ctx, o.at, from, outline, check)
+		} else if o.token != 0 {
+			verdict = c.checkByTenure(ctx, o, from, outline, check)
 		}
 		if errors.Is(verdict, members.ErrOtherWriter) {
 			continue

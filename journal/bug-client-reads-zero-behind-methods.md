@@ -7,8 +7,8 @@
 **The cause.** [An outline](bug-old-client-reads-zero.md) had only a struct's own unexported fields with a tag `store`. A `ByMethods` type needs no such tags.
 
 **The fix.** It also has those of embedded structs, and the untagged ones of a `ByMethods` type.
-Those of a struct that has no marshaler, and lies in a named field, are still missed: `TestBugInnerStructHidesNoMovedField` is expected to fail, as a case of `old_client_reads_zero`.
+So it has those of a struct that has no marshaler, and lies within one that has.
 
-**Test.** `TestMethodsHideNoMovedField`, `TestEmbeddingHidesNoMovedField`.
+**Test.** `TestMethodsHideNoMovedField`, `TestEmbeddingHidesNoMovedField`, `TestInnerStructHidesNoMovedField`, `TestInnerStructOfMethodsHidesNoMovedField`.
 
 **Cost.** Each typed read of such a type costs one more marshaling. If a deploy renames such a field beneath the same JSON, and also adds a member, an older client's read fails.

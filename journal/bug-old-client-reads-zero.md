@@ -1,6 +1,6 @@
 # An older Go client can still read 0 for a moved field
 
-**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows these two cases, [a third](bug-omitted-new-field-hides-a-move.md) and [a fourth](bug-client-reads-zero-behind-methods.md).
+**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows these two cases. [A third](bug-omitted-new-field-hides-a-move.md) and [a fourth](bug-marshaler-hides-an-omitted-move.md) are fixed but for what their entries say.
 
 **Two newer releases side by side.** The answer came from one and the outline from the other. `Read`, `Items` and `Feed` now send the hash of their type's outline, and a host whose own differs gives it with the values.
 A hash in the answer would not do: the client would have to fetch that outline, and may reach only nodes of another release.

@@ -14,7 +14,7 @@ import (
 // of those, and the two types are compared instead: if the reader has passed over a member, any that the writer lacks may have moved there.
 
 // hidden describes a struct's unexported fields that are stored, with those of the structs that it embeds. It is never nil, which is left for a node that does not say.
-func (d *describer) hidden(t reflect.Type) map[string]int {
+func (d *describer) hidden(t, beneath reflect.Type) map[string]int {
 	found, seen := map[string]int{}, map[reflect.Type]bool{}
 	var add func(owner reflect.Type, byMethods bool)
 	add = func(owner reflect.Type, byMethods bool) {
@@ -32,11 +32,11 @@ func (d *describer) hidden(t reflect.Type) map[string]int {
 					add(inner, byMethods)
 				}
 			case !f.IsExported() && (name != "" || byMethods): // methods store a field that has no tag too
-				found[strings.ToLower(cmp.Or(name, f.Name))] = d.describe(f.Type)
+				found[strings.ToLower(cmp.Or(name, f.Name))] = d.describe(f.Type, beneath)
 			}
 		}
 	}
-	add(t, false)
+	add(t, values.IsByMethods(beneath) && t.PkgPath() == beneath.PkgPath()) // its methods cannot reach into another package's
 	return found
 }
 

@@ -34,10 +34,12 @@ type Part struct {
 	Elem    *int           `json:"elem,omitempty"`
 	// Fields takes the place of Members for a struct with its own MarshalJSON. That may write other members too, and these in another shape.
 	Fields map[string]int `json:"fields,omitempty"`
-	// Hidden has such a struct's unexported fields, by their stored names.
+	// Hidden has the unexported fields of such a struct, or of one within it, by their stored names.
 	Hidden map[string]int `json:"hidden,omitzero"`
 	// Dropped marks a field that is read and discarded.
 	Dropped bool `json:"dropped,omitempty"`
+
+	omits map[string]bool // the fields that are tagged omitempty or omitzero, in a reader's own outline
 }
 
 var outlines sync.Map // by reflect.Type
@@ -46,8 +48,8 @@ var outlines sync.Map // by reflect.Type
 func Of(t reflect.Type) Outline {
 	o, known := outlines.Load(t)
 	if !known {
-		d := describer{at: map[reflect.Type]int{}}
-		d.describe(t)
+		d := describer{at: map[placed]int{}}
+		d.describe(t, nil)
 		o, _ = outlines.LoadOrStore(t, d.parts)
 	}
 	return o.(Outline)
@@ -55,26 +57,37 @@ func Of(t reflect.Type) Outline {
 
 type describer struct {
 	parts Outline
-	at    map[reflect.Type]int
+	at    map[placed]int
 }
 
-func (d *describer) describe(t reflect.Type) int {
+// placed is a type, and the nearest struct around it that has a MarshalJSON, if any.
+type placed struct{ typ, beneath reflect.Type }
+
+func (d *describer) describe(t, beneath reflect.Type) int {
 	for t.Kind() == reflect.Pointer && t.Name() == "" {
 		t = t.Elem()
 	}
-	if i, known := d.at[t]; known {
+	if has[json.Marshaler](t) {
+		beneath = t
+	} else if t.Kind() < reflect.Array || t.Kind() == reflect.String {
+		beneath = nil // nothing lies within it
+	}
+	if i, known := d.at[placed{t, beneath}]; known {
 		return i
 	}
 	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped]()}
-	d.at[t], d.parts = i, append(d.parts, p)
+	d.at[placed{t, beneath}], d.parts = i, append(d.parts, p)
 	switch kind := t.Kind(); {
 	case has[json.Marshaler](t) && kind == reflect.Struct:
-		p.Fields, p.Hidden = d.members(t), d.hidden(t)
+		p.Fields, p.omits = d.members(t, t)
+		p.Hidden = d.hidden(t, t)
 	case has[json.Marshaler](t), has[encoding.TextMarshaler](t):
 	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
-		p.Elem = new(d.describe(t.Elem()))
+		p.Elem = new(d.describe(t.Elem(), beneath))
 	case kind == reflect.Struct:
-		p.Members = d.members(t)
+		if p.Members, p.omits = d.members(t, beneath); beneath != nil {
+			p.Hidden = d.hidden(t, beneath)
+		}
 	}
 	d.parts[i] = p
 	return i
@@ -85,15 +98,15 @@ func has[Method any](t reflect.Type) bool {
 }
 
 // members goes through embedded structs level by level, since the shallowest field of a name is the one that counts.
-func (d *describer) members(t reflect.Type) map[string]int {
-	found, seen := map[string]int{}, map[reflect.Type]bool{t: true}
+func (d *describer) members(t, beneath reflect.Type) (map[string]int, map[string]bool) {
+	found, omits, seen := map[string]int{}, map[string]bool{}, map[reflect.Type]bool{t: true}
 	for queue := []reflect.Type{t}; len(queue) > 0; queue = queue[1:] {
 		for f := range queue[0].Fields() {
 			tag, inner := f.Tag.Get("json"), f.Type
 			if inner.Kind() == reflect.Pointer {
 				inner = inner.Elem()
 			}
-			given, _, _ := strings.Cut(tag, ",")
+			given, options, _ := strings.Cut(tag, ",")
 			name, embeds := strings.ToLower(cmp.Or(given, f.Name)), f.Anonymous && inner.Kind() == reflect.Struct
 			switch _, taken := found[name]; {
 			case tag == "-", !f.IsExported() && !embeds:
@@ -102,11 +115,11 @@ func (d *describer) members(t reflect.Type) map[string]int {
 					seen[inner], queue = true, append(queue, inner)
 				}
 			case !taken:
-				found[name] = d.describe(f.Type)
+				found[name], omits[name] = d.describe(f.Type, beneath), strings.Contains(options, "omit")
 			}
 		}
 	}
-	return found
+	return found, omits
 }
 
 func (o Outline) part(i int) Part {
@@ -134,8 +147,11 @@ func (o Outline) CheckReplaced(data []byte, writer Outline) error {
 }
 
 // CheckOmitted is [Outline.CheckReplaced] for JSON that is just what the type writes for what it has read. A marshaler's fields need
-// not be its members, so those do not count: they may have been renamed beneath the same JSON.
+// not be its members, and may have been renamed beneath the same JSON. So one counts only if its tag omits it, and the JSON there is not wholly of other names.
 func (o Outline) CheckOmitted(data []byte, writer Outline) error {
+	if w := walk(data, o, writer); w.omitted != "" && writer.lackedBy(o, true) != "" {
+		return errMoved(w.omitted)
+	}
 	return o.withoutMarshalers().CheckReplaced(data, writer.withoutMarshalers())
 }
 
@@ -206,6 +222,7 @@ type walker struct {
 	surplus, absent bool
 	foreign         bool   // some member is not the writer's either
 	moved           string // an absent field that the writer lacks
+	omitted         string // such a field that counts for [Outline.CheckOmitted]
 }
 
 func walk(data []byte, reader, writer Outline) *walker {
@@ -229,8 +246,10 @@ func (w *walker) value(mine, theirs Part) error {
 	if mine.Members != nil {
 		given = make(map[string]bool, len(mine.Members))
 	}
+	empty := true
 	for next := w.dec.PeekKind(); next != '}' && next != ']'; next = w.dec.PeekKind() {
 		name := ""
+		empty = false
 		if open == '{' {
 			token, err := w.dec.ReadToken()
 			if err != nil {
@@ -254,8 +273,12 @@ func (w *walker) value(mine, theirs Part) error {
 			continue
 		}
 		w.absent = true
-		if field, written := w.writer.within(theirs, name); (!written || field.Dropped) && (w.moved == "" || name < w.moved) {
-			w.moved = name
+		if field, written := w.writer.within(theirs, name); written && !field.Dropped {
+			continue
+		}
+		w.moved = min(cmp.Or(w.moved, name), name)
+		if _, hidden := theirs.Hidden[name]; mine.omits[name] && !hidden && (empty || len(given) > 0) {
+			w.omitted = min(cmp.Or(w.omitted, name), name)
 		}
 	}
 	_, err := w.dec.ReadToken()
@@ -264,7 +287,7 @@ func (w *walker) value(mine, theirs Part) error {
 
 func (p Part) byFields() Part {
 	if len(p.Fields) > 0 {
-		return Part{Members: p.Fields}
+		return Part{Members: p.Fields, Hidden: p.Hidden, omits: p.omits}
 	}
 	return p
 }
