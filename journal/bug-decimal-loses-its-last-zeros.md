@@ -8,6 +8,12 @@
 
 **The cause.** Such a type is stored by its text, and checked by its own `Equal`.
 
-**What was tried.** [Comparing it field by field](bug-cmp-passes-for-equality.md) fails every turn that saves 1.50. P132 was then reworded to allow the difference, which is no fix; it has its words back. Storing such a type by its binary methods, where it has them, is untried.
+**What was tried.** [Comparing it field by field](bug-cmp-passes-for-equality.md) fails every turn that saves 1.50. P132 was then reworded to allow the difference, which is no fix; it has its words back.
+
+**What is fixed.** If a number's text gives it another binary form than it had, that form is stored after the text, as white space, which earlier releases pass over.
+A reader takes it only if its type has the same name, and the result equals what the text gives. So the amount never depends on it. The test is `TestDecimalWithABinaryFormKeepsItsPlaces`.
+That costs two binary marshalings at each save of such a number, and some 45 bytes if it ends in a zero. A node of cluster version 11 still trims what it saves.
+
+**What is left.** A decimal that has no binary methods, or lies within another type that is stored by its methods. Only its unexported fields could say its places, and nothing says which of those is the exponent, or that they hold no secret.
 
 **Test.** `TestBugDecimalLosesItsLastZeros`, which is expected to fail.

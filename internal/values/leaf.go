@@ -148,6 +148,10 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	var lengths []byte
 	if back.resized && !e.whole && !n.isIP() {
 		lengths = lengthsIn(n.at(p))
+	} else if !e.whole && flags&wasZero == 0 {
+		if places := n.placesOf(p, back.UnsafePointer(), data); places != nil {
+			lengths = append([]byte{beforeLengths}, places...) // they follow an empty list of lengths
+		}
 	}
 	if lengths != nil && n.isBinary() {
 		e.uvarint(leafHead(data, flags))
@@ -204,6 +208,8 @@ func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer,
 	}
 	if (mark == shortIP || mark == varyingIP) && n.isIP() {
 		*(*net.IP)(p) = (*net.IP)(p).To4()
+	} else if len(lengths) > 0 && lengths[0] == beforeLengths {
+		n.restorePlaces(data, lengths[1:], p)
 	} else if len(lengths) > 0 {
 		restoreLengths(n.at(p), lengths)
 	}
