@@ -13,8 +13,12 @@ That refuses no release, and also covers a changed `Migrate` or unmarshaler. A s
 
 **Cost.** Each deploy reads every indexed state again in spare time, and begins anew when a shard moves between releases.
 
-**What is left.** `changed_index_answers_until_it_is_checked`: queries get old values until the first difference is found. To close that, every deploy would have to stop all queries for as long as a build takes.
+**Until the check has ended.** Queries got old values until the first difference was found, as `changed_index_answers_until_it_is_checked`. We tried two things.
 
-No host can do better without that stop. Take two deploys that keep the version: one with the same function, and one whose function differs only for the last state that the check will read.
-Both have a new executable, and every call of the function so far has given the same. A query for that state's old value must list its actor in the first, and must not in the second.
-A 503 is true in both, but the first is every ordinary deploy, during which indexes are promised to answer.
+| Attempt | Result |
+| --- | --- |
+| Give 503 until the check has ended | No answer was wrong. But every deploy stops every index of the program for as long as a build takes, which is 46 s for a million actors on an idle cluster, and begins again at each move between releases. One state that cannot be indexed stops them for good. Three tests of sound use failed, `TestCheckHoldsUpNoOtherTypesBuild` among them. It was undone. |
+| Have a page run the function on each actor that it lists, and give 503 if the value differs | It is kept: `TestPageListsNoActorUnderAValueThatTheCheckHasYetToMend`, `TestPageOfAnUnchangedIndexAnswersDuringTheCheck`. While a shard's check is unfinished, each listed actor costs a read of its state. |
+
+**What is left** of that bug. A page can miss an actor under its new value, since only reading all states could find it. A count goes by the old values, since it may have millions of matches.
+An actor whose state the program cannot index is listed under its old value: after a rollback that is so of sound entries.

@@ -1,6 +1,7 @@
 package indexes_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
@@ -67,4 +69,42 @@ func TestCheckHoldsUpNoOtherTypesBuild(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 	})
+}
+
+// slowlyChecked deploys a function that gives one box another port, if it is to differ. The check reaches that box last, and is slow until the story has ended.
+func slowlyChecked(t *testing.T, differs bool, story func(*yard)) {
+	memcluster.Run(t, boxes(build{byPort}), func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1, `"shards": 1`)
+		y := newYard(t, c)
+		y.fill(1500, 0)
+		last := ident.Actor{Type: "box"}
+		for i := 0; last.Key == "" || last.Slice() < ident.Slices-8; i++ {
+			last.Key = fmt.Sprint("last", i)
+		}
+		y.send(last.Key, put{Box: box{Port: "NLVLI"}})
+		var hurry atomic.Bool
+		y.release(build{actor.Index("port", 1, func(b box) (string, bool) {
+			if b.Port == "NLVLI" && differs {
+				return "NLTNZ", true
+			} else if b.Port != "NLVLI" && !hurry.Load() {
+				time.Sleep(time.Second)
+			}
+			return b.Port, b.Port != "at sea"
+		})})
+		story(y)
+		hurry.Store(true)
+		time.Sleep(2 * time.Minute)
+		y.want("port?eq=NLTNZ", func(b box) bool { return differs && b.Port == "NLVLI" })
+	})
+}
+
+func TestPageListsNoActorUnderAValueThatTheCheckHasYetToMend(t *testing.T) {
+	slowlyChecked(t, true, func(y *yard) {
+		y.want("port?eq=BEANR", at("nowhere")) // so the check has found nothing yet
+		y.wantError(y.Nodes[0], "box/port?eq=NLVLI", http.StatusServiceUnavailable, "another value")
+	})
+}
+
+func TestPageOfAnUnchangedIndexAnswersDuringTheCheck(t *testing.T) {
+	slowlyChecked(t, false, func(y *yard) { y.want("port?eq=NLVLI", at("NLVLI")) })
 }
