@@ -6,6 +6,9 @@
 
 **The cause.** Earlier releases give the unmarshaler all of a binary form's bytes, so no lengths can follow it. The padding of its head says only one length for all.
 
-**What was tried.** We refused such a turn, which [stopped an unchanged program](bug-old-addresses-fail-every-turn.md). A new encoding, held back until cluster version 12, has not been tried.
+**What was tried.** We refused such a turn, which [stopped an unchanged program](bug-old-addresses-fail-every-turn.md).
+
+We then wrote each length after the form, with a third padding to say so. That passed the test, but the decoder of `79a1140c` took such a value for damaged, so its actor would stop on an older node during the upgrade.
+It must be held back until cluster version 12, and a turn's encoder is not told the version, in a node or in a sandbox. That was not built, so the encoding was undone.
 
 **Test.** `TestBugBinaryFormKeepsAddressesOfBothLengths` is expected to fail.
