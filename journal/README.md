@@ -749,6 +749,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`long_text_is_repaired_before_it_is_cut`](bug-long-text-is-repaired-before-it-is-cut.md) A long text was repaired whole before it was cut.
 - [`long_value_under_an_index_stops_a_sink`](bug-long-value-under-an-index-stops-a-sink.md) One row that an index refused stopped every other.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
+- [`loss_forgotten_before_the_upgrade_repeats`](bug-loss-forgotten-before-the-upgrade-repeats.md) A loss that its sender forgot before the upgrade is applied, and stays listed.
 - [`loss_listed_before_the_upgrade_is_applied_and_stays_listed`](bug-loss-listed-before-the-upgrade-is-applied-and-stays-listed.md) The repeat of a loss from before the upgrade was applied, and stayed listed.
 - [`losses_released_before_the_upgrade_return`](bug-losses-released-before-the-upgrade-return.md) Losses released before the upgrade return.
 - [`lost_mail_stays_listed_after_its_senders_loss`](bug-lost-mail-stays-listed-after-its-senders-loss.md) Mail that was listed as lost was also applied again.
@@ -1020,6 +1021,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`retried_letter_counts_twice_in_another_source`](bug-retried-letter-counts-twice-in-another-source.md) A retried dead letter counted twice in another source.
 - [`retried_news_pays_a_lost_call_again`](bug-retried-news-pays-a-lost-call-again.md) A retry of mail that only awaited a release paid a lost call again.
 - [`retried_refusal_counts_twice_after_restore`](bug-retried-refusal-counts-twice-after-restore.md) A refused record that had been put back counted twice after a restore.
+- [`retry_of_alike_mail_pays_a_lost_call_again`](bug-retry-of-alike-mail-pays-a-lost-call-again.md) A retry of mail that was only like listed mail paid a lost call again.
 - [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
 - [`returned_node_replays_large_states`](bug-returned-node-replays-large-states.md) A shard waited while a returned node replayed turns on large states.
@@ -1042,6 +1044,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`rotation_through_an_old_node_asks_for_no_gone`](bug-rotation-through-an-old-node-asks-for-no-gone.md) A rotation took an old node's silence for "nothing was given up".
 - [`rotation_with_hosts_cuts_off_old_nodes_clients`](bug-rotation-with-hosts-cuts-off-old-nodes-clients.md) A rotation with --hosts cut off the clients of earlier nodes.
 - [`rows_below_a_bad_header_are_sent`](bug-rows-below-a-bad-header-are-sent.md) The rows below a foreign header that read as a bad line were sent.
+- [`rows_pile_up_while_compactions_are_put_off`](bug-rows-pile-up-while-compactions-are-put-off.md) Rows piled up while compactions were put off, and a full disk never freed them.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
@@ -1235,6 +1238,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
 - [`unmarshaler_zeroes_a_renamed_field`](bug-unmarshaler-zeroes-a-renamed-field.md) A client read 0 for a renamed field of a type with an unmarshaler.
 - [`unnoticed_broker_crash_spoils_a_topic`](bug-unnoticed-broker-crash-spoils-a-topic.md) A broker's crash that the connector missed lost a page's turns, or doubled them.
+- [`unnumbered_loss_is_applied_and_stays_listed`](bug-unnumbered-loss-is-applied-and-stays-listed.md) The repeat of a loss that the upgrade had yet to number was applied, and stayed listed.
 - [`unreachable_newcomers_stop_the_cluster`](bug-unreachable-newcomers-stop-the-cluster.md) New nodes with a wrong address took seats until the cluster had no majority.
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
