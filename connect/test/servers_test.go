@@ -94,15 +94,17 @@ func ownBroker(t *testing.T) *broker {
 	return b
 }
 
-// addBroker gives a test's own broker a second one, and waits for it.
-func (b *broker) addBroker(t *testing.T) {
+// addBroker gives a test's own broker a second one, and waits for it. That can be killed and started.
+func (b *broker) addBroker(t *testing.T) *broker {
 	dir := t.TempDir()
 	settings := fmt.Appendf(must.Get(os.ReadFile(b.dir+"/kafka.properties")), "process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://%s\nlog.dirs=%s/kafka\n", newAddress(), dir)
 	must.Do(t, os.WriteFile(dir+"/kafka.properties", settings, 0o600))
 	formatBroker(dir)
-	second := start(java("kafka.Kafka", dir+"/kafka.properties"), dir+"/kafka.log", syscall.SIGKILL)
+	second := &broker{dir: dir, client: b.client}
+	second.start()
 	t.Cleanup(func() { _ = second.end(syscall.SIGKILL) })
 	eventually(t, 2, func() any { return len(must.Get(b.admin.ListBrokers(t.Context()))) })
+	return second
 }
 
 func formatBroker(dir string) {

@@ -26,8 +26,8 @@ const markersWithin = 3 * time.Second
 
 // succeed fences the part's last owner, and ends its transaction everywhere as the coordinator has decided.
 //
-// The fence wipes that decision out, so a crash here loses it. If the page's cursor hangs, the page is then aborted and
-// written again. If only its records do, nothing shows whether the cursor has passed them, and [topic.prepare] fails.
+// The fence wipes that decision out, so it waits until every partition answers and the decision is noted. If there is none, a page
+// whose cursor hangs is aborted and written again. If only its records do, nothing shows whether the cursor has passed them, and [topic.prepare] fails.
 func (t *topic) succeed(ctx context.Context) error {
 	described, err := t.admin.DescribeTransactions(ctx, t.owner)
 	last := described[t.owner]
@@ -35,15 +35,30 @@ func (t *topic) succeed(ctx context.Context) error {
 		return fmt.Errorf("asking for the last transaction of %s: %w", t.owner, err)
 	} else if strings.HasPrefix(last.State, "Prepare") {
 		return fmt.Errorf("the last transaction of %s is still ending", t.owner)
+	}
+	decided := decision{last.ProducerID, last.ProducerEpoch, last.State}
+	open, err := t.openOf(ctx, last.ProducerID, t.allPartitions())
+	if err == nil && len(open) > 0 {
+		if decided.covers(open) {
+			err = t.note(ctx, decided)
+		} else if last.State == "Empty" {
+			decided, err = t.noted(ctx)
+		}
+	}
+	if err != nil {
+		return err
 	} else if err := t.takeOver(ctx); err != nil {
 		return err
-	}
-	// Its end may have raised the epoch by one. One that is older still is not the last.
-	decided := strings.HasPrefix(last.State, "Complete") && !slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.ProducerEpoch < last.ProducerEpoch-1 })
-	if decided || slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic }) {
-		return t.endHanging(ctx, kgo.TransactionEndTry(decided && last.State == "CompleteCommit"))
+	} else if decided.covers(t.hanging) {
+		return t.endHanging(ctx, decided.State == "CompleteCommit")
+	} else if slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic }) {
+		return t.endHanging(ctx, kgo.TryAbort)
 	}
 	return nil
+}
+
+func (t *topic) allPartitions() kadm.TopicsSet {
+	return kadm.TopicsSet{t.name: nil, t.cursorsTopic: nil}
 }
 
 // takeOver makes the producer, which ends the last owner's transaction, and notes the partitions in which that hangs.
@@ -54,16 +69,20 @@ func (t *topic) takeOver(ctx context.Context) (err error) {
 	if t.producer, err = t.client(kgo.TransactionalID(t.owner), kgo.RecordPartitioner(kgo.ManualPartitioner())); err != nil {
 		return err
 	}
-	t.hanging, err = t.unended(ctx, kadm.TopicsSet{t.name: nil, t.cursorsTopic: nil})
+	t.hanging, err = t.unended(ctx, t.allPartitions())
 	return err
 }
 
 // unended finds those of some partitions in which the producer has an open transaction.
-func (t *topic) unended(ctx context.Context, partitions kadm.TopicsSet) (open []kadm.DescribedProducer, _ error) {
+func (t *topic) unended(ctx context.Context, partitions kadm.TopicsSet) ([]kadm.DescribedProducer, error) {
 	id, _, err := t.producer.ProducerID(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("taking the transactional id %s: %w", t.owner, err)
 	}
+	return t.openOf(ctx, id, partitions)
+}
+
+func (t *topic) openOf(ctx context.Context, id int64, partitions kadm.TopicsSet) (open []kadm.DescribedProducer, _ error) {
 	described, err := t.admin.DescribeProducers(ctx, partitions)
 	described.EachPartition(func(p kadm.DescribedProducersPartition) {
 		if own, ok := p.ActiveProducers[id]; ok && own.CurrentTxnStartOffset >= 0 {
