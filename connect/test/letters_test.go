@@ -113,3 +113,28 @@ func TestRecordThatTwoSourcesRefusedCountsOnceAfterARestore(t *testing.T) {
 	w.wantState("gate/north", "trucks", 1)
 	w.wantState("gate/south", "trucks", 1)
 }
+
+// The letters of one record say first that it was too early, and then that it was refused. The header "kind" stands in for a handler that says both.
+func TestRecordThatWasEarlyAndThenRefusedCountsOnceAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + strings.NewReplacer("shipment", "gate", "payment", "{header: kind, names: {early: wait, late: toll}}").Replace(paymentsIn) + "  not_yet_for: 1ms\n")
+	c := w.run()
+	w.keelhaul("backup", w.dir+"/backup")
+	w.produce(record("north", "{}", "kind", "early"))
+	early := w.wantDead("north:not_yet")[0]
+	w.produce(&kgo.Record{Key: early.Key, Value: early.Value, Headers: early.Headers})
+	early = w.wantDead("north:not_yet", "north:not_yet")[1]
+	w.produce(&kgo.Record{Key: early.Key, Value: early.Value, Headers: append(slices.Clone(early.Headers), kgo.RecordHeader{Key: "kind", Value: []byte("late")})})
+	refused := w.wantDead("north:not_yet", "north:not_yet", "north:refused")[2]
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.produce(withoutID(refused))
+	w.wantCommitted(4)
+	w.wantState("gate/north", "trucks", 1)
+	w.Nodes[0].Kill()
+	w.restore()
+	w.keelhaul("send", "gate/north", "open", "{}")
+	c.says("resume FILE $NAME-in oldest")
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
+	w.wantCommitted(4)
+	w.wantState("gate/north", "trucks", 1)
+}

@@ -69,36 +69,49 @@ func (e *ends) newLetters(ctx context.Context, dead []rejection) (letters []*kgo
 // refusals are what the replay of a partition passes over. Their letters may have been put back under
 // new ids, and then only the refusal, which a restore may have lost, kept the two from both counting.
 type refusals struct {
-	ids      map[int64]string // by offset
-	subjects map[subject]bool // of all partitions
+	letters  map[int64][]subject // of any code, by offset
+	subjects map[subject]bool    // of all partitions
+	spent    map[messageID]bool  // likewise
 }
 
 // refusedBefore finds the refusals for those partitions that are to be read again.
 func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[int32]refusals, error) {
-	all, subjects := map[int32]refusals{}, map[subject]bool{}
+	all, subjects, spent := map[int32]refusals{}, map[subject]bool{}, map[messageID]bool{}
 	for number, entry := range entries {
 		if entry.Offset < entry.Replay {
-			all[number] = refusals{map[int64]string{}, subjects}
+			all[number] = refusals{map[int64][]subject{}, subjects, spent}
 		}
 	}
 	if len(all) == 0 {
 		return nil, nil
 	}
 	return all, e.ownLetters(ctx, func(letter *kgo.Record) {
-		if says(letter, "code") != string(client.CodeRefused) {
-			return
+		s := e.subjectOf(letter)
+		if s == s.refused() {
+			subjects[s], spent[messageID{s.key, s.id}] = true, true
 		}
-		subjects[e.subjectOf(letter)] = true
 		partition, _ := strconv.ParseInt(says(letter, "partition"), 10, 32)
 		offset, _ := strconv.ParseInt(says(letter, "offset"), 10, 64)
 		if entry := entries[int32(partition)]; entry.Offset <= offset && offset < entry.Replay {
-			all[int32(partition)].ids[offset] = says(letter, "id")
+			all[int32(partition)].letters[offset] = append(all[int32(partition)].letters[offset], s)
 		}
 	})
 }
 
-// passesOver reports whether a record's message is among the refusals. Another source's letter may have none at its own offset.
+// passesOver reports whether a record's message is among the refusals. It may have been refused only when its letter was put back,
+// and another source's letter may have none at its own offset. A later copy that has no letter may have been applied after a restore, and is sent.
 func (m *mapping) passesOver(refused refusals, r *kgo.Record, message client.Message) bool {
-	return refused.ids[r.Offset] == message.ID ||
-		m.isAnothersLetter(r) && refused.subjects[subject{key: message.Key, id: message.ID, firstID: firstID(r)}.refused()]
+	if len(refused.subjects) == 0 {
+		return false
+	}
+	for _, s := range refused.letters[r.Offset] {
+		if s.id == message.ID && (s == s.refused() || refused.spent[messageID{message.Key, message.ID}]) {
+			return true
+		}
+	}
+	original := m.place(r) // whose own letter is the first that the topic drops
+	if m.isAnothersLetter(r) {
+		original = firstID(r)
+	}
+	return refused.subjects[subject{key: message.Key, id: message.ID, firstID: original}.refused()]
 }

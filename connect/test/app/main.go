@@ -48,12 +48,17 @@ func (Toll) Apply(t *actor.Turn[Gate]) error {
 	return nil
 }
 
+// Wait is a [Pass] that declares no id.
+type Wait struct{}
+
+func (Wait) Apply(t *actor.Turn[Gate]) error { return Pass{}.Apply(t) }
+
 type Ram struct{}
 
 func (Ram) Apply(*actor.Turn[Gate]) error { panic("the gate is rammed") }
 
 func main() {
-	parts := []actor.Part[Gate]{actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"), actor.On[Toll]("toll"),
+	parts := []actor.Part[Gate]{actor.Feed[Gate](), actor.On[Open]("open"), actor.On[Ram]("ram"), actor.On[Toll]("toll"), actor.On[Wait]("wait"),
 		actor.On[Pass]("pass", actor.IgnoreUnknown, actor.IDFrom("/id"), actor.KeyFrom("/at/gate"))}
 	if os.Getenv("MIGRATE") != "" {
 		parts = append(parts, actor.Migrate(1, func(old Gate) (Gate, error) { old.Trucks += 100; return old, nil }))
