@@ -111,3 +111,36 @@ func TestLetterThatIsPutBackCountsOnceInTheTopicsOtherSource(t *testing.T) {
 	w.wantCommitted(4)
 	w.wantState("gate/all", "trucks", 1)
 }
+
+func TestResumeRefusesATimeIfTheSourceHasFedANewCluster(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn)
+	c := w.run()
+	w.produce(payment("a", 1))
+	w.wantCommitted(1)
+	w.keelhaul("backup", w.dir+"/backup")
+	ready := func() { must.Do(t, poll(func() error { return w.Nodes[0].Get(t.Context(), "/readyz", nil) })) }
+	w.Nodes[0].Kill()
+	must.Do(t, w.Nodes[0].EmptyDisk())
+	must.Do(t, w.Nodes[0].Start())
+	must.Do(t, poll(func() error { return w.Nodes[0].Get(t.Context(), "/healthz", nil) }))
+	w.keelhaul("init", "--nodes", "1", "--replicas", "1", "--shards", "2")
+	ready()
+	c.says("resume FILE $NAME-in oldest")
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
+	w.produce(payment("a", 2))
+	w.wantCommitted(2)
+	c.stop()
+
+	began := time.Now().Format(time.RFC3339) // a backup of the first cluster would hold the same if it began now
+	w.Nodes[0].Kill()
+	w.restore()
+	ready()
+	w.command(1, "founded apart", "resume", w.name+"-in", began)
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
+	c.start()
+	w.wantState("shipment/a", "paid_cents", 3)
+	w.wantCommitted(2)
+	must.Do(t, os.RemoveAll(w.dir+"/backup"))
+	w.backUp()(c) // a restore of a restore is of the same lineage
+}

@@ -28,6 +28,7 @@ type Session struct {
 	// History was read before the client's first request, so no answer is from an earlier one. No send is applied in a later one.
 	History  string
 	BreaksMs []int64 // of the History, as in [api.Cluster]
+	Lineage  string  // likewise; a node of 79a1140c gives none
 
 	settings *config.Keelhaul
 	http     *http.Client
@@ -56,7 +57,7 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 		s.http.CloseIdleConnections()
 		return nil, nil, err
 	}
-	s.History, s.BreaksMs = view.History, view.BreaksMs
+	s.History, s.BreaksMs, s.Lineage = view.History, view.BreaksMs, view.Lineage
 	ctx, s.stop = context.WithCancelCause(ctx)
 	s.watching.Go(func() { s.watch(ctx, status) })
 	s.watching.Go(func() {

@@ -18,6 +18,7 @@ type ends struct {
 	mapping
 	basis     basis
 	breaks    []int64 // see [entry.BreaksMs]
+	lineage   string
 	present   rules
 	hasLedger bool
 	brokers   *config.Kafka
@@ -43,7 +44,7 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 		return nil, nil, err
 	}
 	e.basis = basis{TopicID: e.topicID, History: e.keelhaul.History, Rule: e.rule()}
-	e.present, e.breaks = e.rules(), e.keelhaul.BreaksMs
+	e.present, e.breaks, e.lineage = e.rules(), e.keelhaul.BreaksMs, e.keelhaul.Lineage
 	return ctx, e, nil
 }
 

@@ -29,6 +29,8 @@ type entry struct {
 	Follows *uint32 `json:"follows,omitempty"`
 	// BreaksMs has the dates of the restores and recoveries that led to the bookmark's history.
 	BreaksMs []int64 `json:"breaks_ms,omitempty"`
+	// Lineage is that of the bookmark's history, if a node has told it.
+	Lineage string `json:"lineage,omitempty"`
 	// Unsent is an offset from which on no record can have been applied. It is known only once the partition's owner has stopped.
 	Unsent *int64 `json:"unsent,omitempty"`
 }

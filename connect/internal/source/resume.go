@@ -77,8 +77,11 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 }
 
 // beforeBreaks fails if the cluster may have lost records by the time already. The trail knows nothing of a break that the source was not resumed after.
-// After a break that only the ledger has, it tells of another copy of the cluster.
+// After a break that only the ledger has, it tells of another copy of the cluster, and in another lineage it tells of another cluster throughout.
 func (s Start) beforeBreaks(p saved, e *ends) error {
+	if p.lineage != "" && e.lineage != "" && p.lineage != e.lineage {
+		return errors.New(`the source last sent its records to a cluster that was founded apart from this one, so no time says which this one has; give "oldest", or else ` + ownWord)
+	}
 	parted := len(p.breaks)
 	for parted > 0 && !slices.Contains(e.breaks, p.breaks[parted-1]) { // from the end, since a cluster keeps only its latest dates
 		parted--

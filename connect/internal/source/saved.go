@@ -19,6 +19,7 @@ type saved struct {
 
 	rules    rules   // zero if the ledger has none that go with the bookmark
 	breaks   []int64 // those of the bookmark's history, as far as the ledger has them
+	lineage  string  // likewise
 	unsent   int64   // no record from here on can have been applied
 	stopped  bool    // its last owner has said so, or else unsent is just the end
 	inGroup  bool    // committed is the group's offset
@@ -58,7 +59,7 @@ func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
 			}
 		}
 		if p.inLedger && copied.History == p.History {
-			p.breaks = copied.BreaksMs
+			p.breaks, p.lineage = copied.BreaksMs, copied.Lineage
 		}
 		if p.inLedger && (copied.Rule == p.Rule || copied.Follows != nil && *copied.Follows == p.Rule) {
 			if p.rules = copied.Rules; copied.Unsent != nil && copied.Offset == p.committed {
@@ -84,7 +85,10 @@ func (e *ends) sameRule(p saved) bool {
 
 // goingOn is the entry of a partition whose records are about to be sent.
 func (e *ends) goingOn(p saved) entry {
-	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), BreaksMs: e.breaks}
+	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), BreaksMs: e.breaks, Lineage: e.lineage}
+	if p.History == e.basis.History {
+		next.Lineage = cmp.Or(e.lineage, p.lineage)
+	}
 	if next.basis = e.basis; p.Rule != next.Rule && e.sameRule(p) {
 		next.Follows = &p.Rule
 	}

@@ -27,6 +27,8 @@ type Cluster struct {
 	// has MetHistories, which that has not given up, it does not serve.
 	History      string   `json:"history,omitempty"`
 	MetHistories []string `json:"met_histories,omitempty"`
+	// Lineage is drawn at a founding, and is shared by all clusters that are restored from that one.
+	Lineage string `json:"lineage,omitempty"`
 	// BreaksMs has the dates of the latest restores and forced recoveries that led to this history, oldest first. Those before cluster version 12 have none.
 	BreaksMs []int64 `json:"breaks_ms,omitempty"`
 	// DisksNeverRestored is as in [Init].

@@ -39,7 +39,7 @@ func (d *Directory) Status() api.Cluster {
 	status.History, status.MetHistories = t.History.String(), d.greeter.met()
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
-	status.CallsHeld, status.BreaksMs = t.Hold(), t.Breaks()
+	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.GivenUp = givenUp(t)
 	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
