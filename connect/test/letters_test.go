@@ -13,7 +13,10 @@ func tollsBy(name string) string {
 	return strings.NewReplacer("sources:\n", "", "$NAME-in", "$NAME-"+name, "shipment", "gate", "payment", "toll").Replace(paymentsIn) + "  key: {header: " + name + "}\n"
 }
 
-var twoTolls = servers + "sources:\n" + tollsBy("in") + tollsBy("out")
+var (
+	twoTolls = servers + "sources:\n" + tollsBy("in") + "  ids: shared\n" + tollsBy("out") + "  ids: shared\n"
+	ownTolls = servers + "sources:\n" + tollsBy("in") + tollsBy("out") + "  ids: own\n"
+)
 
 // settled waits until both sources have finished so many records, and the dead letters are those of the named sources.
 func (w *world) settled(records int, readBy ...string) (letters []*kgo.Record) {
@@ -137,4 +140,58 @@ func TestRecordThatWasEarlyAndThenRefusedCountsOnceAfterARestore(t *testing.T) {
 	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
 	w.wantCommitted(4)
 	w.wantState("gate/north", "trucks", 1)
+}
+
+func TestActorGetsARecordFromEachOfTwoSources(t *testing.T) {
+	t.Parallel()
+	for name, id := range map[string]string{"by its place": "", "by a header": "  id: {header: event}\n"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			sources := servers + "sources:\n" + tollsBy("in") + id + tollsBy("out") + id
+			w.configure(sources)
+			w.command(2, "ids: own", "check")
+			w.configure(sources + "  ids: own\n")
+			w.keelhaul("send", "gate/north", "open", "{}")
+			c, restore := w.run(), w.backUp()
+			w.produce(record("k", "{}", "in", "north", "out", "north", "event", "e"))
+			w.settled(1)
+			w.wantState("gate/north", "trucks", 2)
+			restore(c)
+			c.says("resume FILE $NAME-out oldest")
+			w.command(0, "goes on at offset 0", "resume", w.name+"-out", "oldest")
+			w.settled(1)
+			w.wantState("gate/north", "trucks", 2)
+		})
+	}
+}
+
+func TestLettersOfTwoSourcesCountOnceInEachAtOneActor(t *testing.T) {
+	w := newWorld(t)
+	w.configure(ownTolls)
+	w.run()
+	w.produce(record("k", "{}", "in", "north", "out", "north"))
+	letters := w.settled(1, "in", "out")
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.produce(withoutID(letters[0]), withoutID(letters[1]))
+	w.settled(3, "in", "out")
+	w.wantState("gate/north", "trucks", 2)
+}
+
+func TestSourceThatGetsOwnIDsCountsNoEarlierRecordAgain(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	w.keelhaul("send", "gate/south", "open", "{}")
+	c := w.run()
+	w.produce(record("k", "{}", "in", "north", "out", "south"))
+	letter := w.settled(1, "in")[0]
+	c.stop()
+	w.configure(ownTolls)
+	w.command(1, "in another way", "check")
+	w.command(0, "goes on at offset 1", "resume", w.name+"-out", "committed")
+	w.run()
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.produce(withoutID(letter), record("k", "{}", "in", "north", "out", "north"))
+	w.settled(3, "in")
+	w.wantState("gate/north", "trucks", 3)
+	w.wantState("gate/south", "trucks", 1)
 }

@@ -48,7 +48,12 @@ func (f *File) check() error {
 	}
 	var claims []string
 	usesKafka := len(f.Sources) > 0
-	for _, s := range f.Sources {
+	for i, s := range f.Sources {
+		for _, other := range f.Sources[:i] {
+			if err := s.checkBeside(&other); err != nil && s.Name != other.Name {
+				return err
+			}
+		}
 		claims = append(claims, "the name "+string(s.Name))
 	}
 	for _, s := range f.Sinks {

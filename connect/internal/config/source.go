@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ type Source struct {
 	// Key and ID default to what the message declares, or else to the record's key and its place in the topic.
 	Key       Selector       `yaml:"key"`
 	ID        Selector       `yaml:"id"`
+	IDs       IDs            `yaml:"ids"`
 	NotYetFor *time.Duration `yaml:"not_yet_for"`
 }
 
@@ -32,6 +34,33 @@ func (s *Source) check() error {
 		return errors.New("would read its own dead letters; give them another topic")
 	}
 	return nil
+}
+
+// IDs says whether a source's ids are its own, or are those that the topic's other sources give the same records.
+type IDs string
+
+// The values of [IDs]. A source that has none gets shared ones.
+const (
+	OwnIDs    IDs = "own"
+	SharedIDs IDs = "shared"
+)
+
+func (i *IDs) check() error {
+	if *i != OwnIDs && *i != SharedIDs {
+		return errors.New("must be own or shared")
+	}
+	return nil
+}
+
+// checkBeside fails if two sources could give one actor one id, and the file does not say what then. Own ids cannot be
+// the default: nothing tells a new source from one that has lost its offsets, and whose records would all count again.
+func (s *Source) checkBeside(other *Source) error {
+	if s.Topic != other.Topic || s.Type != other.Type || s.ID != other.ID ||
+		s.IDs == OwnIDs || other.IDs == OwnIDs || s.IDs == SharedIDs && other.IDs == SharedIDs {
+		return nil
+	}
+	return fmt.Errorf(`has the sources %s and %s, which give a record the same id, so an actor that gets it from both would apply only one; `+
+		`give "ids: own" to one that has never run, or "ids: shared" to both to keep the ids that they have`, other.Name, s.Name)
 }
 
 // Selector names a part of a record.

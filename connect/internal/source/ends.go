@@ -20,6 +20,7 @@ type ends struct {
 	breaks    []int64 // see [entry.BreaksMs]
 	lineage   string
 	present   rules
+	ruleFrom  map[int32]int64 // the offsets at which the rule last changed, if it has
 	hasLedger bool
 	brokers   *config.Kafka
 	keelhaul  *cluster.Session

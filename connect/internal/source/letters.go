@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -114,4 +115,15 @@ func (m *mapping) passesOver(refused refusals, r *kgo.Record, message client.Mes
 		original = firstID(r)
 	}
 	return refused.subjects[subject{key: message.Key, id: message.ID, firstID: original}.refused()]
+}
+
+// repeatsAnOldRecord reports whether a record is another source's letter for one that this source took under an earlier rule. Its id may not show the repeat.
+func (e *ends) repeatsAnOldRecord(r *kgo.Record) bool {
+	if !e.isAnothersLetter(r) {
+		return false
+	}
+	var partition int32
+	var offset int64
+	_, err := fmt.Sscanf(firstID(r), e.topicID+"/%d/%d/", &partition, &offset) // see [mapping.place]
+	return err == nil && offset < e.ruleFrom[partition]
 }

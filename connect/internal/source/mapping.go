@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"strconv"
@@ -61,17 +62,28 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	}
 	if message.ID == "" {
 		message.ID = m.carriedID(r)
+	} else if m.declared[message.Name].IDFrom == "" { // or else a node takes no other
+		message.ID = m.own(message.ID)
 	}
 	if message.ID == "" {
-		message.ID, message.Ordering = m.place(r), client.InOrderNew
+		message.ID, message.Ordering = m.own(m.place(r)), client.InOrderNew
 	}
 	return message, nil
+}
+
+// own is what this source makes of an id that every source of the topic can find for a record.
+func (m *mapping) own(id string) string {
+	if m.IDs != config.OwnIDs {
+		return id
+	}
+	digest := sha256.Sum256([]byte(m.Name)) // since a name may be longer than an id
+	return id + "/" + base64.RawURLEncoding.EncodeToString(digest[:6])
 }
 
 // carriedID is the id that a dead letter has when it is put back, if it has one.
 func (m *mapping) carriedID(r *kgo.Record) string {
 	if m.isAnothersLetter(r) {
-		return firstID(r)
+		return m.own(firstID(r))
 	}
 	return topics.Header(r, headerID)
 }

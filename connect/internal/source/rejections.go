@@ -158,7 +158,7 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	message, _ := m.message(r)
 	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.DeleteFunc(slices.Clone(r.Headers), isOurs)}
 	for _, h := range [][2]string{
-		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, m.carriedID(r), m.place(r)))},
+		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, m.carriedID(r), m.own(m.place(r))))},
 		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)}, {"read-by", string(m.Name)},
 		{"first-id", fmt.Sprintf("%.200s", cmp.Or(firstID(r), topics.Header(r, headerID), m.place(r)))},
 	} {

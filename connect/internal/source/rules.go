@@ -24,7 +24,7 @@ func (m *mapping) rules() rules {
 	}
 	for _, kind := range kinds {
 		declared := m.declared[m.Message.For(kind)]
-		r.Digests[kind] = crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %s %s", m.Type, places(m.Key, declared.KeyFrom), places(m.ID, declared.IDFrom)))
+		r.Digests[kind] = crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %s %s%s", m.Type, places(m.Key, declared.KeyFrom), places(m.ID, declared.IDFrom), m.own("")))
 	}
 	return r
 }
@@ -66,7 +66,7 @@ func (r rules) after(earlier rules) rules {
 
 // rule is one digest for all kinds, which fits in a bookmark. It decides where the ledger has no [rules] for that.
 func (m *mapping) rule() uint32 {
-	text := fmt.Appendf(nil, "%q %q %q %q %q", m.Type, m.Key.Header, m.Key.Field, m.ID.Header, m.ID.Field)
+	text := fmt.Appendf(nil, "%q %q %q %q %q%s", m.Type, m.Key.Header, m.Key.Field, m.ID.Header, m.ID.Field, m.own(""))
 	for _, name := range m.Message.All() {
 		if d := m.declared[name]; d != (api.Webhook{}) {
 			text = fmt.Appendf(text, " %q %q %q", name, d.KeyFrom, d.IDFrom)

@@ -126,7 +126,11 @@ func (e *ends) begin(ctx context.Context) error {
 		return err
 	}
 	entries := map[int32]entry{}
+	e.ruleFrom = map[int32]int64{}
 	for number, p := range partitions {
+		if began := p.Trail[0]; began.second() > 0 {
+			e.ruleFrom[number] = began.offset()
+		}
 		if !p.inLedger {
 			entries[number] = e.goingOn(p)
 		}

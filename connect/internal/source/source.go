@@ -165,7 +165,7 @@ func (c *consumer) take(topic kgo.FetchTopic, producers map[int32]*api.Producer)
 			if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
 				continue
-			} else if c.passesOver(refused, it.Record, m) {
+			} else if c.passesOver(refused, it.Record, m) || c.repeatsAnOldRecord(it.Record) {
 				c.answered(it, nil, time.Time{})
 				continue
 			}
