@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// VersionFeedMarks lets a gateway ask for [Session.FeedNextAt].
-	VersionFeedMarks = 12
-	// FeedMarksLast is how far back that can look, and markEvery how exactly.
-	FeedMarksLast, markEvery = 15 * time.Second, 50 * time.Millisecond
-)
+// FeedMarksLast is how far back [Session.FeedNextAt] can look, and markEvery how exactly.
+const FeedMarksLast, markEvery = 15 * time.Second, 50 * time.Millisecond
 
 // feedMarks say when a session has committed its latest fed turns, by the monotonic clock. A reader
 // that begins "now" needs them for a shard that it reaches late, as behind a failover.

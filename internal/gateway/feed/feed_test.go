@@ -201,8 +201,15 @@ func TestShardThatIsDownHoldsUpOnlyItsOwnTurns(t *testing.T) {
 	})
 }
 
-func TestReaderFromNowSkipsNoTurnBehindASilentNode(t *testing.T) {
+func TestReaderFromNowSkipsNoTurnBehindASilentNode(t *testing.T) { readFromNowBehindASilentNode(t, 0) }
+
+func TestReaderFromNowSkipsNoTurnDuringAnUpgrade(t *testing.T) { readFromNowBehindASilentNode(t, 11) }
+
+func readFromNowBehindASilentNode(t *testing.T, version uint32) {
 	tell(t, fed, func(t *testing.T, s *story) {
+		for range 3 {
+			s.Add().Config.ClusterVersion = version
+		}
 		s.Found(3, `"shards": 6`)
 		s.round(30)
 		time.Sleep(time.Second)

@@ -43,12 +43,29 @@ func (f Feeds) Bounds(ctx context.Context, slice ident.Slice) (api.FeedBounds, e
 // NextAgo returns the number of the first turn that the shard's host has fed within so long, or 0 if there is none.
 func (f Feeds) NextAgo(ctx context.Context, slice ident.Slice, ago time.Duration) (uint64, error) {
 	if ago > journal.FeedMarksLast {
-		return 0, api.Errorf(api.CodeUnavailable, "a shard took %v to say where its feed is, and to begin there could skip turns", ago.Round(time.Second))
-	} else if f.Router.Table().ClusterVersion < journal.VersionFeedMarks {
-		return 0, nil
+		return 0, errLateStart(ago)
 	}
 	answer, err := f.ask(ctx, slice, &pb.Feed{AgoMs: uint32(ago.Milliseconds())})
-	return answer.GetFeedPage().GetNext(), err
+	if err != nil {
+		return 0, err
+	}
+	return nextAgoIn(answer.GetFeedPage(), ago)
+}
+
+// unmarkedStart is how late a reader may begin on a host of an earlier release, which cannot look back.
+// Sound shards need some of that to answer, and a failover takes far longer.
+const unmarkedStart = 400 * time.Millisecond
+
+// nextAgoIn reads a host's answer. One of an earlier release skips the question's only field, and so gives its bounds.
+func nextAgoIn(page *pb.FeedPage, ago time.Duration) (uint64, error) {
+	if page.GetBounds() != nil && ago > unmarkedStart {
+		return 0, errLateStart(ago)
+	}
+	return page.GetNext(), nil
+}
+
+func errLateStart(ago time.Duration) error {
+	return api.Errorf(api.CodeUnavailable, "a shard took %v to say where its feed is, and to begin there could skip turns", ago.Round(time.Second/10))
 }
 
 // Await returns those bounds once they differ from the known ones, or else shortly before the deadline.

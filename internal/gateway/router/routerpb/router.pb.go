@@ -1686,7 +1686,7 @@ type Feed struct {
 	Limit         uint32   `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	Bytes         uint32   `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	CopyFrom      []byte   `protobuf:"bytes,10,opt,name=copy_from,json=copyFrom,proto3" json:"copy_from,omitempty"`
-	AgoMs         uint32   `protobuf:"varint,11,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`                        // asks only for the number that was next so long ago; from cluster version 12
+	AgoMs         uint32   `protobuf:"varint,11,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`                        // asks only for the number that was next so long ago; an earlier release gives its bounds
 	NoLargeState  bool     `protobuf:"varint,12,opt,name=no_large_state,json=noLargeState,proto3" json:"no_large_state,omitempty"` // as in an api.FeedRead; from cluster version 12
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
