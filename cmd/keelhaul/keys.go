@@ -111,13 +111,16 @@ keys rule out. So it also refuses until you have said that their folders are gon
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folder := keys.Folder(args[0])
-			step, err := folder.RotateIf(func() error {
+			step, err := folder.RotateIf(func(again bool) error {
 				if unchecked {
 					return nil
 				}
 				nodes, cluster, err := c.surveyKeys(cmd.Context(), folder)
 				if err := folder.NextCovers(nodes.certificates(), hosts); err != nil {
 					return fmt.Errorf("nothing was changed: %w", err)
+				}
+				if again && len(nodes) > 0 {
+					return nil // a node may have refused the last files, and be down for that
 				}
 				if err = errors.Join(err, nodes.err()); err == nil {
 					err = c.needGivenUpListed(cmd.Context(), cluster)

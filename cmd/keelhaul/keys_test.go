@@ -184,7 +184,19 @@ func TestRotationNeedsTheHostsOfEveryNodesCertificate(t *testing.T) {
 	expect(t, rotate+" --hosts freight.example", exitFailed, refusal)
 	expect(t, rotate+" --hosts freight.example --unchecked", exitOK, "Step 1")
 	expect(t, rotate, exitFailed, refusal)
+	expect(t, rotate+" --hosts frieght.example,harbour-1", exitFailed, "nothing was changed.*host n1.freight.example")
 	for _, step := range []string{"1", "2", "3"} {
 		expect(t, rotate+" --hosts freight.example,harbour-1", exitOK, "Step "+step)
 	}
+}
+
+func TestRetakenRotationAsksANode(t *testing.T) {
+	folder := keys.Folder(t.TempDir())
+	must.Do(t, folder.Create("freight.example"))
+	must.Get(folder.Rotate())
+	stranger := httptest.NewServer(http.NotFoundHandler())
+	defer stranger.Close()
+	retake := "keys rotate " + string(folder) + " --hosts frieght.example --url " + stranger.URL
+	expect(t, retake, exitFailed, "nothing was changed.*--unchecked")
+	expect(t, retake+" --unchecked", exitOK, "Step 1")
 }

@@ -55,7 +55,7 @@ func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
 	f, _ := create(t)
 	must.Do(t, f.writeSecret(secret{Use: 1, Generations: []generation{must.Get(newGeneration(1, hostLimits{}))}}))
 	ring := must.Get(openAs(f, "n1.example", "harbour-1"))
-	taken := func() error { return ring.reread() }
+	taken := takenBy(ring)
 	for range Done {
 		must.Get(f.RotateIf(taken))
 		wantHosts(t, f, "harbour-2 203.0.113.1", "")
@@ -74,6 +74,16 @@ func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
 		}
 	}
 	wantHosts(t, f, "n1.example harbour-1", "bank.example")
+}
+
+// takenBy checks that a node has taken the last step, unless that is being taken again.
+func takenBy(ring *Ring) func(bool) error {
+	return func(again bool) error {
+		if again {
+			return nil
+		}
+		return ring.reread()
+	}
 }
 
 // advised returns the hosts that a refusal says to give.
@@ -122,7 +132,7 @@ func TestRotationByAnEarlierReleaseDoesNotDropTheLimits(t *testing.T) {
 	hosts := advised(t, ring.reread())
 	must.Get(openAs(f)) // a restart must not keep a node down
 	for range Done {
-		must.Get(f.RotateIf(ring.reread, hosts...))
+		must.Get(f.RotateIf(takenBy(ring), hosts...))
 	}
 	wantHosts(t, f, "n1.internal 10.0.0.1", "bank.example")
 }

@@ -13,7 +13,7 @@ import (
 func TestRotationsAtOnceTakeOneStepOnOneCheck(t *testing.T) {
 	f, _ := create(t)
 	onTheNodes := must.Get(f.Fingerprint())
-	check := func() error {
+	check := func(bool) error {
 		inTheFolder := must.Get(f.Fingerprint())
 		time.Sleep(50 * time.Millisecond) // to ask the nodes
 		if inTheFolder != onTheNodes {

@@ -67,11 +67,12 @@ const (
 )
 
 // Rotate takes the next step towards new keys, and returns it.
-func (f Folder) Rotate() (Step, error) { return f.RotateIf(func() error { return nil }) }
+func (f Folder) Rotate() (Step, error) { return f.RotateIf(func(bool) error { return nil }) }
 
 // RotateIf is [Folder.Rotate] after a check, from whose start nobody else can change the folder.
-// Hosts, if any, are those of the new keys. Other ones than step 1 was given have that step taken again.
-func (f Folder) RotateIf(check func() error, hosts ...string) (Step, error) {
+// Hosts, if any, are those of the new keys. Other ones than step 1 was given have that step taken again,
+// and the check is then told so: nodes may rightly have refused the folder's files.
+func (f Folder) RotateIf(check func(again bool) error, hosts ...string) (Step, error) {
 	unlock, err := f.lock()
 	if err != nil {
 		return 0, err
@@ -89,9 +90,9 @@ func (f Folder) RotateIf(check func() error, hosts ...string) (Step, error) {
 	switch {
 	case err != nil:
 	case same || len(s.Generations) == 1:
-		err = check()
+		err = check(false)
 	case s.Use == s.Generations[0].Number: // no node uses the new keys, and one that lacks its hosts there has refused them
-		s.Generations = s.Generations[:1]
+		s.Generations, err = s.Generations[:1], check(true)
 	default:
 		err = errors.New("the new keys are in use already, and are for other hosts; finish this rotation without --hosts, and begin another")
 	}
