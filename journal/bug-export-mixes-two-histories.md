@@ -14,4 +14,4 @@
 
 **Cost.** The command exits 1, and must be run again.
 
-**What is left.** A node of an earlier release names no history, so only its cluster is compared.
+A node of an earlier release names no history, which was [a bug of its own](bug-export-through-an-old-node-mixes-two-histories.md).

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -39,6 +40,26 @@ func TestAnExportKeepsToOneHistory(t *testing.T) {
 			}
 		})
 		wantSaid(t, "export shipment --url "+url, "", exitFailed, "recovered or replaced")
+	}
+}
+
+// Such a node's pages name no history.
+func TestAnExportThroughAnEarlierReleaseKeepsToOneHistory(t *testing.T) {
+	for recoveredAfter, exit := range map[int32]int{1: exitFailed, 2: exitFailed, math.MaxInt32: exitOK} {
+		var pages atomic.Int32
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(api.HeaderCluster, "c1")
+			if r.URL.Path != "/v1/cluster" {
+				pages.Add(1)
+				fmt.Fprint(w, `{"actors":[]}`)
+			} else if pages.Load() > recoveredAfter {
+				fmt.Fprint(w, `{"id":"c1","node":"n1","in_majority":true,"history":"b","nodes":[]}`)
+			} else {
+				fmt.Fprint(w, `{"id":"c1","node":"n1","in_majority":true,"history":"a","nodes":[]}`)
+			}
+		}))
+		t.Cleanup(node.Close)
+		wantSaid(t, "export shipment --url "+node.URL, "", exit, map[int]string{exitFailed: "recovered or replaced"}[exit])
 	}
 }
 

@@ -37,7 +37,7 @@ func (s scriptedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		w.CloseWithError(r.Context().Err())
 	}()
-	return &http.Response{StatusCode: status, Header: http.Header{}, Body: body, Request: r}, nil
+	return &http.Response{StatusCode: status, Header: http.Header{api.HeaderHistory: {"a"}}, Body: body, Request: r}, nil
 }
 
 func (s scriptedNodes) cli(urls ...string) *cli {

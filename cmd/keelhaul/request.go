@@ -184,7 +184,7 @@ func (c *cli) callWatched(ctx context.Context, watch arrival, method, base, path
 	if errors.Is(err, errUnreachable) {
 		c.http.CloseIdleConnections() // the true answer may still be on its way
 	} else if err == nil {
-		return c.heard.note(resp.Header, out)
+		return c.hear(ctx, base, resp.Header, out)
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 // scripted is an address that says that it is well, and leaves all else to a function.
 func scripted(t *testing.T, handle http.HandlerFunc) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.HeaderHistory, "a")
 		body, _ := io.ReadAll(r.Body)
 		if r.Body = io.NopCloser(bytes.NewReader(body)); r.URL.Path == "/v1/cluster/routes" {
 			_, _ = io.WriteString(w, `{"urls": {}, "shards": []}`)
