@@ -12,4 +12,4 @@
 
 **Test.** "a webhook that gives up before its body is read is judged by that body", in `clients/typescript/test/calls.test.ts`. It needs no timing.
 
-**Cost.** None.
+**Cost.** The first form of that note [exhausted the heap](bug-aborted-webhooks-exhaust-a-typescript-heap.md).

@@ -49,6 +49,64 @@ function mayBe(a: Arrival, b: Arrival): boolean {
   return !!address && !!event && event.mayHave(address.actor, address.id);
 }
 
+interface Departure {
+  arrival: Arrival;
+  place: number;
+  after: { next?: Departure };
+}
+
+/** The arrivals of a type, in their order. */
+class Arrivals {
+  readonly #places = new Map<Arrival, number>();
+  /** The same by the names of their events, since events with different ones are never alike. */
+  readonly #named = new Map<string | undefined, Set<Arrival>>();
+  #latest = 0;
+  /** The end of a list of those that have left. Only the moments that are still asked about hold its earlier parts. */
+  #left: { next?: Departure } = {};
+
+  get size(): number {
+    return this.#places.size;
+  }
+
+  [Symbol.iterator](): Iterator<Arrival> {
+    return this.#places.keys();
+  }
+
+  add(arrival: Arrival): this {
+    this.#places.set(arrival, ++this.#latest);
+    const name = arrival.event?.name;
+    this.#named.set(name, (this.#named.get(name) ?? new Set<Arrival>()).add(arrival));
+    return this;
+  }
+
+  delete(arrival: Arrival): void {
+    const place = this.#places.get(arrival);
+    if (!place) return;
+    this.#places.delete(arrival);
+    const namesakes = this.#named.get(arrival.event?.name)!;
+    namesakes.delete(arrival);
+    if (!namesakes.size) this.#named.delete(arrival.event?.name);
+    this.#left.next = { arrival, place, after: {} };
+    this.#left = this.#left.next.after;
+  }
+
+  /** Lets it be asked later whether another of this moment may be the same message. It copies nothing, since thousands may give up at once. */
+  alike(arrival: Arrival): () => boolean {
+    const [latest, since] = [this.#latest, this.#left];
+    return () => {
+      for (const group of arrival.event ? [this.#named.get(arrival.event.name), this.#named.get(undefined)] : [this.#places.keys()]) {
+        for (const other of group ?? []) {
+          if (other !== arrival && mayBe(arrival, other) && this.#places.get(other)! <= latest) return true;
+        }
+      }
+      for (let gone = since.next; gone; gone = gone.after.next) {
+        if (gone.place <= latest && gone.arrival !== arrival && mayBe(arrival, gone.arrival)) return true;
+      }
+      return false;
+    };
+  }
+}
+
 interface Line {
   busy: boolean;
   /** What wakes each sender that waits, in the order of their calls. */
@@ -57,7 +115,7 @@ interface Line {
   /** By id, the messages that were left here with `Unknown`. */
   kept?: Map<string, { place: number; request: Send }>;
   /** A type's line has these instead, in their order. Those before the one that has the line were left. */
-  arrivals?: Set<Arrival>;
+  arrivals?: Arrivals;
 }
 
 /** Since when each message is in doubt, until a caller is told how it ended. Only the latest doubts are kept. */
@@ -111,7 +169,7 @@ export class Lines {
 
   /** Runs `join` while a type's later messages wait. It must not wait for the message's answer. */
   arrive<T>(type: string, arrival: Arrival, limit: Limit, join: () => Promise<{ sent: Promise<T> }>): Promise<T> {
-    const arrivals = (this.#line(type).arrivals ??= new Set()).add(arrival);
+    const arrivals = (this.#line(type).arrivals ??= new Arrivals()).add(arrival);
     const inTurn = async () => {
       for (const earlier of arrivals) {
         if (earlier === arrival) break;
@@ -123,8 +181,7 @@ export class Lines {
       return joined;
     };
     const gaveUp = () => {
-      const others = [...arrivals].filter((other) => other !== arrival);
-      if (!arrival.doubted(() => others.some((other) => mayBe(arrival, other)))) arrivals.delete(arrival);
+      if (!arrival.doubted(arrivals.alike(arrival))) arrivals.delete(arrival);
     };
     return this.#inTurn(type, limit, inTurn, gaveUp).then(({ sent }) => sent);
   }

@@ -181,7 +181,9 @@ async function read(body: Blob | string): Promise<[text: string, tree: unknown]>
 
 async function unpack(body: Blob): Promise<ArrayBuffer> {
   const [first, second] = new Uint8Array(await body.slice(0, 2).arrayBuffer());
-  const stream = first === 0x1f && second === 0x8b ? body.stream().pipeThrough(new DecompressionStream("gzip")) : body.stream();
+  const gzipped = first === 0x1f && second === 0x8b;
+  if (!gzipped && body.size <= maxBody) return body.arrayBuffer(); // streams take some 20 KB for each call of a backlog
+  const stream = gzipped ? body.stream().pipeThrough(new DecompressionStream("gzip")) : body.stream();
   let size = 0;
   const bounded = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, output) {

@@ -1,6 +1,7 @@
 // The rules that hold for every call, each over a table of them.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -122,6 +123,38 @@ test("a webhook that gives up before its body is read is judged by that body", a
   cluster.silent = () => false;
   await sends["send"]!(client, "c");
   assert.deepEqual(cluster.applied, ["a", "c"]);
+});
+
+test("a webhook that gives up unread is judged by the calls of that moment", async () => {
+  for (const [twinComesFirst, answer] of [[true, "Unknown"], [false, "AbortError"]] as const) {
+    const [cluster, leave] = [new Cluster(), new AbortController()];
+    const client = cluster.client();
+    cluster.silent = () => true;
+    const hook = client.webhook("t", "other");
+    const send = (body: object, signal: AbortSignal) => hook.send(body, { signal }).catch((error) => error.name);
+    const holder = send(event("b"), leave.signal);
+    const twinLeaves = new AbortController();
+    const twin = () => send(event("a"), twinLeaves.signal);
+    const early = twinComesFirst && twin();
+    const told = send(gzipSync(JSON.stringify(event("a"))), AbortSignal.abort());
+    const late = twinComesFirst || twin();
+    assert.equal(await told, answer);
+    twinLeaves.abort();
+    leave.abort();
+    await Promise.all([holder, early, late]);
+  }
+});
+
+test("a backlog of webhooks is aborted within a small heap", () => {
+  const program = `
+    const { Client } = await import("keelhaul");
+    const hook = new Client({ urls: ["http://n1"], fetch: () => new Promise(() => {}) }).webhook("t", "m");
+    const signal = AbortSignal.abort();
+    const sends = Array.from({ length: 7000 }, (_, i) => hook.send(Buffer.from("{}"), { key: "k" + i, id: "1", signal }).catch((e) => e.name));
+    console.log(...new Set(await Promise.all(sends)));
+    process.exit(0);`;
+  const said = execFileSync(process.execPath, ["--max-old-space-size=160", "--input-type=module", "-e", program], { cwd: new URL(".", import.meta.url) });
+  assert.equal(String(said), "AbortError\n");
 });
 
 test("a message keeps its place once a repeat is told Unknown", async () => {
