@@ -8,7 +8,7 @@
 
 **The cause.** A release left nothing in the rows, and each scan counts all that a pair has ever lost.
 
-**The fix.** A release adds each loss to a row in the receiver's slice, which a scan subtracts. That row goes back in time together with the receiver.
+**The fix.** A release adds each loss to a row in the receiver's slice, which a scan subtracts. That row goes back in time together with the receiver, [even if the making up does not](bug-released-losses-return-with-a-lagging-replica.md).
 
 **Test.** `TestBooksBalanceThroughDrawnRecoveriesAndReleases`.
 
