@@ -353,6 +353,7 @@ Only the [known issues](../README.md#known-issues) say which are open, whatever 
 Those whose mechanism has been replaced [follow these](#superseded-stamps-and-probes).
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
+- [`aborted_webhooks_exhaust_a_typescript_heap`](bug-aborted-webhooks-exhaust-a-typescript-heap.md) Aborting a backlog of webhooks exhausted a TypeScript heap.
 - [`absolute_name_keeps_a_node_from_starting`](bug-absolute-name-keeps-a-node-from-starting.md) A node with an absolute name could not start under new keys.
 - [`actortest_admits_a_changed_request`](bug-actortest-admits-a-changed-request.md) `actortest` admitted a release that a cluster refuses.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
@@ -556,6 +557,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`export_of_large_state_outgrows_memory`](bug-export-of-large-state-outgrows-memory.md) Export of large state outgrows memory.
 - [`export_resumes_on_a_given_up_nodes_word`](bug-export-resumes-on-a-given-up-nodes-word.md) An export resumed on the word of a node that was given up.
 - [`export_shows_an_erased_actor`](bug-export-shows-an-erased-actor.md) An export gave erased actors a state that they never had.
+- [`export_through_an_old_node_mixes_two_histories`](bug-export-through-an-old-node-mixes-two-histories.md) An export through a node of the last release mixed two histories.
 - [`export_waits_for_one_slow_node`](bug-export-waits-for-one-slow-node.md) An export waited for one slow node.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
@@ -577,6 +579,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`far_typescript_client_never_connects`](bug-far-typescript-client-never-connects.md) A far TypeScript client never connected.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
+- [`feed_from_now_skips_turns_in_an_upgrade`](bug-feed-from-now-skips-turns-in-an-upgrade.md) A feed from now skipped turns until the cluster was at version 12.
 - [`feed_from_now_skips_turns`](bug-feed-from-now-skips-turns.md) A feed from now began late, and skipped turns.
 - [`feed_page_outgrows_its_limit`](bug-feed-page-outgrows-its-limit.md) A page of the feed had 31 MiB, where 4 are promised.
 - [`feed_readers_outgrow_memory`](bug-feed-readers-outgrow-memory.md) A crowd of new readers outgrew a node's memory, and none was served.
@@ -653,6 +656,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`hung_requests_stop_a_provider_for_good`](bug-hung-requests-stop-a-provider-for-good.md) Requests that hung in an outage stopped a provider for good.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
 - [`id_from_needs_a_field`](bug-id-from-needs-a-field.md) IDFrom needed a field after all, and the import hid the id.
+- [`id_in_a_list_stays_in_the_body`](bug-id-in-a-list-stays-in-the-body.md) A list that held only the id stayed in the body.
 - [`idle_connections_lead_to_a_hung_node`](bug-idle-connections-lead-to-a-hung-node.md) Clients tried each idle connection to a hung node.
 - [`idle_strangers_keep_a_node_out`](bug-idle-strangers-keep-a-node-out.md) Idle strangers kept a restarted node out.
 - [`ids_of_4401034_outlive_an_end`](bug-ids-of-4401034-outlive-an-end.md) Ids from cluster version 2 outlived KeepIDsAfterEnd.
@@ -892,6 +896,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`parked_time_out_beats_its_answer`](bug-parked-time-out-beats-its-answer.md) In actortest a parked time-out took the place of its answer.
 - [`parked_timers_come_back_in_any_order`](bug-parked-timers-come-back-in-any-order.md) After a fix was deployed, parked timers fired in any order.
 - [`parked_timers_fill_every_disk`](bug-parked-timers-fill-every-disk.md) Parking filled every disk.
+- [`partition_without_a_leader_stops_a_topic_sink`](bug-partition-without-a-leader-stops-a-topic-sink.md) A partition without a leader stopped a topic sink, or had it write a page twice.
 - [`parts_start_apart`](bug-parts-start-apart.md) On a busy machine the parts of a benchmark started apart.
 - [`pause_counts_towards_retention`](bug-pause-counts-towards-retention.md) A pause counted as time served, and history expired early.
 - [`pause_fails_a_sound_handler`](bug-pause-fails-a-sound-handler.md) A pause made a handler of 10 ms overrun.
@@ -959,6 +964,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`refused_state_keeps_an_erased_row`](bug-refused-state-keeps-an-erased-row.md) An erased actor kept its row in PostgreSQL if its next state was refused.
 - [`refused_watches_of_one_actor_stop_sends`](bug-refused-watches-of-one-actor-stop-sends.md) Refused watches of one actor stopped a client's sends.
 - [`refused_watches_stop_a_clients_sends`](bug-refused-watches-stop-a-clients-sends.md) Refused watches stopped a client's sends.
+- [`reimport_after_the_upgrade_counts_twice`](bug-reimport-after-the-upgrade-counts-twice.md) An import that was run again after the upgrade counted a row twice.
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
@@ -968,6 +974,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
 - [`release_leaves_revived_news_parked`](bug-release-leaves-revived-news-parked.md) No release freed news that its receiver's recovery had parked again.
 - [`released_losses_hide_later_ones`](bug-released-losses-hide-later-ones.md) Released losses hid later ones.
+- [`released_losses_return_with_a_lagging_replica`](bug-released-losses-return-with-a-lagging-replica.md) Released losses are listed again if a recovery keeps a replica that missed the release.
 - [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
 - [`remade_table_gets_no_copy`](bug-remade-table-gets-no-copy.md) A table that was dropped and made again got no copy.
 - [`remade_topic_gets_no_copy`](bug-remade-topic-gets-no-copy.md) A topic that was made again under an idle sink got no copy.
@@ -990,6 +997,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`replaced_machine_ousts_its_successor`](bug-replaced-machine-ousts-its-successor.md) A machine that had been replaced took the seat back when its successor restarted.
 - [`replaced_machine_outwaits_its_successor`](bug-replaced-machine-outwaits-its-successor.md) A machine that was replaced takes the seat if its successor stays away.
 - [`replaced_pods_are_slow_to_meet`](bug-replaced-pods-are-slow-to-meet.md) Replaced pods were slow to meet.
+- [`replay_counts_a_twice_dead_record_twice`](bug-replay-counts-a-twice-dead-record-twice.md) After a restore, a record counted twice if it was too early first and refused later.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
 - [`replayed_erasure_pays_twice`](bug-replayed-erasure-pays-twice.md) A replayed erasure pays twice.
 - [`reserves_of_many_services_outgrow_memory`](bug-reserves-of-many-services-outgrow-memory.md) The reserves of many services outgrow a node's memory.
@@ -1012,9 +1020,11 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
 - [`restore_unmarks_a_kept_turns_call`](bug-restore-unmarks-a-kept-turns-call.md) A restore took the mark off a call that a recovery had kept.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
+- [`resume_after_a_new_cluster_skips_records`](bug-resume-after-a-new-cluster-skips-records.md) `resume` by a time skipped records if the source had fed a new cluster.
 - [`resume_by_a_later_backup_skips_lost_records`](bug-resume-by-a-later-backup-skips-lost-records.md) `resume` with a later backup's time skipped lost records.
 - [`resume_by_the_old_clusters_backup_skips_records`](bug-resume-by-the-old-clusters-backup-skips-records.md) `resume` by the time of the old cluster's backup skipped records.
 - [`resume_loses_a_backfill`](bug-resume-loses-a-backfill.md) `resume` left out the records of a backfill.
+- [`retaken_rotation_skips_every_check`](bug-retaken-rotation-skips-every-check.md) A rotation checked nothing when it took step 1 again.
 - [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
 - [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md) The rows of retired disks are outside every budget.
@@ -1212,6 +1222,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`two_recoveries_at_once`](bug-two-recoveries-at-once.md) Two recoveries at once restarted the directory on two nodes.
 - [`two_rotations_pass_one_check`](bug-two-rotations-pass-one-check.md) Two rotations pass one check.
 - [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
+- [`two_sources_give_one_actor_one_id`](bug-two-sources-give-one-actor-one-id.md) Two sources of one topic gave one actor the same id.
 - [`two_sources_letters_breed`](bug-two-sources-letters-breed.md) The letters of a record that two sources refuse never run out.
 - [`typed_feed_zeroes_a_renamed_field`](bug-typed-feed-zeroes-a-renamed-field.md) A typed feed gave zeros for a renamed field.
 - [`typed_read_zeroes_a_hidden_field`](bug-typed-read-zeroes-a-hidden-field.md) A Go client read 0 for a field that JSON passes over.

@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	"slices"
+	"strconv"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -33,7 +35,7 @@ func (s *Spare) Add(pointer string, fields func(path []string) int) {
 	}
 }
 
-// From returns sound JSON without those members, and without the objects that were there only for them.
+// From returns sound JSON without those members, and without the objects and lists that were there only for them.
 // Whatever lies beside them stays, so that it is refused if the message has no place for it.
 func (s Spare) From(body []byte) []byte {
 	if len(s) == 0 || jsontext.Value(body).Kind() != '{' {
@@ -50,11 +52,31 @@ func (s Spare) From(body []byte) []byte {
 			return body
 		}
 		if m := s[string(name)]; m != nil {
-			if value = m.within.From(value); m.within == nil || !m.isField && string(value) == "{}" {
+			if value = m.within.From(value); m.isAllOf(value) {
 				continue
 			}
 		}
 		out = append(append(named, value...), ',')
 	}
 	return append(bytes.TrimSuffix(out, []byte(",")), '}')
+}
+
+// isAllOf reports whether a value has nothing but keys and ids.
+func (m *spareMember) isAllOf(value jsontext.Value) bool {
+	switch {
+	case m == nil || m.isField:
+		return false
+	case m.within == nil:
+		return true
+	case value.Kind() != '[':
+		return string(m.within.From(value)) == "{}"
+	}
+	var list []jsontext.Value
+	err := json.Unmarshal(value, &list)
+	for i, element := range list {
+		if !m.within[strconv.Itoa(i)].isAllOf(element) {
+			return false
+		}
+	}
+	return err == nil
 }

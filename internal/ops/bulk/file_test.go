@@ -162,12 +162,27 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 	}
 }
 
+func TestLineBreaksInACellLeadToNoNewIDOrActor(t *testing.T) {
+	layout := Layout{Key: "box", ID: "fees", IDFields: []string{"note"}}
+	for text, want := range map[string]string{
+		"box,note\nk,\"a\nb\"\n":       `k fees/a%0Ab {"note":"a\nb"}`,
+		"box,note\r\nk,\"a\r\nb\"\r\n": `k fees/a%0Ab {"note":"a\r\nb"}`,
+		"box,note\r\n\"k\r\nl\",1\r\n": `line 2: box: "k\r\nl" has a CR LF`,
+	} {
+		wantLines(t, text, transcript(text, layout, Dialect{}), want)
+	}
+}
+
 func TestOnlyTheKeyAndTheIDAreTakenOut(t *testing.T) {
 	for _, c := range [][3]string{
 		{"/data/box", `{"id":1,"data":{"box":"k"},"cents":9}`, `{"cents":9}`},
 		{"/data/box", `{"id":1,"data":{"box":"k","cents":9}}`, `{"data":{"cents":9}}`}, // which a node refuses
 		{"/to/box", `{"id":1,"to":{"box":"k","port":"Oslo"}}`, `{"to":{"port":"Oslo"}}`},
 		{"/to/box", `{"id":1,"to":{"box":"k"}}`, `{"to":{}}`},
+		{"/d/0", `{"id":1,"d":["k"],"cents":9}`, `{"cents":9}`},
+		{"/d/0/box", `{"id":1,"d":[{"box":"k"}]}`, `{}`},
+		{"/d/0", `{"id":1,"d":["k","l"]}`, `{"d":["k","l"]}`},
+		{"/d/0/box", `{"id":1,"d":[{"box":"k","cents":9}]}`, `{"d":[{"box":"k","cents":9}]}`},
 		{"/to/port", `{"id":1,"to":{"port":"k"}}`, `{"to":{"port":"k"}}`},
 	} {
 		wantLines(t, c[1], transcript(c[1], Layout{Key: c[0], IDFields: []string{"id"}}, Dialect{}), "k 1 "+c[2])

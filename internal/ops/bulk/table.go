@@ -245,11 +245,21 @@ func (t *table) read(item *Item, row []string) (err error) {
 			return fmt.Errorf("it has %.40q in column %d, which has no name: give it one, and --ignore that if you like", cell, i+1)
 		}
 	}
-	if err := t.address(item, func(i int) (string, error) { return t.name(t.header[t.sources[i]], row[t.sources[i]]) }); err != nil {
+	if err := t.address(item, func(i int) (string, error) { return t.source(i, row) }); err != nil {
 		return err
 	}
 	item.Body, err = t.appendObject(make([]byte, 0, size), &t.body, row)
 	return err
+}
+
+// source reads a row's key for 0, and then each part of its id. Earlier releases read CR LF as LF, and a row must not count again
+// under another id, or at another actor.
+func (t *table) source(i int, row []string) (string, error) {
+	name, err := t.name(t.header[t.sources[i]], row[t.sources[i]])
+	if i == 0 && strings.Contains(name, "\r\n") {
+		return "", fmt.Errorf("%.40q has a CR LF, which earlier releases took for LF: save it with the one that the actor's key has, as JSON Lines", name)
+	}
+	return strings.ReplaceAll(name, "\r\n", "\n"), err
 }
 
 // appendObject leaves out the members that the row has nothing for, unless that could be taken for an earlier form.
