@@ -133,7 +133,9 @@ func checkFor(own members.Outline, data, again []byte) (check func(writer member
 		suspect = ambiguous || own.Hides() && passedOver || again != nil && !members.NamesWithin(again, data)
 	}
 	return func(writer members.Outline) error {
-		switch {
+		switch err := own.CheckZeros(data, writer); {
+		case err != nil:
+			return err
 		case !suspect:
 			return own.CheckOmitted(data, writer)
 		case ambiguous && passedOver:

@@ -47,6 +47,12 @@ func ByMethods(t reflect.Type, form string, earlier ...string) {
 // IsByMethods reports whether that has been declared.
 func IsByMethods(t reflect.Type) bool { d, _ := declarationOf(t); return d.forms != nil }
 
+// KindsOf returns those that have been declared for an interface.
+func KindsOf(union reflect.Type) map[string]reflect.Type {
+	d, _ := declarationOf(union)
+	return d.kinds
+}
+
 // Kinds declares what an interface may hold, by the names under which that is stored.
 func Kinds(union reflect.Type, kinds map[string]reflect.Type) {
 	d := declaration{kinds: maps.Clone(kinds)}

@@ -40,6 +40,20 @@ func (d *describer) hidden(t, beneath reflect.Type) map[string]int {
 	return found
 }
 
+// kinds describes what an interface may hold. It is nil if that has not been declared.
+func (d *describer) kinds(union, beneath reflect.Type) (found map[string]int) {
+	kinds := values.KindsOf(union)
+	for _, name := range slices.Sorted(maps.Keys(kinds)) { // in order, for the outline's hash
+		if found == nil {
+			found = map[string]int{}
+		}
+		if kinds[name] != nil {
+			found[strings.ToLower(name)] = d.describe(kinds[name], beneath)
+		}
+	}
+	return found
+}
+
 // Hides reports whether a marshaler within the type may write such a field.
 func (o Outline) Hides() bool {
 	return slices.ContainsFunc(o, func(p Part) bool { return len(p.Hidden) > 0 })

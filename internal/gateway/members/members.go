@@ -18,8 +18,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/keelhaul/keelhaul/internal/values"
 )
 
@@ -35,11 +33,23 @@ type Part struct {
 	// Fields takes the place of Members for a struct with its own MarshalJSON. That may write other members too, and these in another shape.
 	Fields map[string]int `json:"fields,omitempty"`
 	// Hidden has the unexported fields of such a struct, or of one within it, by their stored names.
+	// For an interface beneath a MarshalJSON it has the kinds, and for a list or a map with that method the element, which has no name.
 	Hidden map[string]int `json:"hidden,omitzero"`
 	// Dropped marks a field that is read and discarded.
 	Dropped bool `json:"dropped,omitempty"`
+	// Zero is that of an enum.
+	Zero *values.EnumZero `json:"zero,omitempty"`
 
-	omits map[string]bool // the fields that are tagged omitempty or omitzero, in a reader's own outline
+	// These are only in a reader's own outline.
+	tags  map[string]tagged // of its Members or Fields
+	array bool
+}
+
+// tagged is how a field lies in its struct.
+type tagged struct {
+	omits    bool // it has omitempty or omitzero
+	pointer  bool
+	embedded bool // through a pointer
 }
 
 var outlines sync.Map // by reflect.Type
@@ -69,23 +79,28 @@ func (d *describer) describe(t, beneath reflect.Type) int {
 	}
 	if has[json.Marshaler](t) {
 		beneath = t
-	} else if t.Kind() < reflect.Array || t.Kind() == reflect.String {
+	} else if isScalar(t) {
 		beneath = nil // nothing lies within it
 	}
 	if i, known := d.at[placed{t, beneath}]; known {
 		return i
 	}
-	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped]()}
+	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped](), Zero: values.ZeroOfEnum(t), array: t.Kind() == reflect.Array}
 	d.at[placed{t, beneath}], d.parts = i, append(d.parts, p)
-	switch kind := t.Kind(); {
+	kind := t.Kind()
+	switch contains := kind == reflect.Slice || kind == reflect.Array || kind == reflect.Map; {
 	case has[json.Marshaler](t) && kind == reflect.Struct:
-		p.Fields, p.omits = d.members(t, t)
+		p.Fields, p.tags = d.members(t, t)
 		p.Hidden = d.hidden(t, t)
+	case has[json.Marshaler](t) && contains && !isScalar(t.Elem()):
+		p.Hidden = map[string]int{"": d.describe(t.Elem(), t)}
 	case has[json.Marshaler](t), has[encoding.TextMarshaler](t):
-	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
+	case kind == reflect.Interface && beneath != nil:
+		p.Hidden = d.kinds(t, beneath)
+	case contains:
 		p.Elem = new(d.describe(t.Elem(), beneath))
 	case kind == reflect.Struct:
-		if p.Members, p.omits = d.members(t, beneath); beneath != nil {
+		if p.Members, p.tags = d.members(t, beneath); beneath != nil {
 			p.Hidden = d.hidden(t, beneath)
 		}
 	}
@@ -93,13 +108,15 @@ func (d *describer) describe(t, beneath reflect.Type) int {
 	return i
 }
 
+func isScalar(t reflect.Type) bool { return t.Kind() < reflect.Array || t.Kind() == reflect.String }
+
 func has[Method any](t reflect.Type) bool {
 	return reflect.PointerTo(t).Implements(reflect.TypeFor[Method]())
 }
 
 // members goes through embedded structs level by level, since the shallowest field of a name is the one that counts.
-func (d *describer) members(t, beneath reflect.Type) (map[string]int, map[string]bool) {
-	found, omits, seen := map[string]int{}, map[string]bool{}, map[reflect.Type]bool{t: true}
+func (d *describer) members(t, beneath reflect.Type) (map[string]int, map[string]tagged) {
+	found, tags, byPointer := map[string]int{}, map[string]tagged{}, map[reflect.Type]bool{t: false}
 	for queue := []reflect.Type{t}; len(queue) > 0; queue = queue[1:] {
 		for f := range queue[0].Fields() {
 			tag, inner := f.Tag.Get("json"), f.Type
@@ -111,15 +128,16 @@ func (d *describer) members(t, beneath reflect.Type) (map[string]int, map[string
 			switch _, taken := found[name]; {
 			case tag == "-", !f.IsExported() && !embeds:
 			case embeds && given == "":
-				if !seen[inner] {
-					seen[inner], queue = true, append(queue, inner)
+				if _, seen := byPointer[inner]; !seen {
+					byPointer[inner], queue = byPointer[queue[0]] || inner != f.Type, append(queue, inner)
 				}
 			case !taken:
-				found[name], omits[name] = d.describe(f.Type, beneath), strings.Contains(options, "omit")
+				found[name] = d.describe(f.Type, beneath)
+				tags[name] = tagged{omits: strings.Contains(options, "omit"), pointer: inner != f.Type, embedded: byPointer[queue[0]]}
 			}
 		}
 	}
-	return found, omits
+	return found, tags
 }
 
 func (o Outline) part(i int) Part {
@@ -135,8 +153,11 @@ func (o Outline) Ambiguous(data []byte) bool {
 	return w.surplus && w.absent
 }
 
-// Lacking reports whether some valid JSON lacks one of the type's fields.
-func (o Outline) Lacking(data []byte) bool { return walk(data, o, nil).absent }
+// Lacking reports whether some valid JSON lacks one of the type's fields, or has nothing in a place from which another member may have come.
+func (o Outline) Lacking(data []byte) bool {
+	w := walk(data, o, nil)
+	return w.absent || w.hollow && w.surplus
+}
 
 // CheckReplaced is [Outline.Check] for JSON whose members the type all writes itself. The field that has taken another's place may be omitted.
 func (o Outline) CheckReplaced(data []byte, writer Outline) error {
@@ -212,92 +233,4 @@ func (o Outline) Check(data []byte, writer Outline) error {
 
 func errMoved(field string) error {
 	return fmt.Errorf("the node's type has no field %q, and has others that this program's lacks, so it may have moved: build this program with the nodes' types", field)
-}
-
-// walker goes through JSON beside the outlines of its reader and its writer.
-type walker struct {
-	dec            *jsontext.Decoder
-	reader, writer Outline
-
-	surplus, absent bool
-	foreign         bool   // some member is not the writer's either
-	moved           string // an absent field that the writer lacks
-	omitted         string // such a field that counts for [Outline.CheckOmitted]
-}
-
-func walk(data []byte, reader, writer Outline) *walker {
-	w := &walker{dec: jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)), reader: reader, writer: writer}
-	_ = w.value(reader.part(0), writer.part(0)) // the JSON has been decoded, so its syntax is sound
-	return w
-}
-
-func (w *walker) value(mine, theirs Part) error {
-	if len(mine.Fields)+len(theirs.Fields) > 0 { // such a field may have moved, but no member is foreign here
-		defer func(was bool) { w.foreign = was }(w.foreign)
-		mine, theirs = mine.byFields(), theirs.byFields()
-	}
-	open := w.dec.PeekKind()
-	if open != '{' && open != '[' || mine.Members == nil && mine.Elem == nil && theirs.Members == nil && theirs.Elem == nil {
-		return w.dec.SkipValue()
-	} else if _, err := w.dec.ReadToken(); err != nil {
-		return err
-	}
-	var given map[string]bool
-	if mine.Members != nil {
-		given = make(map[string]bool, len(mine.Members))
-	}
-	empty := true
-	for next := w.dec.PeekKind(); next != '}' && next != ']'; next = w.dec.PeekKind() {
-		name := ""
-		empty = false
-		if open == '{' {
-			token, err := w.dec.ReadToken()
-			if err != nil {
-				return err
-			}
-			name = strings.ToLower(token.String())
-		}
-		myPart, known := w.reader.within(mine, name)
-		theirPart, written := w.writer.within(theirs, name)
-		if given != nil && known {
-			given[name] = true
-		}
-		w.surplus = w.surplus || !known
-		w.foreign = w.foreign || !written && (!known || given == nil)
-		if err := w.value(myPart, theirPart); err != nil {
-			return err
-		}
-	}
-	for name, i := range mine.Members {
-		if given[name] || w.reader.part(i).Dropped {
-			continue
-		}
-		w.absent = true
-		if field, written := w.writer.within(theirs, name); written && !field.Dropped {
-			continue
-		}
-		w.moved = min(cmp.Or(w.moved, name), name)
-		if _, hidden := theirs.Hidden[name]; mine.omits[name] && !hidden && (empty || len(given) > 0) {
-			w.omitted = min(cmp.Or(w.omitted, name), name)
-		}
-	}
-	_, err := w.dec.ReadToken()
-	return err
-}
-
-func (p Part) byFields() Part {
-	if len(p.Fields) > 0 {
-		return Part{Members: p.Fields, Hidden: p.Hidden, omits: p.omits}
-	}
-	return p
-}
-
-// within is the part for a member or an element. It reports false only for a name that a struct lacks.
-func (o Outline) within(p Part, name string) (Part, bool) {
-	if p.Elem != nil {
-		return o.part(*p.Elem), true
-	} else if i, has := p.Members[name]; has {
-		return o.part(i), true
-	}
-	return Part{}, p.Members == nil
 }

@@ -34,6 +34,8 @@ func EncodeRequest(value any) ([]byte, error) {
 		return nil, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
 	} else if err := values.CheckSent(v.Addr().Interface(), back); err != nil {
 		return nil, err
+	} else if named := nameZeros(s.root, data); !bytes.Equal(named, data) && readsAlike(v.Type(), data, named) {
+		return named, nil
 	}
 	return data, nil
 }
