@@ -34,10 +34,8 @@ func EncodeRequest(value any) ([]byte, error) {
 		return nil, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
 	} else if err := values.CheckSent(v.Addr().Interface(), back); err != nil {
 		return nil, err
-	} else if named := nameZeros(s.root, data); !bytes.Equal(named, data) && readsAlike(v.Type(), data, named) {
-		return named, nil
 	}
-	return data, nil
+	return ifReadAlike(v.Type(), data, nameZeros(s.root, data)), nil
 }
 
 // Show returns the JSON of a value, or of what a pointer points to, that goes to a client, and that the program will not read

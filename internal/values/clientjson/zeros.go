@@ -20,6 +20,7 @@ type zeroNaming struct {
 	name   []byte // of an enum's 0
 	within bool   // it is such an enum, or has one somewhere
 	bare   *node  // its JSON if it had no methods, for a struct, a list or a map that has one
+	wraps  *node  // what such a struct may write in its own place, as a Null[T] does
 }
 
 var zeroNamings sync.Map // of zeroNaming, by reflect.Type
@@ -31,17 +32,35 @@ func zeroName(t reflect.Type) []byte {
 	return nil
 }
 
+func hasZeroNames(t reflect.Type) bool {
+	return anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool { return zeroName(t) != nil })
+}
+
+// wrapped is a struct's field that has such enums, if it has only one.
+func (a *analysis) wrapped(t reflect.Type) *node {
+	fields := slices.DeleteFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return !hasZeroNames(f.Type) })
+	if len(fields) != 1 {
+		return nil
+	}
+	inner := a.node(placed{Type: pointee(fields[0].Type)}, fields[0].Name)
+	if inner.typ != fields[0].Type && (!inner.isPlain() || inner.typ.Kind() == reflect.Pointer) { // it may lead back to t, with the same JSON
+		return nil
+	}
+	return inner
+}
+
 func zeroNamingOf(t reflect.Type) zeroNaming {
 	if z, known := zeroNamings.Load(t); known {
 		return z.(zeroNaming)
 	}
 	z := zeroNaming{name: zeroName(t)}
-	z.within = anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool { return zeroName(t) != nil })
+	z.within = hasZeroNames(t)
 	if z.within && z.name == nil && t.Kind() != reflect.Pointer {
 		a := analysis{nodes: map[placed]*node{}, open: map[*node]bool{}}
 		z.bare = &node{typ: t, byName: map[string]*field{}}
 		if t.Kind() == reflect.Struct {
 			a.addFields(z.bare, embedding{placed: placed{Type: t}}, t.String())
+			z.wraps = a.wrapped(t)
 		} else {
 			z.bare.elem = a.node(placed{Type: t.Elem()}, t.String())
 		}
@@ -58,12 +77,27 @@ func nameZeros(n *node, data []byte) []byte {
 		return data
 	case n.typ.Kind() == reflect.Pointer:
 		return nameZeros(n.elem, data)
-	case n.form == structural && !n.unmarshals:
+	case n.isPlain():
 		return nameZerosWithin(n, data)
 	}
-	// Its methods need not go by its fields, so it must show that it takes the names for what it would have read anyway.
-	named := nameZerosWithin(z.bare, data)
-	if bytes.Equal(named, data) || !readsAlike(n.typ, data, named) {
+	if z.wraps != nil && !hasFieldOf(z.bare, data) {
+		if named := ifReadAlike(n.typ, data, nameZeros(z.wraps, data)); len(named) > len(data) {
+			return named
+		}
+	}
+	return ifReadAlike(n.typ, data, nameZerosWithin(z.bare, data))
+}
+
+func hasFieldOf(object *node, data []byte) bool {
+	var members map[string]json.RawMessage
+	return json.Unmarshal(data, &members) == nil && slices.ContainsFunc(object.fields, func(f *field) bool { return members[f.name] != nil })
+}
+
+func (n *node) isPlain() bool { return n.form == structural && !n.unmarshals }
+
+// ifReadAlike returns the JSON with names if a type takes that for the same value, and else that without. Its methods need not go by its fields.
+func ifReadAlike(t reflect.Type, data, named []byte) []byte {
+	if bytes.Equal(named, data) || !readsAlike(t, data, named) {
 		return data
 	}
 	return named
@@ -136,7 +170,12 @@ func namedZero(n *node) []byte {
 	case !z.within || z.name != nil:
 		return z.name
 	case kind == reflect.Struct:
-		if named := nameZeros(n, []byte("{}")); len(named) > len("{}") {
+		empty := []byte("{}")
+		named := nameZerosWithin(z.bare, empty)
+		if !n.isPlain() {
+			named = ifReadAlike(n.typ, empty, named)
+		}
+		if len(named) > len(empty) {
 			return named
 		}
 	case kind == reflect.Array && n.form == structural && n.typ.Len() > 0:

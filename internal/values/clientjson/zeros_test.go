@@ -24,6 +24,12 @@ type (
 	bookingList    []Booked
 	// noteOnly has a form that is not of its fields.
 	noteOnly Booked
+	// optionalStop is written as what it points to, which has another.
+	optionalStop struct{ V *bookedStop }
+	bookedStop   struct {
+		Booked
+		Next optionalStop `json:"next,omitzero"`
+	}
 )
 
 func parseName[T ~int](into *T, text []byte, names ...string) error {
@@ -52,6 +58,8 @@ func (l bookingList) MarshalJSON() ([]byte, error)     { return json.Marshal(app
 func (l *bookingList) UnmarshalJSON(b []byte) error    { return json.Unmarshal(b, (*[]Booked)(l)) }
 func (n noteOnly) MarshalJSON() ([]byte, error)        { return json.Marshal(of[string]{n.Note}) }
 func (n *noteOnly) UnmarshalJSON(b []byte) error       { return json.Unmarshal(b, &of[*string]{&n.Note}) }
+func (o optionalStop) MarshalJSON() ([]byte, error)    { return json.Marshal(o.V) }
+func (o *optionalStop) UnmarshalJSON(b []byte) error   { return json.Unmarshal(b, &o.V) }
 
 func TestBodyNamesAnEnumsZero(t *testing.T) {
 	values.DeclareUnsetName(reflect.TypeFor[urgency](), "unspecified")
@@ -76,6 +84,7 @@ func TestBodyNamesAnEnumsZero(t *testing.T) {
 		{stampedBooking{}, `{"kind":"box","mode":"booked"}`},
 		{bookingList{{}}, `[{"mode":"booked"}]`},
 		{of[noteOnly]{noteOnly{Note: "n"}}, `{"V":{"V":"n"}}`},
+		{optionalStop{&bookedStop{Next: optionalStop{&bookedStop{}}}}, `{"next":{"mode":"booked"},"mode":"booked"}`},
 		{embedding{}, `{}`},
 		{omitted[*bookingMode]{}, `{}`},
 		{omitted[[]bookingMode]{}, `{}`},
