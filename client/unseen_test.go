@@ -3,9 +3,11 @@ package client_test
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 )
@@ -138,4 +140,28 @@ func TestOmittedEnumIsNotReadByAnotherNumbering(t *testing.T) {
 	wantRead[within[*mine]](t, within[*theirs]{}, "")
 	wantRead[within[[]mine]](t, within[[]theirs]{}, "")
 	wantReadsWithin[mine](t, within[mode[draftLast]]{}, "")
+}
+
+// seconds is written in a zone that is an hour east for each element of Zone, as if it were the local one.
+type seconds[Zone any] int64
+
+func (s seconds[Zone]) MarshalText() ([]byte, error) {
+	return time.Unix(int64(s), 0).In(time.FixedZone("", 3600*reflect.TypeFor[Zone]().Len())).MarshalText()
+}
+
+func (s *seconds[Zone]) UnmarshalText(text []byte) error {
+	var at time.Time
+	defer func() { *s = seconds[Zone](at.Unix()) }()
+	return at.UnmarshalText(text)
+}
+
+// lenientMode takes any name that it lacks for its 0.
+type lenientMode int
+
+func (lenientMode) MarshalText() ([]byte, error) { return []byte("booked"), nil }
+func (*lenientMode) UnmarshalText([]byte) error  { return nil }
+
+func TestOmittedZeroMayBeSpeltAnotherWay(t *testing.T) {
+	wantRead[within[seconds[[0]int]]](t, within[seconds[[1]int]]{}, "")
+	wantRead[within[lenientMode]](t, within[mode[draftFirst]]{}, "another name for 0")
 }

@@ -41,8 +41,8 @@ type Part struct {
 	Zero *values.EnumZero `json:"zero,omitempty"`
 
 	// These are only in a reader's own outline.
-	tags  map[string]tagged // of its Members or Fields
-	array bool
+	tags map[string]tagged // of its Members or Fields
+	typ  reflect.Type
 }
 
 // tagged is how a field lies in its struct.
@@ -85,7 +85,7 @@ func (d *describer) describe(t, beneath reflect.Type) int {
 	if i, known := d.at[placed{t, beneath}]; known {
 		return i
 	}
-	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped](), Zero: values.ZeroOfEnum(t), array: t.Kind() == reflect.Array}
+	i, p := len(d.parts), Part{Dropped: t == reflect.TypeFor[values.Dropped](), Zero: values.ZeroOfEnum(t), typ: t}
 	d.at[placed{t, beneath}], d.parts = i, append(d.parts, p)
 	kind := t.Kind()
 	switch contains := kind == reflect.Slice || kind == reflect.Array || kind == reflect.Map; {

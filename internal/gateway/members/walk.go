@@ -3,6 +3,7 @@ package members
 import (
 	"bytes"
 	"cmp"
+	"reflect"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -130,7 +131,7 @@ func (w *walker) enter(at gap) {
 		least(&w.renumbered, at.name)
 	}
 	if mine.Elem != nil && theirs.Elem != nil {
-		at.mine, at.theirs, at.vacant = *mine.Elem, *theirs.Elem, at.vacant || !mine.array
+		at.mine, at.theirs, at.vacant = *mine.Elem, *theirs.Elem, at.vacant || !mine.isArray()
 		w.enter(at)
 	} else {
 		w.lacks(mine, theirs, nil, at)
@@ -139,6 +140,8 @@ func (w *walker) enter(at gap) {
 
 // least keeps errors the same whatever the order of a map.
 func least(kept *string, name string) { *kept = min(cmp.Or(*kept, name), name) }
+
+func (p Part) isArray() bool { return p.typ != nil && p.typ.Kind() == reflect.Array }
 
 func (p Part) isBlank() bool {
 	return p.Members == nil && p.Elem == nil && len(p.Fields) == 0 && p.Zero == nil

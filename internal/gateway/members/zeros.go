@@ -1,8 +1,10 @@
 package members
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -23,7 +25,15 @@ func (o Outline) CheckZeros(data []byte, writer Outline) error {
 }
 
 func (p Part) renumbers(other Part) bool {
-	return p.Zero != nil && other.Zero != nil && !p.Zero.Means(*other.Zero)
+	return p.Zero != nil && other.Zero != nil && !p.Zero.Means(*other.Zero) && !p.readsAsZero(other.Zero.Name)
+}
+
+// readsAsZero reports whether the reader knows a name for its own 0. One type may spell that in two ways, as by the local time zone.
+// That proves nothing of a type which takes any name.
+func (p Part) readsAsZero(name string) bool {
+	defer func() { _ = recover() }()
+	read := reflect.New(p.typ)
+	return json.Unmarshal([]byte(name), read.Interface()) == nil && read.Elem().IsZero() && json.Unmarshal([]byte(`"no such name"`), read.Interface()) != nil
 }
 
 // renumberedBeneathMarshaler names such an enum that a tag omits. No JSON shows whether a marshaler has written it.
@@ -46,7 +56,7 @@ func (o Outline) renumberedBeneathMarshaler(writer Outline) string {
 			tag := mine.tags[name]
 			next := pair{own[name], namesake, name, at.beneath || mine.Hidden != nil || theirs.Hidden != nil, (at.omits || tag.omits) && !tag.pointer}
 			if name == "" {
-				next.name, next.omits = at.name, at.omits && mine.array
+				next.name, next.omits = at.name, at.omits && mine.isArray()
 			}
 			if has && !slices.Contains(queue, next) {
 				queue = append(queue, next)
