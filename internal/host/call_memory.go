@@ -17,15 +17,16 @@ const (
 	// serviceReserve is what a service may hold whatever the others do, up to a quarter of the budget and an equal part of the ceiling.
 	// It is what one of the largest attempts takes.
 	serviceReserve = 3 * limits.Message
-	// callsCeiling is how many times the budget all calls may hold, however many services there are.
+	// callsCeiling is how many times the budget the reserves may add up to, however many services there are.
+	// An attempt that is larger than its reserve waits while all calls hold that much.
 	callsCeiling = 4
 )
 
-// callBudget is that budget. A service may go beyond it by its reserve, or by one attempt, but none beyond the ceiling.
+// callBudget is that budget. A service may go beyond it by its reserve, or below the ceiling by one attempt of any size.
 type callBudget struct {
 	*admission.Budget
 	reserve int
-	line    chan struct{} // held by the service that is next to go beyond the budget
+	line    chan struct{} // held by the service that is next to go beyond both the budget and its reserve
 }
 
 func newCallBudget(memory int64, services int) *callBudget {
@@ -63,15 +64,13 @@ func (m *callMemory) claim(ctx context.Context, bytes int, letGo func()) (_ admi
 	}
 	letGo = sync.OnceFunc(letGo)
 	fits := func() bool { return b.Fits(admission.Promised, m.holder.Weight(), bytes) }
-	mayGrow := func() bool {
-		held := m.holder.Weight()
-		return held == 0 || held+bytes <= b.reserve || fits()
-	}
+	reserved := func() bool { return m.holder.Weight()+bytes <= b.reserve }
+	mayGrow := func() bool { return m.holder.Held() == 0 || reserved() || fits() }
 	if !b.awaitTurn(ctx, m.line, mayGrow, letGo) {
 		return claim, false
 	}
 	defer func() { <-m.line }()
-	if !fits() {
+	if !reserved() && !fits() {
 		if !b.awaitTurn(ctx, b.line, b.belowCeiling, letGo) {
 			return claim, false
 		}

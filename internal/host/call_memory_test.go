@@ -116,3 +116,34 @@ func TestCallsToManyServicesShareABound(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowServicesAtTheCeilingLeaveOthersTheirReserves(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const services, calls = 20, 50
+		var slow, quick outside
+		name := func(i int) actor.Service[string, string] { return actor.Service[string, string](fmt.Sprint("s", i)) }
+		w.memory, w.providers = 2<<20, []actor.Provider{quick.provide("quick", actor.Limits{}, succeed)}
+		for i := range services {
+			w.providers = append(w.providers, slow.provide(name(i), actor.Limits{}, func(context.Context, int) error { time.Sleep(9 * time.Second); return nil }))
+		}
+		w.moveTo(w.Nodes[1])
+		for i := range 3 * services {
+			w.run(fmt.Sprint(i), "call", errand{Call: name(i % services), Request: strings.Repeat("x", 300<<10)})
+		}
+		time.Sleep(time.Second)
+		if attempts, _, _ := slow.seen(); attempts >= services {
+			t.Fatalf("%d slow calls have left, so none waits at the ceiling", attempts)
+		}
+		for i := range calls {
+			w.run(fmt.Sprint("quick", i), "call", errand{Call: "quick", Request: strings.Repeat("x", 3000+i*800)})
+		}
+		time.Sleep(time.Second)
+		if attempts, _, _ := quick.seen(); attempts != calls {
+			t.Errorf("%d of the quick service's %d calls have left", attempts, calls)
+		}
+		time.Sleep(5 * time.Minute)
+		if attempts, _, _ := slow.seen(); attempts != 3*services {
+			t.Errorf("%d of the %d slow calls have left", attempts, 3*services)
+		}
+	})
+}
