@@ -13,4 +13,4 @@ The crashes before that prove nothing if Go has traced each of the handler's dea
 
 **Test.** `TestSoundCallsStopPassingTheLimitTogether` and `TestACrowdsMemoryHoldsCodeOnlyIfANodeMayHaveDiedOfIt`. For the other side, `TestALeakIsPutDownToACrowdOnlyAtFirst`.
 
-**Cost.** Such a handler may get as few as ten rehearsals a second on each node, until the sandbox has been idle for 10 s. One that both crashes and leaks can kill its nodes once more before it is held.
+**Cost.** Such a handler may get [as few as ten rehearsals a second](bug-one-crash-puts-a-handler-in-single-file.md) on each node, until the sandbox has been idle for 10 s. One that both crashes and leaks can kill its nodes once more before it is held.
