@@ -68,3 +68,67 @@ func TestRowsThatReferToEachOtherGoOnceAllHaveEnded(t *testing.T) {
 	w.wantRows(gateKeys, "[]")
 	c.says("ready\n")
 }
+
+const gateHasParent = "ALTER TABLE keelhaul.gate ADD parent text GENERATED ALWAYS AS (state->>'sign') STORED REFERENCES keelhaul.shipment ON DELETE CASCADE"
+
+func TestGuardFollowsARenamedSchema(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.wantRows(gateHasParent, "[]")
+	w.keelhaul("send", "gate/child", "open", `{"sign": "a"}`)
+	c := w.run()
+	w.wantRows(gateKeys, "[[child] [g]]")
+	c.stop()
+	w.wantRows(`ALTER SCHEMA keelhaul RENAME TO live`, "[]")
+	w.configure(servers + "sinks:\n" + strings.Replace(toPostgres, "postgres: {", "postgres: {schema: live, ", 1))
+	w.run()
+	w.keelhaul("erase", "shipment/a", "--yes")
+	w.wantRows("SELECT reason FROM live._refused", "[[ON DELETE CASCADE would take the row of gate/child with it]]")
+	w.keelhaul("erase", "gate/child", "--yes")
+	w.wantRows("SELECT key FROM live.gate UNION SELECT key FROM live.shipment", "[[g]]")
+}
+
+func TestLostRowsThatReferToEachOtherGoAfterARefill(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.keelhaul("send", "gate/refused", "open", `{"sign": "kept"}`)
+	w.keelhaul("send", "gate/refused", "toll", "{}")
+	for _, change := range []string{
+		`INSERT INTO keelhaul.gate VALUES ('lost', 1, '{"sign": "lost"}'), ('refused', 1, '{"sign": "kept"}')`,
+		`INSERT INTO keelhaul.shipment VALUES ('lost', 1, '{"gate": "lost"}'), ('kept', 1, '{}')`,
+		gateHasParent,
+		"ALTER TABLE keelhaul.shipment ADD gate text GENERATED ALWAYS AS (state->>'gate') STORED REFERENCES keelhaul.gate ON DELETE CASCADE",
+		"ALTER TABLE keelhaul.gate ADD CHECK (position < 2)",
+		"CREATE TABLE notes (gate text REFERENCES keelhaul.gate ON DELETE CASCADE)",
+		"INSERT INTO notes VALUES ('refused'), ('lost')",
+	} {
+		w.wantRows(change, "[]")
+	}
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.run()
+	w.wantRows("SELECT after FROM keelhaul._stale WHERE type = 'shipment'", "[[kept]]")
+	w.wantRows("SELECT key FROM keelhaul.shipment ORDER BY key", "[[a] [kept]]")
+	w.nowRows(gateKeys, "[[g] [refused]]")
+	w.nowRows("SELECT gate FROM notes", "[[refused]]")
+}
+
+// Until its own sink's copy is over, a row with the position 0 may be a live actor's.
+func TestCascadeTakesNoStaleRowBeforeItsCopyIsOver(t *testing.T) {
+	w := newWorld(t)
+	w.pay("a", 1)
+	w.keelhaul("send", "gate/child", "open", `{"sign": "a"}`)
+	shipments := strings.NewReplacer("-sql", "-other", ", account, gate", "").Replace(toPostgres)
+	w.configure(withoutShipments + shipments)
+	c := w.run()
+	const both = "SELECT s.key, g.key FROM keelhaul.shipment s, keelhaul.gate g"
+	w.wantRows(both, "[[a child]]")
+	c.stop()
+	w.wantRows(gateHasParent, "[]")
+	w.wantRows("CREATE TABLE notes (gate text REFERENCES keelhaul.gate ON DELETE CASCADE)", "[]")
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	w.configure(servers + "sinks:\n" + shipments)
+	w.run()
+	w.keelhaul("erase", "shipment/a", "--yes")
+	w.wantRows("SELECT reason FROM keelhaul._refused", "[[ON DELETE CASCADE would take the row of gate/child with it]]")
+	w.nowRows(both, "[[a child]]")
+}

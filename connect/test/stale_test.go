@@ -3,6 +3,10 @@ package test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 func TestRefillKeepsNoErasedStateThoughTheNextIsRefused(t *testing.T) {
@@ -117,4 +121,23 @@ func TestRefillKeepsNoRowOfARefusedStateThatNothingRefersTo(t *testing.T) {
 	w.run()
 	w.wantRows("SELECT count(*) FROM keelhaul._refused", "[[2]]")
 	w.wantRows(paid, "[[a 1]]")
+}
+
+func TestUsersOpenTransactionHoldsUpOnlyTheStaleRowThatItRefersTo(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.wantRows("CREATE TABLE notes (box text REFERENCES keelhaul.shipment ON DELETE CASCADE)", "[]")
+	w.wantRows("INSERT INTO keelhaul.shipment VALUES ('held', 1, '{}'), ('lost', 1, '{}')", "[]")
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	settings := must.Get(pgx.ParseConfig(databaseURL(sharedPostgres(), w.name)))
+	settings.Password = password
+	user := must.Get(pgx.ConnectConfig(t.Context(), settings))
+	defer user.Close(t.Context())
+	must.Get(user.Exec(t.Context(), "BEGIN; INSERT INTO notes VALUES ('held')"))
+	w.run()
+	w.wantRows(paid, "[[a 1] [held <nil>]]")
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 2] [held <nil>]]")
+	must.Get(user.Exec(t.Context(), "ROLLBACK"))
+	w.wantRows(paid, "[[a 2]]")
 }

@@ -102,7 +102,6 @@ func (t *tables) dropSomeStale(ctx context.Context, name, after string) (gotOn b
 			FROM (`+stale+` AND key > $1 ORDER BY key LIMIT $2) next`, after, limit, t.table(name)).Scan(&last, &keys, &unreferred); err != nil {
 			return err
 		}
-		some := stale + ` AND key = ANY (` + literal(keys) + `::text[])`
 		waits := `EXISTS (SELECT FROM ` + t.table(refusedTable) + ` r WHERE r.type = ` + literal(name) + ` AND r.key = s.key)`
 		var batch pgx.Batch
 		batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`)
@@ -112,9 +111,13 @@ func (t *tables) dropSomeStale(ctx context.Context, name, after string) (gotOn b
 		if err := tx.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		}
-		// The lock keeps anything from coming to refer to a row once it has been looked at.
+		// The lock keeps anything from coming to refer to a row once it has been looked at. One that another transaction holds is left to the next pass.
 		began := time.Now()
-		_, err := tx.Exec(ctx, some+` FOR UPDATE; `+t.dropStatement(name, `SELECT key FROM `+t.table(name)+` s WHERE key IN (`+some+`) AND (NOT `+waits+` OR `+unreferred+`)`, "position = 0"))
+		var locked string
+		if err := tx.QueryRow(ctx, `SELECT coalesce(array_agg(key), '{}')::text FROM (`+stale+` AND key = ANY ($1::text::text[]) FOR UPDATE SKIP LOCKED) free`, keys).Scan(&locked); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, t.dropStatement(name, `SELECT key FROM `+t.table(name)+` s WHERE key = ANY (`+literal(locked)+`::text[]) AND (NOT `+waits+` OR `+unreferred+`)`, "position = 0"))
 		if took = time.Since(began); err != nil {
 			return err
 		}
@@ -141,7 +144,7 @@ func (t *tables) dropSomeStale(ctx context.Context, name, after string) (gotOn b
 const unreferredCondition = `SELECT coalesce(string_agg(CASE WHEN has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(conrelid, 'SELECT') AND NOT row_security_active(conrelid)
 	THEN format('NOT EXISTS (SELECT FROM %s r WHERE %s)', conrelid::regclass, (
 		SELECT string_agg(format('r.%I = s.%I', own.attname, other.attname) || CASE WHEN other.attcollation <> 0 THEN ' COLLATE ' ||
-			coalesce(nullif(own.attcollation, 0), other.attcollation)::regcollation ELSE '' END, ' AND ')
+			(SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation k WHERE k.oid = coalesce(nullif(own.attcollation, 0), other.attcollation)) ELSE '' END, ' AND ')
 		FROM unnest(conkey, confkey) pair(own_number, other_number), pg_attribute own, pg_attribute other
 		WHERE (own.attrelid, own.attnum, other.attrelid, other.attnum) = (conrelid, own_number, confrelid, other_number)))
 	ELSE 'false' END, ' AND '), 'true') || ' AND ' || NOT (

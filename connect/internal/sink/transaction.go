@@ -5,7 +5,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -64,11 +63,10 @@ func (t *tables) guard(ctx context.Context) error {
 	if names, err := t.unguarded(ctx); err != nil || len(names) == 0 {
 		return err
 	}
-	program := literal(strings.NewReplacer("{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable)).Replace(guardProgram))
 	return t.alone(ctx, func(tx pgx.Tx) error {
 		names, err := t.unguarded(ctx)
 		for _, name := range names {
-			if _, err := tx.Exec(ctx, `CREATE OR REPLACE FUNCTION `+t.table(guardName)+`() RETURNS trigger LANGUAGE plpgsql AS `+program+`;
+			if _, err := tx.Exec(ctx, `CREATE OR REPLACE FUNCTION `+t.table(guardName)+`() RETURNS trigger LANGUAGE plpgsql AS `+literal(guardProgram)+`;
 				CREATE TRIGGER `+guardName+` BEFORE DELETE ON `+t.table(name)+` FOR EACH ROW
 				WHEN (pg_trigger_depth() > 0 AND current_setting('`+guardSetting+`', true) = 'on') EXECUTE FUNCTION `+t.table(guardName)+`(`+literal(name)+`)`); err != nil {
 				return fmt.Errorf("a foreign key of %s has ON DELETE CASCADE, which could take the rows of live actors; leave the cascade out, or let the sink add a trigger: %w", t.table(name), err)
