@@ -48,3 +48,31 @@ func TestSinksAreNotReadyOverStatesFromBeforeAMigrate(t *testing.T) {
 		c.stop()
 	}
 }
+
+func TestSinkIsNotReadyOverStatesOfAMigrateThatIsTakenBack(t *testing.T) {
+	w := newWorld(t)
+	deploy := func(env ...string) {
+		w.Nodes[0].Kill()
+		w.Nodes[0].Env = env
+		must.Do(t, w.Nodes[0].Start())
+	}
+	const trucks = "SELECT key, state->>'trucks' FROM keelhaul.gate ORDER BY key"
+	const asks = "states of version 2; once the deploy is over, stop the sink and run: keelhaul-connect refill"
+	w.keelhaul("send", "gate/idle", "open", "{}")
+	deploy("MIGRATE=1")
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows(trucks, "[[idle 100]]")
+	deploy()
+	c.says(asks) // though no actor has taken a turn
+	w.keelhaul("send", "gate/new", "open", "{}")
+	w.wantRows(trucks, "[[idle 100] [new 0]]")
+	c.stop()
+	c.start()
+	c.says(asks)
+	c.stop()
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	c.start()
+	w.wantRows(trucks, "[[idle 0] [new 0]]")
+	c.says("ready\n")
+}

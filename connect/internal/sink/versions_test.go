@@ -16,12 +16,15 @@ func TestOldFormIsRememberedWhicheverNodeHasShownIt(t *testing.T) {
 	}{
 		"no Migrate":                    {"c", 0, 0, "c", false},
 		"a copy after the deploy":       {"", 2, 2, "c card=2", false},
-		"a copy from an old host":       {"", 2, 0, "c", true},
-		"a copy through an old node":    {"", 2, 3, "c card=2", true},
-		"a turn from an old host":       {"c card=3", 3, 2, "c card=2", true},
-		"a turn through an old node":    {"c card=2", 0, 2, "c card=2", false},
-		"a turn after a second Migrate": {"c card=2", 3, 3, "c card=2", true},
-		"a cursor that says nothing":    {"c", 2, 2, "c", true},
+		"a copy from an old host":       {"", 2, 0, "c card=1-2", true},
+		"a copy through an old node":    {"", 2, 3, "c card=2-3", true},
+		"a turn from an old host":       {"c card=3", 3, 2, "c card=2-3", true},
+		"a turn through an old node":    {"c card=2", 0, 2, "c card=2", true},
+		"a turn after a second Migrate": {"c card=2", 3, 3, "c card=2-3", true},
+		"a cursor that says nothing":    {"c", 2, 2, "c card=1-2", true},
+		"a turn after a rollback":       {"c card=2", 0, 0, "c card=1-2", true},
+		"a restart after a rollback":    {"c card=1-2", 0, 0, "c card=1-2", true},
+		"a second try of the deploy":    {"c card=1-2", 2, 2, "c card=1-2", true},
 	} {
 		cursor, v := splitCursor(c.saved)
 		page, a := client.FeedPage{StateVersions: versions{"card": c.node}}, api.FeedActor{Type: "card", StateVersion: c.host}
