@@ -69,10 +69,10 @@ func TestRefillSparesATypeThatHasMovedToAnotherSink(t *testing.T) {
 	w.nowRows(paid, "[[a 1]]")
 }
 
-func TestRefillOfATopicEmptiesARemovedTypeUnlessItHasMoved(t *testing.T) {
-	w := newWorld(t)
+// keptKeys follows those that compaction would keep of the sinks' topic.
+func (w *world) keptKeys() func() any {
 	out := w.follow("out")
-	kept := func() any {
+	return func() any {
 		live := map[string]bool{}
 		for _, r := range out() {
 			if delete(live, string(r.Key)); r.Value != nil {
@@ -81,6 +81,33 @@ func TestRefillOfATopicEmptiesARemovedTypeUnlessItHasMoved(t *testing.T) {
 		}
 		return slices.Sorted(maps.Keys(live))
 	}
+}
+
+func TestRefillOfATopicEmptiesAnIdleTypeThatTheLastReleaseWrote(t *testing.T) {
+	w := newWorld(t)
+	kept := w.keptKeys()
+	w.keelhaul("send", "gate/idle", "open", "{}")
+	w.configure(servers + "sinks:\n" + strings.Replace(toTopic, "shipment", "shipment, gate", 1))
+	current := w.program
+	w.program = w.lastRelease()
+	c := w.run()
+	eventually(t, "[gate/idle]", kept)
+	c.stop()
+	w.program = current
+	c.start()
+	w.pay("a", 1)
+	eventually(t, "[gate/idle shipment/a]", kept)
+	c.stop()
+	w.configure(servers + "sinks:\n" + toTopic)
+	w.command(0, "is empty", "refill", w.name+"-topic")
+	eventually(t, "[]", kept)
+	w.run()
+	eventually(t, "[shipment/a]", kept)
+}
+
+func TestRefillOfATopicEmptiesARemovedTypeUnlessItHasMoved(t *testing.T) {
+	w := newWorld(t)
+	kept := w.keptKeys()
 	refill := func(name, types string) {
 		w.configure(servers + "sinks:\n" + strings.NewReplacer("-topic", name, "shipment", types).Replace(toTopic))
 		w.command(0, "is empty", "refill", w.name+name)

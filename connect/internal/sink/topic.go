@@ -24,6 +24,9 @@ import (
 // partitionsHeader says beside a cursor among how many partitions the keys were divided. A cursor of 79a1140c has none.
 const partitionsHeader = "partitions"
 
+// typesHeader lists beside a cursor the sink's types, for a refill after one has been taken away. A cursor of 79a1140c has none.
+const typesHeader = "types"
+
 // sinkHeader names the sink that has written an actor's record. One of 79a1140c has none.
 const sinkHeader = "keelhaul-sink"
 
@@ -48,6 +51,7 @@ type topic struct {
 	hanging  []kadm.DescribedProducer
 	cursors  map[string]string
 	divided  map[string]string // each cursor's [partitionsHeader]
+	had      map[string]string // each part's [typesHeader]
 }
 
 func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, part string, lost func(error)) (writer, error) {
@@ -92,7 +96,7 @@ func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
 	} else if err := t.succeed(ctx); err != nil {
 		return nil, err
 	}
-	t.cursors, t.divided = map[string]string{}, map[string]string{}
+	t.cursors, t.divided, t.had = map[string]string{}, map[string]string{}, map[string]string{}
 	return t.cursors, t.readCursors(ctx)
 }
 
@@ -102,6 +106,9 @@ func (t *topic) readCursors(ctx context.Context) error {
 			t.cursors[string(r.Key)], t.divided[string(r.Key)] = cursor, topics.Header(r, partitionsHeader)
 		} else {
 			delete(t.cursors, string(r.Key))
+		}
+		if delete(t.had, string(r.Key)); strings.HasPrefix(string(r.Value), t.shape.ID.String()) {
+			t.had[string(r.Key)] = topics.Header(r, typesHeader)
 		}
 	})
 }
@@ -161,6 +168,11 @@ func (t *topic) liveKeys(ctx context.Context) (map[placedKey]struct{}, error) {
 	})
 	// Records that name no sink go with the others of their type: any sink that had taken that over would have begun by emptying it.
 	removed := map[string]bool{}
+	for _, types := range t.had {
+		for name := range strings.FieldsSeq(types) {
+			removed[name] = true
+		}
+	}
 	for at, writer := range writers {
 		if writer == t.sink {
 			removed[at.actorType()] = true
@@ -227,7 +239,7 @@ func (t *topic) write(ctx context.Context, page client.FeedPage) (failure error)
 	}
 	return t.commit(ctx, append(records, &kgo.Record{
 		Topic: t.cursorsTopic, Key: []byte(t.part), Value: []byte(t.shape.ID.String() + " " + page.Cursor),
-		Headers: []kgo.RecordHeader{{Key: partitionsHeader, Value: []byte(strconv.Itoa(t.shape.Partitions))}},
+		Headers: []kgo.RecordHeader{{Key: partitionsHeader, Value: []byte(strconv.Itoa(t.shape.Partitions))}, {Key: typesHeader, Value: []byte(strings.Join(t.types, " "))}},
 	}))
 }
 
@@ -269,10 +281,13 @@ func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.Tra
 
 // empty writes a tombstone for each actor in the topic, since a new copy says nothing of those that are gone.
 func (t *topic) empty(ctx context.Context) error {
-	// The cursors go first, so that no part goes on after a refill that was cut short.
-	var cursors, actors []*kgo.Record
-	for part := range t.cursors {
-		cursors = append(cursors, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
+	// The cursors go first, so that no part goes on after a refill that was cut short. Their types stay until the actors are gone.
+	var cursors, types, actors []*kgo.Record
+	for part, had := range t.had {
+		cursors = append(cursors, &kgo.Record{
+			Topic: t.cursorsTopic, Key: []byte(part), Value: []byte(t.shape.ID.String()), Headers: []kgo.RecordHeader{{Key: typesHeader, Value: []byte(had)}},
+		})
+		types = append(types, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
 	}
 	if err := t.commitAll(ctx, cursors); err != nil {
 		return err
@@ -286,7 +301,10 @@ func (t *topic) empty(ctx context.Context) error {
 	for at := range live {
 		actors = append(actors, &kgo.Record{Topic: t.name, Partition: at.partition, Key: []byte(at.key)})
 	}
-	return t.commitAll(ctx, actors)
+	if err := t.commitAll(ctx, actors); err != nil {
+		return err
+	}
+	return t.commitAll(ctx, types)
 }
 
 func (t *topic) commitAll(ctx context.Context, records []*kgo.Record) error {
