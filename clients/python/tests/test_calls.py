@@ -249,6 +249,11 @@ class CallsTest(unittest.TestCase):
         self.document = problem(503, "unavailable")
         self.assertRaisesRegex(keelhaul.Unavailable, "could skip turns", next, client.feed("t", start="now", timeout=5))
 
+    def test_a_feed_gives_a_states_version_beside_the_state(self) -> None:
+        client, actor = self.client(), dict(type="t", key="k", state={}, state_position=1)
+        self.document["actors"] = [actor, {**actor, "state_version": 2}]
+        self.assertEqual([change.state_version for change in next(client.feed("t", start="copy")).changes], [0, 2])
+
     def test_an_early_message_in_doubt_blocks_nothing_though_it_is_retried_in_a_batch(self) -> None:
         actor, early = self.client().actor("t", "k"), problem(409, "not_yet", settled=True)
         self.results = [problem(503, "unavailable"), problem(429, "overloaded"), early]

@@ -32,6 +32,8 @@ export interface Change<State = unknown> {
   /** In a copy, and if states were asked for. It is as of the turn at `state_position`, which may be later than `turn`. */
   state?: State;
   state_position?: number;
+  /** The version whose form `state` has, if a `Migrate` has raised that above 1. */
+  state_version?: number;
   /** The actor stores no state. */
   ended?: boolean;
 }
@@ -69,8 +71,10 @@ export async function* pages<State>(
       ? nodes.pollAtOnce<Answer<State>>(request, startMs, { deadline, signal }, late)
       : nodes.poll<Answer<State>>(request, waitMs + workMs, { deadline: deadline + waitMs, signal }));
     const changes = answer.actors ?? [];
-    for (const { type, key, state, state_position, ended, ...turn } of answer.turns) {
-      changes.push(state_position ? { type, key, turn, state, state_position, ended } : { type, key, turn });
+    for (const { type, key, state, state_position, state_version, ended, ...turn } of answer.turns) {
+      const change: Change<State> = state_position ? { type, key, turn, state, state_position, ended } : { type, key, turn };
+      if (state_version) change.state_version = state_version;
+      changes.push(change);
     }
     cursor = answer.cursor;
     yield { changes, cursor, caught_up: answer.caught_up };

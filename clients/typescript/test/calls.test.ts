@@ -290,6 +290,14 @@ test("a feed from now begins at once or not at all", async () => {
   await assert.rejects(begin(), /could skip turns/);
 });
 
+test("a feed gives a state's version beside the state", async () => {
+  const cluster = new Cluster();
+  const actor = { type: "t", key: "k", state: {}, state_position: 1, state_version: 2 };
+  cluster.document = { actors: [actor], turns: [{ ...actor, position: 1 }], cursor: "c" };
+  const page = await cluster.client().feed("t", { start: "copy", states: true }).next();
+  assert.deepEqual(page.value?.changes, [actor, { ...actor, ended: undefined, turn: { position: 1 } }]);
+});
+
 test("early messages in doubt block nothing, though they are retried in a batch", async () => {
   const [cluster, leave] = [new Cluster(), new AbortController()];
   const client = cluster.client();

@@ -24,6 +24,7 @@ class Change:
 
     The state is there in a copy, and if states were asked for. It is as of the turn at `state_position`,
     which may be later than `turn`. `ended` says that the actor stores none.
+    `state_version` is the version whose form the state has, if a `Migrate` has raised that above 1, and otherwise 0.
     """
 
     type: str
@@ -32,6 +33,7 @@ class Change:
     state: Any = None
     state_position: int = 0
     ended: bool = False
+    state_version: int = 0
 
 
 @dataclass(frozen=True)
@@ -69,4 +71,5 @@ def pages(process: PerProcess, query: dict[str, Any], until_caught_up: bool, tim
 
 def _change(record: dict[str, Any], turn: Turn | None) -> Change:
     get = record.get
-    return Change(record["type"], record["key"], turn, get("state"), get("state_position", 0), get("ended", False))
+    state = get("state"), get("state_position", 0), get("ended", False), get("state_version", 0)
+    return Change(record["type"], record["key"], turn, *state)
