@@ -12,4 +12,4 @@
 
 **Test.** `TestLostMailIsCountedAcrossItsSendersRecovery` and `TestBooksBalanceThroughDrawnRecoveriesAndReleases`.
 
-**Cost.** A small row for good for each such pair, and for each dropped or judged piece. It needs cluster version 12, and knows nothing of recoveries and releases before that.
+**Cost.** A small row for good for each such pair, and for each dropped or judged piece. It needs cluster version 12, and of a recovery before that it knows only [the traced mail that is still listed](bug-mail-traced-before-the-upgrade-is-lost-unlisted.md).

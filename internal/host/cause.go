@@ -13,7 +13,7 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 	switch {
 	case j.timer == "" && len(out.Sends) == 0 && len(out.Timers) == 0:
 		return nil
-	case j.parked.GetDoubtful(): // an operator says that it is news, so what comes of it repeats nothing either
+	case j.news(): // an operator says that it is news, so what comes of it repeats nothing either
 		return j.cause.Own().Then(j.number, "news")
 	case len(j.cause) > 0:
 		return j.cause
@@ -43,7 +43,7 @@ func (a *activation) setScope(j *job, t *journal.Turn) (behindGap bool, err erro
 		t.Root = journal.InheritedRoot(t.Cause)
 	}
 	switch scoped := len(j.scope.GetId()) > 0; {
-	case j.kind == sendJob, scoped && j.parked.GetDoubtful():
+	case j.kind == sendJob, scoped && j.news():
 		t.Scope = &pb.Scope{Id: t.Cause.Kin()}
 	case scoped && j.from != "":
 		t.Scope, behindGap, err = a.journal.ScopeOf(j.piece())

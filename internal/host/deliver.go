@@ -158,6 +158,13 @@ func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
 	p.Record.Node, p.Record.Reason, p.Watched = sh.Name, doubts[doubt].reason, sh.session.Watches(doubt)
+	if doubt == pb.Doubt_LISTED_ALIKE { // its retry answers for a gap too
+		if _, behindGap, err := a.journal.ScopeOf(j.piece()); err != nil {
+			return err
+		} else if behindGap {
+			p.Record.Reason += "; besides, " + doubts[pb.Doubt_BEHIND_GAP].reason
+		}
+	}
 	sh.complaint.Do(func() {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})

@@ -176,6 +176,20 @@ type order struct {
 	// A verdict on mail that may repeat forgotten mail needs its sender's leave: see sums.go.
 	piece   *pb.Pair
 	allowed bool
+
+	// ordinary is for a retry whose turn is as if the mail were delivered anew. So its calls have the keys
+	// that a lost turn's had. The mail keeps its doubt, in case that turn fails.
+	ordinary bool
+	alike    bool // and that is because it is only like listed mail; behind a gap it is news after all
+}
+
+// news reports whether an operator has called the job's message news, which gives its calls new keys.
+func (j *job) news() bool { return j.parked.GetDoubtful() && !j.order.ordinary }
+
+// returnForLeave answers an order undone: see [shard.unpark].
+func (a *activation) returnForLeave(j *job, p *pb.Stuck) {
+	j.order.piece = &pb.Pair{From: p.Record.From, To: a.actor.String(), Number: p.Number}
+	a.answerWhenSaved(j, api.Ack{}, nil)
 }
 
 // screenOrder turns an order into the job of the message that it names.
@@ -192,14 +206,14 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	// Such mail has its turn as if it were delivered anew. So its calls have the keys that a lost turn's had.
-	if a.shard.gapReleased(p) || !j.order.skip && (ended || p.Doubt == pb.Doubt_LISTED_ALIKE) {
+	if a.shard.gapReleased(p) || !j.order.skip && ended && a.shard.session.Released() { // the doubt is over, whatever comes of the turn
 		p.Doubtful, p.Doubt, p.Watched = false, pb.Doubt_NO_DOUBT, false
 	}
+	j.order.alike = !ended && p.Doubt == pb.Doubt_LISTED_ALIKE && !j.order.allowed
+	j.order.ordinary = !j.order.skip && (ended || j.order.alike)
 	r := p.Record
-	if (p.Watched || j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt))) && !j.order.allowed {
-		j.order.piece = &pb.Pair{From: r.From, To: a.actor.String(), Number: p.Number}
-		a.answerWhenSaved(j, api.Ack{}, nil)
+	if (p.Watched && !j.order.ordinary || j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt))) && !j.order.allowed {
+		a.returnForLeave(j, p)
 		return false, nil
 	}
 	j.parked, j.message, j.body, j.trace, j.cause, j.scope = p, r.Message, r.Body, r.Trace, p.Cause, p.Scope

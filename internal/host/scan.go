@@ -17,6 +17,7 @@ type scan struct {
 	history ident.History // by this node's table, before the session took any mail
 
 	hold      atomic.Pointer[api.MailHold] // while mail, or the list of what is lost, waits for it
+	listed    atomic.Bool                  // forgotten is set
 	complete  atomic.Bool
 	forgotten atomic.Pointer[journal.Forgotten]
 }
@@ -34,7 +35,8 @@ func (s *scan) run() {
 	if err != nil {
 		return
 	}
-	if s.forgotten.Store(forgotten); s.hold.Load() != nil {
+	s.forgotten.Store(forgotten)
+	if s.listed.Store(true); s.hold.Load() != nil {
 		s.Env.Log.Info("the scan for forgotten mail is complete, and the shard's mail leaves again; see `keelhaul mail`", "shard", s.session.Shard())
 	}
 	var losses sync.WaitGroup
@@ -119,9 +121,11 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 		}
 	}
 	// After a restore or a split, the shard's rows do not say at once that it has to scan again.
-	if reviews := q.For == pb.ScanQuestion_LIST || q.For == pb.ScanQuestion_RELEASE || q.For == pb.ScanQuestion_FORGET; reviews && sh.session.Epoch() > 0 && !sh.scan.complete.Load() {
+	reviews := q.For == pb.ScanQuestion_LIST || q.For == pb.ScanQuestion_RELEASE || q.For == pb.ScanQuestion_FORGET
+	readsNotes := q.For == pb.ScanQuestion_SENT || q.For == pb.ScanQuestion_ABANDONED
+	if sh.session.Epoch() > 0 && (reviews && !sh.scan.complete.Load() || readsNotes && !sh.scan.listed.Load()) {
 		return nil, journal.ErrScanning
-	} else if reviews && sh.scan.forgotten.Load().Upgrade() != nil {
+	} else if (reviews || readsNotes) && sh.scan.forgotten.Load().Upgrade() != nil {
 		return nil, ErrNotHost
 	}
 	answer, err := sh.session.Answer(ctx, q)

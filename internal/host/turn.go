@@ -79,7 +79,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	*t = journal.Turn{
 		Record: j.recordIn(&w.taken.record, now), Cause: a.causeOf(j, handler, &out),
 		Output: out, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
-		News: j.parked.GetDoubtful(), Fired: j.fired, Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
+		News: j.news(), Fired: j.fired, Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
 	if j.kind == sendJob {
 		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
@@ -95,6 +95,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	if behindGap, err := a.setScope(j, t); err != nil {
 		return err
+	} else if behindGap && j.parked != nil && j.order.alike {
+		a.returnForLeave(j, j.parked)
+		return nil
 	} else if behindGap {
 		return a.parkDoubtful(j, pb.Doubt_BEHIND_GAP)
 	}

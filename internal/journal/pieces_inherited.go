@@ -12,10 +12,11 @@ import (
 
 // A piece that was traced before numbersVersion has no digest of its body alone, and no row of tagAlike. At that version
 // it gets unknownContent for the one, which every body is like. It gets the other too, unless its list has been released.
+// And its number is noted as one that its receiver has had, so that a scan counts it if the receiver loses it.
 
 var unknownContent = make([]byte, len(contentOf(nil)))
 
-// Upgrade does that once the cluster has reached the version. It comes before all that reads or deletes rows of tagAlike.
+// Upgrade does that once the cluster has reached the version. It comes before all that reads or deletes rows of tagAlike, and all that reads the notes.
 func (f *Forgotten) Upgrade() error {
 	if f == nil || f.upgraded.Load() || !f.s.notesNumbers() {
 		return nil
@@ -44,6 +45,7 @@ func (s *Session) upgradePieces(from Cursor) (next Cursor, err error) {
 			return nil, malformed(key)
 		}
 		f.Content = unknownContent
+		step.Rows = append(step.Rows, s.noteAbandoned(f.From, f.To, lastNumber(key)-1, lastNumber(key))...)
 		if step.Rows = append(step.Rows, &pb.Row{Key: key, Value: codec.Encode(f)}); !s.Released() {
 			sender, _ := ident.ParseActor(f.From)
 			alike := slices.Concat(alikeKey(ownerOf(sender), f.To, f.Message), f.Content, be64(lastNumber(key)))

@@ -76,7 +76,7 @@ var _ = guard([]safeguard{
 	{
 		name: "what comes of news is in a scope of its own",
 		file: "internal/host",
-		find: "scoped && j.parked.GetDoubtful():", put: "!BROKEN && scoped && j.parked.GetDoubtful():",
+		find: "scoped && j.news():", put: "!BROKEN && scoped && j.news():",
 		pkg: "internal/host", test: "TestMailThatIsRetriedAsNewsIsNotDroppedFurtherOn",
 		unseen: noForcedRecovery,
 	},
