@@ -18,7 +18,6 @@ That refuses no release, and also covers a changed `Migrate` or unmarshaler. A s
 | Attempt | Result |
 | --- | --- |
 | Give 503 until the check has ended | No answer was wrong. But every deploy stops every index of the program for as long as a build takes, which is 46 s for a million actors on an idle cluster, and begins again at each move between releases. One state that cannot be indexed stops them for good. Three tests of sound use failed, `TestCheckHoldsUpNoOtherTypesBuild` among them. It was undone. |
-| Have a page run the function on each actor that it lists, and give 503 if the value differs | It is kept: `TestPageListsNoActorUnderAValueThatTheCheckHasYetToMend`, `TestPageOfAnUnchangedIndexAnswersDuringTheCheck`. While a shard's check is unfinished, each listed actor costs a read of its state. |
+| Have a page run the function on each actor that it lists, and give 503 if the value differs | Pages listed no wrong actor. But an independent tester found that it stopped sound ones: after an ordinary deploy with large states, and for as long as a cluster was held at version 11 with one entry that the last release had made of the handler's copy. It was undone. |
 
-**What is left** of that bug. A page can miss an actor under its new value, since only reading all states could find it. A count goes by the old values, since it may have millions of matches.
-An actor whose state the program cannot index is listed under its old value: after a rollback that is so of sound entries.
+So that bug is open. `TestPageOfAnUnchangedIndexAnswersDuringTheCheck` shows what a fix must keep.

@@ -3,9 +3,7 @@ package host
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -27,7 +25,6 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 		return ctx.Err()
 	})
 	if err == nil {
-		reader.Recheck = func(a ident.Actor, e app.IndexEntry) (ident.Position, bool, error) { return sh.recheck(ctx, a, e) }
 		err = read(reader)
 	}
 	unbuilt, building := errors.AsType[journal.Unbuilt](err)
@@ -36,10 +33,6 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 		return nil
 	case errors.Is(err, journal.ErrNoIndex):
 		return api.Errorf(api.CodeUnavailable, "%s runs a build that lacks the index %s, or has another version of it; finish the deploy, and retry", h.Name, x)
-	case errors.Is(err, journal.ErrStaleEntry):
-		return api.Errorf(api.CodeUnavailable, "the function of %s gives some actor another value than an earlier build's did, and the index is being mended; retry, and raise its version with such a change", x)
-	case errors.Is(err, ErrNotHost), api.HasCode(err, api.CodeOverloaded): // of a recheck
-		return err
 	case building && unbuilt.Stuck == nil:
 		return api.Errorf(api.CodeUnavailable, "the index %s is being built, and shard %d has done %d%%; retry", x, sh.session.Shard(), 100-100*unbuilt.Slices/int(all.End-all.Start))
 	case building && strings.HasPrefix(unbuilt.Stuck.Actor, x.Type+"/"):
@@ -53,25 +46,6 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 		return api.Errorf(api.CodeUnavailable, "the query of %s took longer than its time-out; narrow it, or give it more in %s", x, api.HeaderTimeout)
 	}
 	return readError(err)
-}
-
-// recheck is a [journal.Recheck]. A state that the program cannot index, as one of a later release, is no evidence against its entry.
-func (sh *shard) recheck(ctx context.Context, a ident.Actor, e app.IndexEntry) (position ident.Position, differs bool, _ error) {
-	var work admission.Claim
-	defer work.Release()
-	deadline, bounded := ctx.Deadline()
-	if !bounded {
-		deadline = time.Now().Add(sh.TurnTimeout)
-	}
-	state, err := readWithRoom(ctx, deadline, sh.Host, &work, func() (state app.State, size int, err error) {
-		position, state, err = sh.session.ReadApplied(a)
-		return state, len(state.Data), err
-	})
-	if err != nil {
-		return 0, false, err
-	}
-	entries, err := sh.index(a, position, state)
-	return position, err == nil && !slices.ContainsFunc(entries, e.Equal), nil
 }
 
 // ConfirmNoIndex is for a node whose program lacks an index. It fails if this one has any of that name.

@@ -9,7 +9,7 @@ import (
 )
 
 // index is a [journal.Indexer]. It runs the program's functions, which may crash or hang as any of its code may.
-func (s *shard) index(a ident.Actor, position ident.Position, state app.State) ([]app.IndexEntry, error) {
+func (s *sweeper) index(a ident.Actor, position ident.Position, state app.State) ([]app.IndexEntry, error) {
 	if typ := s.Types[a.Type]; typ == nil || len(typ.Indexes) == 0 || state.Version == 0 {
 		return nil, nil
 	}

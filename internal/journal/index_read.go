@@ -2,7 +2,6 @@ package journal
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,12 +47,6 @@ type Unbuilt struct {
 
 func (u Unbuilt) Error() string { return fmt.Sprintf("%d slices have yet to be indexed", u.Slices) }
 
-// ErrStaleEntry means that a query has met an entry which the check after a deploy has yet to mend.
-var ErrStaleEntry = errors.New("the program gives an actor another value than its entry has")
-
-// Recheck reads an actor's state, and reports whether the program is known to give that no such entry.
-type Recheck func(ident.Actor, app.IndexEntry) (_ ident.Position, differs bool, _ error)
-
 // IndexReader reads one index in some of a shard's slices, with every turn that was committed before it was made.
 //
 // It costs a seek in each slice to look for anything at all. That takes too long to hold one of [Config.Reads] for,
@@ -61,15 +54,11 @@ type Recheck func(ident.Actor, app.IndexEntry) (_ ident.Position, differs bool, 
 type IndexReader struct {
 	// Slices are those that were asked for and that the shard has.
 	Slices ident.Range
-	// Recheck must be set before [IndexReader.Position] is called. It is asked only while the index is unchecked.
-	Recheck Recheck
 
 	s     *Session
 	index uint64
 	keys  api.KeyPrefixes // it sees no other actor's entries
 	pace  func() error
-	// unchecked says that the check may have entries left to visit.
-	unchecked bool
 }
 
 // ReadIndex fails unless the index is built in all of the shard.
@@ -80,8 +69,7 @@ func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, p
 		return nil, err
 	}
 	in.End = min(in.End, s.desc.Range.End)
-	check := s.progressOf(sweepIndexChecks).status()
-	return &IndexReader{in, nil, s, index, api.Visible(ctx), pace, check.Unknown || check.Slices > 0}, nil
+	return &IndexReader{in, s, index, api.Visible(ctx), pace}, nil
 }
 
 func (s *Session) checkBuilt(index uint64) error {
@@ -229,23 +217,13 @@ func (r *IndexReader) Position(p IndexPlace) (ident.Position, error) {
 		return 0, err
 	}
 	// The head comes first. An entry that is there afterwards, and is no newer, was there at that position.
-	position, differs, err := r.head(a, value)
+	position, err := r.s.Reached(a)
 	if err != nil {
 		return 0, err
 	}
 	row, err := copyOf(r.s.DB, ownerOf(a).key(kindIndex, appendEntryOrder(nil, r.index, value), nil))
 	if since, n := binary.Uvarint(row); n <= 0 || since > uint64(position) {
 		position = 0
-	} else if differs {
-		return 0, cmp.Or(r.s.checked(err), ErrStaleEntry)
 	}
 	return position, r.s.checked(err)
-}
-
-func (r *IndexReader) head(a ident.Actor, value app.IndexValue) (_ ident.Position, differs bool, _ error) {
-	if r.unchecked {
-		return r.Recheck(a, app.IndexEntry{Index: r.index, Value: value})
-	}
-	position, err := r.s.Reached(a)
-	return position, false, err
 }

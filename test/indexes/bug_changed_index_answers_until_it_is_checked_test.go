@@ -23,7 +23,7 @@ func TestBugChangedIndexAnswersOnlyOnceItIsChecked(t *testing.T) {
 
 func TestBugChangedIndexCountsAndFindsByTheNewFunction(t *testing.T) {
 	slowlyChecked(t, true, func(y *yard) {
-		for query, wrong := range map[string]string{"eq=NLVLI&count=true": `"count":1`, "eq=NLTNZ": `"actors":[]`} {
+		for query, wrong := range map[string]string{"eq=NLVLI": `"last`, "eq=NLVLI&count=true": `"count":1`, "eq=NLTNZ": `"actors":[]`} {
 			if status, body := y.Nodes[0].Get("/v1/indexes/box/port?" + query); status == http.StatusOK && strings.Contains(body, wrong) {
 				y.t.Errorf("it answers by the old function: %s gives %s", query, body)
 			}

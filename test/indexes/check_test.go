@@ -98,13 +98,6 @@ func slowlyChecked(t *testing.T, differs bool, story func(*yard)) {
 	})
 }
 
-func TestPageListsNoActorUnderAValueThatTheCheckHasYetToMend(t *testing.T) {
-	slowlyChecked(t, true, func(y *yard) {
-		y.want("port?eq=BEANR", at("nowhere")) // so the check has found nothing yet
-		y.wantError(y.Nodes[0], "box/port?eq=NLVLI", http.StatusServiceUnavailable, "another value")
-	})
-}
-
 func TestPageOfAnUnchangedIndexAnswersDuringTheCheck(t *testing.T) {
 	slowlyChecked(t, false, func(y *yard) { y.want("port?eq=NLVLI", at("NLVLI")) })
 }
