@@ -13,6 +13,6 @@ stored, and not which bodies give that value. This was suspected from reading, a
 | Say `id_unverified` if the type has an unmarshaler | My first idea. It misses the release that *removes* its unmarshaler, which is the test's second case. |
 | Also ask that this release can read the first body | The first may have come in the form that both take, and the redelivery in the other. |
 | Always say `id_unverified` for a body that cannot be read | Right, but it gives up an answer that is certain when nothing has changed. |
-| **Say `id_reused` only if the receipt has this session's token** | Chosen. The same process has then read the first body, which is a fact and no guess. |
+| **Say `id_reused` only if the receipt has this session's token** | Chosen then, and [since given up](bug-unreadable-retry-is-called-reused.md) for the option above. |
 
-The cost: after a failover, an unreadable body under a used id gets `id_unverified`, even with no deploy. Both are 409, and apply nothing.
+The cost: an unreadable body under a used id gets `id_unverified`, even with no deploy. Both are 409, and apply nothing.

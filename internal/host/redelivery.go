@@ -101,9 +101,6 @@ func (r redelivery) compare() (likeness, error) {
 	sameProgram := ident.Token(r.receipt.Token) == r.a.shard.session.Token()
 	if sameSchema && (sameDigest || !again.Interpreted) {
 		return sameIf(sameDigest, again), nil
-	} else if again.Misfit && sameProgram {
-		// This very program has read the first body. No schema says which bodies another release took.
-		return otherMessage, nil
 	}
 
 	if like, err := r.compareBodies(again, sameSchema); like != undecided || err != nil {

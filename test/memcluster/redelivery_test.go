@@ -132,7 +132,9 @@ func TestRedeliveries(t *testing.T) {
 		"one release": {[]actor.Definition{events[withNote]()}, `{"Cents":900,"Note":0}`, []again{
 			{`{"cents":900}`, firstAnswer, firstAnswer},
 			{`{"Note":900}`, reused, reused},
-			{`{"Cents":"x"}`, reused, reused},
+			{`{"Cents":900.0}`, unverified, unverified},
+			{`{"Cents":"900"}`, unverified, unverified},
+			{`{"Cents":"x"}`, unverified, unverified},
 		}},
 		"new fields": {[]actor.Definition{events[inCents](), events[gained]()}, `{"Cents":900}`, []again{
 			{`{"Note":"","Port":"","Cents":900.0,"Exact":0,"When":"0001-01-01T00:00:00Z"}`, firstAnswer, firstAnswer},
