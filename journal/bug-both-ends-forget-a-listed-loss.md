@@ -16,3 +16,5 @@ A gap that the receiver had gone past before cluster version 12 left a count and
 **Test.** `TestBugBothEndsForgetAListedLoss`. `TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades` now draws this order of recoveries too: 12 of 200 series failed without the fix, and none of 1,000 with it.
 
 **Cost.** New fields and a new row in cluster version 12: some tens of bytes for each loss, which are kept for good.
+
+**Test of what is open.** `both_ends_forget_a_loss_from_before_the_upgrade`: `TestBugBothEndsForgetALossFromBeforeTheUpgrade` shows the gap from before version 12, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** From cluster version 12 each erased actor keeps one small row more.
 
 **What is left.** If both the call's end and the erasure came before version 12, no row shows it, and the name stays in doubt.
+
+**Test of what is open.** `name_erased_before_the_upgrade_is_used_again`: `TestBugNameErasedBeforeTheUpgradeIsUsedAgain` shows that such a name gets the old receipt, and is expected to fail.

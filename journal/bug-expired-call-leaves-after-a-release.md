@@ -10,3 +10,5 @@ The call stays in the list while calls are held, and ends at the release, with `
 **Tests.** `TestDeadlineThatPassedBeforeTheHoldStaysPassed`, `TestDeadlinePausesUnderEachOfTwoHolds`.
 
 **Cost.** One more field in the table's settings.
+
+**Test of what is open.** `hold_before_the_upgrade_revives_a_deadline`: `TestBugHoldBeforeTheUpgradeRevivesADeadline` shows that a hold from before version 12 still revives a deadline, and is expected to fail.

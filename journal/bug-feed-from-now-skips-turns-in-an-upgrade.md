@@ -16,3 +16,5 @@ That shows that it cannot look back, so the reader gets 503 if its start has tak
 **Cost.** While a host of the last release remains, a reader from now fails if the shards take over 0.4 s to answer.
 
 **What is left.** On such a host a reader may begin up to 0.4 s late. One that asks a node of the last release begins when each shard answers.
+
+**Test of what is open.** `feed_from_now_starts_late_on_an_old_host`: `TestBugFeedFromNowStartsLateOnAnOldHost` shows the late start, with a stand-in for such a host, and is expected to fail.

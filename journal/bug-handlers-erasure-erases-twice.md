@@ -11,3 +11,5 @@
 **Cost.** Those receipts stay for good, and have one more field.
 
 **What is left.** A receipt from before version 12 has no such mark, and its turn has left the history by the time that it comes due. It is forgotten as before.
+
+**Test of what is open.** `erasure_before_the_upgrade_repeats`: `TestBugErasureBeforeTheUpgradeRepeats` shows the repeat of such an erasure, and is expected to fail.

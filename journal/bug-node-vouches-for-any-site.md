@@ -20,3 +20,5 @@ One name beyond the limits voids a whole certificate. So a node refuses keys tha
 
 **One node can be revoked,** though not in one step: rotate the keys, and give it none of the three. `TestANodeThatIsLeftOutOfARotationIsRevoked` shows that its gossip,
 its proofs and both of its certificates are good until the third step, and refused from then on.
+
+**Test of what is open.** `earlier_keys_vouch_for_any_site`: `TestBugEarlierKeysVouchForAnySite` shows that keys of an earlier release stay so until `keys rotate --hosts`, and is expected to fail.

@@ -13,3 +13,5 @@
 **Test.** `TestRepeatOfErasedMailBringsNothingBack`.
 
 **Cost.** Such a skip shows no body, even of news. Erasures from before cluster version 12 are not known.
+
+**Test of what is open.** `skip_shows_mail_erased_before_the_upgrade`: `TestBugSkipShowsMailErasedBeforeTheUpgrade` shows the skip after an erasure from before version 12, and is expected to fail.

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -217,7 +218,9 @@ type shop struct {
 	t *testing.T
 }
 
-func inShop(t *testing.T, story func(*shop)) {
+func inShop(t *testing.T, story func(*shop)) { inShopAt(t, journal.Version, story) }
+
+func inShopAt(t *testing.T, clusterVersion uint32, story func(*shop)) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		s := &shop{c, &bank{taken: map[string]int{}}, t}
 		services, err := actor.Services(
@@ -232,7 +235,8 @@ func inShop(t *testing.T, story func(*shop)) {
 		)
 		c.Must(err)
 		for range 3 {
-			c.Add().Config.Services = services
+			n := c.Add()
+			n.Config.Services, n.Config.ClusterVersion = services, clusterVersion
 		}
 		c.Found(3, `"shards": 3`)
 		story(s)

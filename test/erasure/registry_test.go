@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -154,6 +155,10 @@ type registry struct {
 const shortRetention = 140 * time.Second
 
 func inRegistry(t *testing.T, story func(*registry), more ...actor.Part[person]) {
+	inRegistryAt(t, journal.Version, story, more...)
+}
+
+func inRegistryAt(t *testing.T, clusterVersion uint32, story func(*registry), more ...actor.Part[person]) {
 	memcluster.Run(t, []actor.Definition{people(more...), freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		r := &registry{Cluster: c, t: t}
 		services, err := actor.Services(office.Provide(func(_ context.Context, key, request string) (string, error) {
@@ -165,7 +170,8 @@ func inRegistry(t *testing.T, story func(*registry), more ...actor.Part[person])
 		}, actor.Limits{}))
 		c.Must(err)
 		for range 3 {
-			c.Add().Config.Services = services
+			n := c.Add()
+			n.Config.Services, n.Config.ClusterVersion = services, clusterVersion
 		}
 		settings := []string{`"shards": 1`}
 		if len(more) > 0 {
