@@ -29,20 +29,43 @@ func endedKey(from string, to ident.Actor, number uint64) []byte {
 	return forgottenKey(to.Slice(), tagEnded, pairDigest(from, to.String()), be64(number))
 }
 
-// noteEndedDoubt gives the row, if any, which says that a pair's parked piece has had an ordinary turn.
+// noteEndedDoubt gives the row, if any, which says whether a pair's parked piece has had an ordinary turn. It may take back what an earlier scan said.
 func (s *Session) noteEndedDoubt(pair *pb.Pair, to ident.Actor, count *pb.Count) []*pb.Row {
-	number := count.ParkedNumber
-	n := number % seriesNumbers
-	has := func(r *pb.Numbers) bool { return r.After < n && n <= r.Last }
-	switch {
-	case !count.Parked, !s.Watches(count.Doubt):
-	case number > pair.Number, n > pair.Number%seriesNumbers: // the sender has yet to deliver it
-	case slices.ContainsFunc(pair.Abandoned, func(r *pb.Numbers) bool { return number <= r.Last }): // it may have forgotten its notes
-	case slices.ContainsFunc(pair.Judged, has), slices.ContainsFunc(pair.Dropped, has):
-	default:
-		return []*pb.Row{{Key: endedKey(pair.From, to, number), Value: []byte{}}}
+	if !count.Parked || !s.Watches(count.Doubt) {
+		return nil
 	}
-	return nil
+	row := &pb.Row{Key: endedKey(pair.From, to, count.ParkedNumber)}
+	if passedUnjudged(pair, count.ParkedNumber) {
+		row.Value = []byte{}
+	} else if !among(pair.Judged, count.ParkedNumber) {
+		return nil
+	}
+	return []*pb.Row{row}
+}
+
+// passedUnjudged reports whether a sender knows that it has delivered a piece, and that no operator had a say.
+func passedUnjudged(pair *pb.Pair, number uint64) bool {
+	switch {
+	case number > pair.Number, number%seriesNumbers > pair.Number%seriesNumbers: // the sender has yet to deliver it
+		return false
+	case slices.ContainsFunc(pair.Abandoned, func(r *pb.Numbers) bool { return number <= r.Last }): // it may have forgotten its notes
+		return false
+	}
+	return !among(pair.Judged, number) && !among(pair.Dropped, number)
+}
+
+func among(runs []*pb.Numbers, number uint64) bool {
+	n := number % seriesNumbers
+	return slices.ContainsFunc(runs, func(r *pb.Numbers) bool { return r.After < n && n <= r.Last })
+}
+
+// noteRevivedSkip comes before the skip of a piece that has left the outbox, so that no release applies it after a further recovery.
+func (f *Forgotten) noteRevivedSkip(r Route, number uint64) error {
+	pair := &pb.Pair{From: r.From.String(), To: r.To.String()}
+	if err := f.s.describeSent(ownerOf(r.From), pair); err != nil || !passedUnjudged(pair, number) {
+		return err
+	}
+	return f.noteJudged(r, &pb.Mail{Number: number % seriesNumbers})
 }
 
 // DoubtEnded reports whether an actor's parked mail has had an ordinary turn, which a recovery has lost.

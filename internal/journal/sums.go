@@ -24,8 +24,10 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 	}
 	defer f.striking.Release(allStrikes)
 	r, sent, err := f.parkedPiece(parked)
-	if sent == nil {
+	if err != nil {
 		return err
+	} else if sent == nil {
+		return f.noteRevivedSkip(r, parked.Number)
 	} else if !sent.Summed {
 		if err := f.reserveAlike(r, sent); err != nil {
 			return err
