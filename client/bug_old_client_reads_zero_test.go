@@ -44,3 +44,10 @@ func TestBugMemberThatAMarshalerRenamesIsMissed(t *testing.T) {
 		t.Errorf("900 cents are read as %d", got.cents)
 	}
 }
+
+func TestBugFieldThatLeavesAnOmittedMarshalerIsMissed(t *testing.T) {
+	type untagged struct{ Cents int }
+	if got, err := readFrom[within[deriving[untagged]]](t, nodeTelling(beside[deriving[noted]]{Duty: 900})); err == nil {
+		t.Errorf("900 cents are read as %d", got.In.Is.Cents)
+	}
+}

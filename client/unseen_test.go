@@ -165,3 +165,38 @@ func TestOmittedZeroMayBeSpeltAnotherWay(t *testing.T) {
 	wantRead[within[seconds[[0]int]]](t, within[seconds[[1]int]]{}, "")
 	wantRead[within[lenientMode]](t, within[mode[draftFirst]]{}, "another name for 0")
 }
+
+// amount has the same JSON whatever its Go fields are.
+type (
+	amount[Parts any] struct{ Parts Parts }
+	unitsAndCents     struct{ Units, Cents int }
+	minorUnits        struct{ Minor int }
+	splitAmount       unitsAndCents
+	minorAmount       minorUnits
+)
+
+func (amount[Parts]) MarshalJSON() ([]byte, error) { return []byte(`"0.00"`), nil }
+func (splitAmount) MarshalJSON() ([]byte, error)   { return []byte(`"0.00"`), nil }
+func (minorAmount) MarshalJSON() ([]byte, error)   { return []byte(`{"Units":0,"Cents":0}`), nil }
+func (*amount[Parts]) UnmarshalJSON([]byte) error  { return nil }
+func (*splitAmount) UnmarshalJSON([]byte) error    { return nil }
+
+func wantReadWhileOmitted[Mine, Theirs any](t *testing.T) {
+	t.Helper()
+	wantRead[within[Mine]](t, within[Theirs]{}, "")
+	wantRead[within[Mine]](t, beside[Theirs]{Duty: 900}, "")
+	wantRead[within[within[Mine]]](t, beside[within[Theirs]]{Duty: 900}, "")
+	wantRead[within[*Mine]](t, beside[*Theirs]{Duty: 900}, "")
+	wantRead[within[*Mine]](t, nullBeside[*Theirs]{Duty: 900}, "")
+	wantRead[within[[]Mine]](t, nullBeside[[]Theirs]{[]Theirs{}, 900}, "")
+}
+
+func TestOmittedMarshalerMayHaveOtherGoFields(t *testing.T) {
+	actor.ByFields[splitAmount]()
+	actor.ByFields[amount[unitsAndCents]]()
+	wantReadWhileOmitted[splitAmount, amount[minorUnits]](t)
+	wantReadWhileOmitted[amount[unitsAndCents], amount[minorUnits]](t)
+	wantReadWhileOmitted[unitsAndCents, minorAmount](t)
+
+	wantRead[within[deriving[firstLedger]]](t, beside[deriving[noted]]{Duty: 900}, `no field "cents"`)
+}

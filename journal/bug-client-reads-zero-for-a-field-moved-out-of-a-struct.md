@@ -7,6 +7,7 @@
 **The cause.** For an absent member the client asked only whether the node's type had that name, and not what lay within it.
 
 **The fix.** It compares the two types within an absent member. It does so too within a null or an empty list or map, if the answer has a member that it has passed over.
+Beneath a marshaler [only some fields count](bug-omitted-amount-with-other-go-fields-stops-reads.md).
 
 **Test.** `TestOmittedPartHidesNoMovedField`.
 

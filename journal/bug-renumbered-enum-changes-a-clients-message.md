@@ -1,16 +1,25 @@
-# A renumbered enum changed a client's message
+# A renumbered enum changes a client's message
 
-**Who found it.** An independent tester, on real processes, as `renumbered_enum_changes_a_clients_message`.
+**Who found it.** An independent tester, on real processes, as `renumbered_enum_changes_a_clients_message`. The read is fixed, and the send is open.
 
-**How it showed.** A deploy put `draft` before `booked` in an enum whose field had `omitempty`. An older Go client sent `booked`, and the handler got `draft`. Its `Read` gave `booked` for a draft.
+**How it shows.** A deploy puts `draft` before `booked` in an enum whose field has `omitempty`. An older Go client sends `booked`, and the handler gets `draft`. Its `Read` gave `booked` for a draft.
 
-**The cause.** JSON left the 0 out, and each side read that as its own 0. Only stored values had the zero's name.
+**The cause.** JSON leaves the 0 out, and each side reads that as its own 0. Only stored values had the zero's name.
 
-**The fix.** `EncodeRequest` writes each 0 that has a name, also within a struct that is omitted. Beneath a marshaler it does so only if the type reads the same value from that.
-An outline has the name of each enum's 0, and a typed read fails if the answer leaves out one that differs.
-What is left is [`enveloped_enum_is_sent_unnamed`](bug-enveloped-enum-is-sent-unnamed.md).
+**The fix of the read.** An outline has the name of each enum's 0, and a typed read fails if the answer leaves out one that differs. What is left is [a repeated `Ask`](bug-first-reply-is-read-by-a-later-numbering.md).
 
-**Tests.** `TestBodyNamesAnEnumsZero` and `TestOmittedEnumIsNotReadByAnotherNumbering`.
+**What was tried for the send.** `EncodeRequest` wrote each 0 that has a name, also within a struct that is omitted. But a node tells an absent member from a given one.
+Independent testers found three acknowledged wrong writes, none of which needed a renumbering:
 
-**Cost.** A client that has a new enum field gets 400 from older nodes even while that is 0, unless its 0 has no name or is an `actor.UnsetName`. Such a body is longer, and is read back once more.
-Beneath a marshaler, a client with another 0 may fail to read a value that was not left out.
+- `omitted_enum_arrives_as_a_set_pointer`. The nodes had made the field a pointer. An edit of a note gave the handler `&standard` for nil, and overwrote `express`.
+- `named_zero_picks_the_wrong_form_of_a_convert`. An omitted struct was written with only its enums, so the body fitted the wrong form of a `Convert`, or got 400.
+- `named_zero_is_taken_for_a_given_field`. An `UnmarshalJSON` that notes which members were given reset a speed, with no deploy at all.
+
+In each, a redelivery across the client's upgrade also lost its first answer. And the name was still missing in two cases: `enveloped_enum_is_sent_unnamed`, where a marshaler writes the struct
+under members of its own, and `one_field_leaves_every_zero_unnamed`, where one struct with defaults cost the whole body its names.
+
+That was worse than the bug, so it was undone, and bodies are as they were. A fix must carry the names beside the body, which changes the protocol. That has not been tried.
+
+**Tests.** `TestBugRenumberedEnumChangesAClientsMessage` is expected to fail. `TestBodyLeavesOutAnOmittedEnum` pins the bodies, and `TestOmittedEnumIsNotReadByAnotherNumbering` shows the read.
+
+**Cost.** Beneath a marshaler, a client with another 0 may fail to read a value that was not left out.

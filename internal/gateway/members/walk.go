@@ -94,6 +94,7 @@ type gap struct {
 	vacant       bool   // the reader has a nil pointer, or an empty list or map, on the way to it
 	omits        bool   // a tag on the way says so
 	byName       bool   // the JSON around it is not wholly of other names than the fields'
+	marshaled    bool   // a marshaler lies on the way, whose fields may have changed beneath the same JSON
 }
 
 // lacks notes those of a struct's fields that were not given.
@@ -106,7 +107,8 @@ func (w *walker) lacks(mine, theirs Part, given map[string]bool, at gap) {
 		tag, omits := mine.tags[name], at.omits || mine.tags[name].omits
 		switch j, written := theirs.within(name); {
 		case written && !w.writer.part(j).Dropped:
-			w.enter(gap{i, j, name, at.vacant || tag.pointer || tag.embedded && !tag.omits, omits, at.byName})
+			w.enter(gap{i, j, name, at.vacant || tag.pointer || tag.embedded && !tag.omits, omits, at.byName, at.marshaled})
+		case at.marshaled && !tag.omits: // nothing says that it was ever a member
 		case at.vacant:
 			least(&w.vacated, name)
 		default:
@@ -127,6 +129,7 @@ func (w *walker) enter(at gap) {
 	}
 	w.entered[at] = true
 	mine, theirs := w.reader.part(at.mine).byFields(), w.writer.part(at.theirs).byFields()
+	at.marshaled = at.marshaled || len(mine.Fields)+len(theirs.Fields) > 0
 	if !at.vacant && mine.renumbers(theirs) {
 		least(&w.renumbered, at.name)
 	}

@@ -35,7 +35,7 @@ func EncodeRequest(value any) ([]byte, error) {
 	} else if err := values.CheckSent(v.Addr().Interface(), back); err != nil {
 		return nil, err
 	}
-	return ifReadAlike(v.Type(), data, nameZeros(s.root, data)), nil
+	return data, nil
 }
 
 // Show returns the JSON of a value, or of what a pointer points to, that goes to a client, and that the program will not read
