@@ -423,6 +423,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`cascade_drops_a_live_actors_row`](bug-cascade-drops-a-live-actors-row.md) An unrelated refusal set off a cascade.
 - [`catching_up_eats_the_ballast_on_ext4`](bug-catching-up-eats-the-ballast-on-ext4.md) Catching up used the ballast's room on ext4.
 - [`catching_up_fills_a_disk`](bug-catching-up-fills-a-disk.md) A node with little room filled its disk again as it caught up.
+- [`ceiling_of_calls_stops_a_quick_service`](bug-ceiling-of-calls-stops-a-quick-service.md) At the ceiling for calls a quick service all but stopped.
 - [`certificate_lacks_a_services_names`](bug-certificate-lacks-a-services-names.md) The manifest's certificate lacked two names of its Service.
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
 - [`changed_index_keeps_old_values`](bug-changed-index-keeps-old-values.md) An index whose function had changed answered from old values for good.
@@ -435,6 +436,8 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
 - [`client_is_slow_to_find_a_node_again`](bug-client-is-slow-to-find-a-node-again.md) A Python or TypeScript client was slow to find a node again.
 - [`client_reads_zero_behind_methods`](bug-client-reads-zero-behind-methods.md) A Go client read 0 for a moved field of a ByMethods type or an embedded struct.
+- [`client_reads_zero_for_a_field_inside_a_marshaler`](bug-client-reads-zero-for-a-field-inside-a-marshaler.md) A client read 0 for a renamed field inside a marshaler.
+- [`client_reads_zero_for_a_field_moved_out_of_a_struct`](bug-client-reads-zero-for-a-field-moved-out-of-a-struct.md) A client read 0 for a field that had moved out of an omitted struct.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clients_keep_to_the_first_address_of_a_name`](bug-clients-keep-to-the-first-address-of-a-name.md) Clients keep to the first address of a name.
 - [`clients_starve_an_actors_mail`](bug-clients-starve-an-actors-mail.md) Mail waited for as long as clients kept its receiver's mailbox full.
@@ -562,6 +565,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
+- [`failed_retry_forgets_that_mail_may_repeat`](bug-failed-retry-forgets-that-mail-may-repeat.md) A retry that failed made parked mail forget that it may be a repeat.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
 - [`failed_statfs_stops_the_node`](bug-failed-statfs-stops-the-node.md) One failed statfs stopped a node.
 - [`failing_calls_rewrite_their_actors_state`](bug-failing-calls-rewrite-their-actors-state.md) Each failed attempt at a call writes its actor's state again.
@@ -582,12 +586,14 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`feed_from_now_skips_turns_in_an_upgrade`](bug-feed-from-now-skips-turns-in-an-upgrade.md) A feed from now skipped turns until the cluster was at version 12.
 - [`feed_from_now_skips_turns`](bug-feed-from-now-skips-turns.md) A feed from now began late, and skipped turns.
 - [`feed_page_outgrows_its_limit`](bug-feed-page-outgrows-its-limit.md) A page of the feed had 31 MiB, where 4 are promised.
+- [`feed_readers_misplace_a_states_version`](bug-feed-readers-misplace-a-states-version.md) The Python and TypeScript feed readers misplace a state's version.
 - [`feed_readers_outgrow_memory`](bug-feed-readers-outgrow-memory.md) A crowd of new readers outgrew a node's memory, and none was served.
 - [`feed_refuses_a_byte_order_mark`](bug-feed-refuses-a-byte-order-mark.md) The feed and operators' routes refused a byte-order mark.
 - [`fence_makes_connectors_restart_each_other`](bug-fence-makes-connectors-restart-each-other.md) The fence made sound connectors restart each other.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
 - [`field_hidden_from_json_is_lost`](bug-field-hidden-from-json-is-lost.md) A field that was hidden from JSON was not stored.
 - [`first_python_clients_get_unknown_codes`](bug-first-python-clients-get-unknown-codes.md) The first Python clients get codes that they do not know.
+- [`first_reply_is_read_by_a_later_numbering`](bug-first-reply-is-read-by-a-later-numbering.md) A first reply is read by a later numbering.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`fix_on_a_dead_node_keeps_its_hold`](bug-fix-on-a-dead-node-keeps-its-hold.md) A fix that was started on a dead node kept the hold of the bad release.
 - [`flags_in_map_order_strand_their_actor`](bug-flags-in-map-order-strand-their-actor.md) A set that was written in a map's order could not be read again.
@@ -758,6 +764,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`losses_released_before_the_upgrade_return`](bug-losses-released-before-the-upgrade-return.md) Losses released before the upgrade return.
 - [`lost_mail_stays_listed_after_its_senders_loss`](bug-lost-mail-stays-listed-after-its-senders-loss.md) Mail that was listed as lost was also applied again.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
+- [`lost_rows_in_a_cascade_cycle_stay`](bug-lost-rows-in-a-cascade-cycle-stay.md) Lost rows in a cycle of cascades stay.
 - [`lost_scan_miscounts_lost_mail`](bug-lost-scan-miscounts-lost-mail.md) Lost mail was miscounted after a recovery had lost an earlier scan.
 - [`lost_tunnel_hides_a_reversal`](bug-lost-tunnel-hides-a-reversal.md) The search after a lost tunnel overlooked a link that had just been mended one way.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
@@ -767,6 +774,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`mail_counts_no_parked_on_a_silent_shard`](bug-mail-counts-no-parked-on-a-silent-shard.md) `keelhaul mail` counted nothing as parked on a silent shard.
 - [`mail_list_omits_losses_while_it_scans`](bug-mail-list-omits-losses-while-it-scans.md) `keelhaul mail` left out losses while the scan went on.
 - [`mail_listed_before_the_upgrade_repeats`](bug-mail-listed-before-the-upgrade-repeats.md) Mail that was listed at version 11 is applied twice at version 12.
+- [`mail_traced_before_the_upgrade_is_lost_unlisted`](bug-mail-traced-before-the-upgrade-is-lost-unlisted.md) Mail that was traced before the upgrade was lost without a listing.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
@@ -848,6 +856,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_value_is_misread`](bug-old-value-is-misread.md) An old value is misread after its type has changed.
 - [`older_command_drops_the_dates_of_holds`](bug-older-command-drops-the-dates-of-holds.md) An older command dropped the dates of holds from a backup or a restore.
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
+- [`omitted_amount_with_other_go_fields_stops_reads`](bug-omitted-amount-with-other-go-fields-stops-reads.md) An omitted amount with other Go fields stopped a client's reads.
 - [`omitted_enum_is_misread`](bug-omitted-enum-is-misread.md) An omitted enum is misread.
 - [`omitted_new_field_hides_a_move`](bug-omitted-new-field-hides-a-move.md) A Go client read 0 for a field whose successor was omitted.
 - [`omitted_zero_counts_as_given`](bug-omitted-zero-counts-as-given.md) An omitted 0 of version 11 counts as given.
@@ -855,6 +864,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
 - [`one_brokers_power_cut_repeats_turns`](bug-one-brokers-power-cut-repeats-turns.md) One broker's power cut had a sink write turns twice.
 - [`one_crash_holds_a_handler_with_scratch_memory`](bug-one-crash-holds-a-handler-with-scratch-memory.md) One crash held a busy handler that needs much memory for a moment.
+- [`one_crash_puts_a_handler_in_single_file`](bug-one-crash-puts-a-handler-in-single-file.md) One crash puts a busy handler in single file.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
@@ -862,6 +872,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_kill_saves_a_turn_without_the_nodes_data`](bug-one-kill-saves-a-turn-without-the-nodes-data.md) After one kill, a sandbox accepted what every node refuses.
 - [`one_large_sequel_slows_later_calls`](bug-one-large-sequel-slows-later-calls.md) After one call with a large sequel, an actor's next calls left a few at a time.
+- [`one_leaderless_partition_stops_a_restarted_source`](bug-one-leaderless-partition-stops-a-restarted-source.md) One partition without a leader stops a source that restarts.
 - [`one_line_mutes_descriptor_two`](bug-one-line-mutes-descriptor-two.md) One line muted descriptor 2 for good.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
@@ -956,6 +967,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
 - [`refill_keeps_a_removed_type`](bug-refill-keeps-a-removed-type.md) A refill keeps the data of a removed type.
 - [`refill_keeps_an_erased_state`](bug-refill-keeps-an-erased-state.md) A refill keeps an erased actor's state.
+- [`refill_needs_postgresql_13`](bug-refill-needs-postgresql-13.md) A refill needs PostgreSQL 13.
 - [`refused_batches_are_not_counted`](bug-refused-batches-are-not-counted.md) Refused batches are not counted.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
@@ -986,6 +998,8 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
 - [`removed_node_counts_as_a_go_between`](bug-removed-node-counts-as-a-go-between.md) A removed node passed for a go-between.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
+- [`renamed_schema_stops_a_guarded_sink`](bug-renamed-schema-stops-a-guarded-sink.md) A renamed schema stops a guarded sink.
+- [`renumbered_enum_changes_a_clients_message`](bug-renumbered-enum-changes-a-clients-message.md) A renumbered enum changes a client's message.
 - [`repair_fills_a_zones_other_disk`](bug-repair-fills-a-zones-other-disk.md) One node's death filled the other disk of its zone.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeat_of_a_hung_copy_is_unverified`](bug-repeat-of-a-hung-copy-is-unverified.md) A true repeat gets `id_unverified` while an earlier run of it hangs.
@@ -1031,6 +1045,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`retried_letter_counts_twice_in_another_source`](bug-retried-letter-counts-twice-in-another-source.md) A retried dead letter counted twice in another source.
 - [`retried_news_pays_a_lost_call_again`](bug-retried-news-pays-a-lost-call-again.md) A retry of mail that only awaited a release paid a lost call again.
 - [`retried_refusal_counts_twice_after_restore`](bug-retried-refusal-counts-twice-after-restore.md) A refused record that had been put back counted twice after a restore.
+- [`retry_behind_a_gap_parks_mail_anew`](bug-retry-behind-a-gap-parks-mail-anew.md) A retry behind a gap parked mail anew, under another doubt.
 - [`retry_of_alike_mail_pays_a_lost_call_again`](bug-retry-of-alike-mail-pays-a-lost-call-again.md) A retry of mail that was only like listed mail paid a lost call again.
 - [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
@@ -1103,11 +1118,13 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
 - [`simulator_takes_an_old_roster_for_whole`](bug-simulator-takes-an-old-roster-for-whole.md) The simulator blamed a node for giving up a disk that it had emptied itself.
 - [`sink_keeps_states_from_before_a_migrate`](bug-sink-keeps-states-from-before-a-migrate.md) A sink keeps states from before a `Migrate`.
+- [`sink_keeps_the_form_of_a_migrate_taken_back`](bug-sink-keeps-the-form-of-a-migrate-taken-back.md) A sink keeps the form of a `Migrate` that was taken back.
 - [`sink_parts_deadlock_over_swaps`](bug-sink-parts-deadlock-over-swaps.md) Parts of a PostgreSQL sink deadlock while actors swap unique values.
 - [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
 - [`skip_at_a_once_erased_actor_is_untraced`](bug-skip-at-a-once-erased-actor-is-untraced.md) A skip at an actor that was once erased lost its trace.
 - [`skip_drops_the_later_beats`](bug-skip-drops-the-later-beats.md) To skip one parked beat dropped all that had come due since.
 - [`skip_of_alike_mail_drops_the_true_repeat`](bug-skip-of-alike-mail-drops-the-true-repeat.md) A skip of new mail that was like listed mail let the true repeat be dropped too.
+- [`skip_of_revived_mail_is_not_noted`](bug-skip-of-revived-mail-is-not-noted.md) A release applied revived mail that an operator had skipped.
 - [`skip_on_parked_ends_a_call_unannounced`](bug-skip-on-parked-ends-a-call-unannounced.md) Skip on the Parked page ended a call unannounced, and dropped its sequel.
 - [`skipped_repeat_is_listed_as_lost`](bug-skipped-repeat-is-listed-as-lost.md) A skipped repeat was listed as plainly lost.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
@@ -1200,6 +1217,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`topic_change_puts_off_a_time_out`](bug-topic-change-puts-off-a-time-out.md) A change of topic put a time-out off by an hour.
 - [`topic_changes_keep_mail_late`](bug-topic-changes-keep-mail-late.md) After an outage, a busy pair's mail stayed late.
+- [`topic_refill_keeps_an_idle_removed_type`](bug-topic-refill-keeps-an-idle-removed-type.md) A topic's refill keeps an idle type that was removed.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
 - [`traced_mail_is_dropped_after_its_loss`](bug-traced-mail-is-dropped-after-its-loss.md) Traced mail was dropped after its receiver had lost it, and not listed.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
@@ -1256,6 +1274,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`unread_reports_shed_others`](bug-unread-reports-shed-others.md) Reports that nobody reads get others refused.
 - [`unread_webhook_is_told_unknown`](bug-unread-webhook-is-told-unknown.md) A webhook that gave up before its body was read was told Unknown.
+- [`unreadable_retry_is_called_reused`](bug-unreadable-retry-is-called-reused.md) A retry that could not be read was called another message.
 - [`unset_decimal_stops_being_zero`](bug-unset-decimal-stops-being-zero.md) A decimal that nobody set stopped being unset.
 - [`unset_enum_is_saved_and_never_shown`](bug-unset-enum-is-saved-and-never-shown.md) A state was saved that no reader could be given.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
@@ -1264,7 +1283,9 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`upgrade_checks_no_index`](bug-upgrade-checks-no-index.md) The deploy that upgraded to version 12 checked no index.
 - [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
+- [`upgraded_sink_is_never_ready_over_an_old_migrate`](bug-upgraded-sink-is-never-ready-over-an-old-migrate.md) An upgraded sink asks for a refill over an old `Migrate`.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
+- [`users_transaction_stalls_a_refilled_sink`](bug-users-transaction-stalls-a-refilled-sink.md) A user's open transaction stalls a refilled sink.
 - [`value_from_before_a_fold_is_refused`](bug-value-from-before-a-fold-is-refused.md) After the upgrade, a value from before a folded field is refused.
 - [`varying_member_stops_a_newer_client`](bug-varying-member-stops-a-newer-client.md) A member from the clock stopped a newer Go client.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
