@@ -40,7 +40,7 @@ func UnsetName[T any](name string) { values.DeclareUnsetName(reflect.TypeFor[T](
 // with just New's fields meant by them what New does. The runtime cannot check it. Call it from an init function.
 //
 // It is needed only if an earlier release had those very fields. Then the deploy is refused without it, and says so.
-// If a meaning does change, give that field a new stored name instead.
+// If a meaning does change, give that field a new stored name instead. Keep it for as long as the Convert: it also holds once New has gained fields.
 func SameMeaning[Old, New any]() {
 	values.DeclareSameMeaning(reflect.TypeFor[Old](), reflect.TypeFor[New]())
 }

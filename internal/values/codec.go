@@ -115,10 +115,8 @@ func (c *Codec) Forms(data []byte) ([]int, error) {
 	r, _, err := c.readingOf(data)
 	if err != nil {
 		return nil, err
-	} else if r.folds != nil {
-		return c.settle(r), nil
 	}
-	return r.chosen, nil
+	return c.settle(r), nil
 }
 
 // Decode reads a stored value as one of the forms, into the zero that a pointer points to. If that would lose something, the error is a [Misfit].
@@ -230,8 +228,10 @@ type reading struct {
 	forms  []resolution
 	chosen []int
 	total  bool // no value can fail
-	// folds has the forms that leave the choice open, if the writer has just the present fields.
+	// folds has the forms that leave the choice open, if the present one keeps all the writer's fields.
 	folds []int
+	grown bool // the present form is not just like the writer's
+	later bool // the writer converts from the present form, which therefore refuses its values
 	blind bool // as the writer's schema says
 }
 
@@ -239,11 +239,13 @@ func (s schema) reading(writer schema) *reading {
 	w := writer.forms[0]
 	r := &reading{forms: s.resolutions(w)}
 	if r.chosen = s.choose(writer, r.forms); r.chosen[0] == 0 && writer.convertsFrom(s) {
+		r.later = true
 		r.forms[0].refuse("was saved by a release that converts from this one's type: keep every actor.Convert")
 	} else if i := r.chosen[0]; i > 0 && len(r.chosen) == 1 && s.mayRepeat(i, writer, r.forms) {
 		r.forms[i].refuse("may have been converted already, from a type that has since changed or gone: keep every actor.Convert, and each struct within its old type as it was")
 	}
-	if r.blind = writer.blind; len(r.chosen) > 1 && s.forms[0].is(w) && !s.forms[r.chosen[0]].is(w) {
+	r.blind, r.grown = writer.blind, !s.forms[0].is(w)
+	if i := r.chosen[0]; i > 0 && !s.forms[i].is(w) && (!r.grown || r.forms[0].distance()[0] == 0 && !r.forms[0].drops && !writer.convertsFrom(s)) {
 		r.folds = s.foldsAfter(writer, r.forms)
 	}
 	r.total = len(r.forms[r.chosen[0]].misfits) == 0 && !s.forms[r.chosen[0]].hasLeaves() && !w.has(kindWord)
@@ -300,7 +302,7 @@ func (s schema) choose(writer schema, reads []resolution) []int {
 	return []int{best}
 }
 
-// foldsAfter is for a writer that has the present fields. If it lacks a conversion, it may be from before a field that the conversion folds in.
+// foldsAfter is for a writer whose fields the present form has. If it lacks a conversion, it may be from before a field that the conversion folds in.
 func (s schema) foldsAfter(writer schema, reads []resolution) (folds []int) {
 	superseded, _ := s.supersededBy(writer, reads)
 	for i := 1; i < len(s.forms); i++ {

@@ -33,8 +33,12 @@ func DeclareEarlierMeaning(from, to reflect.Type) {
 	earlierMeanings.Store([2]reflect.Type{from, to}, true)
 }
 
-// settle returns the forms for a value that may be from before some folds, by what the program has said of those.
+// settle returns the forms for a value, by what the program has said of the folds that it may be from before.
+// Once the present form has grown, the schemas alone do not tell a fold from the rename of a later field. See [Codec.Refolds].
 func (c *Codec) settle(r *reading) []int {
+	if r.folds == nil || r.grown && !SameMeaning(c.forms[r.folds[0]].typ, c.forms[0].typ) {
+		return r.chosen
+	}
 	for _, i := range r.folds {
 		types := [2]reflect.Type{c.forms[i].typ, c.forms[0].typ}
 		_, earlier := earlierMeanings.Load(types)
@@ -45,6 +49,43 @@ func (c *Codec) settle(r *reading) []int {
 		}
 	}
 	return []int{0}
+}
+
+// Refolds returns the types of a conversion that the codec would apply to an earlier schema's values, without [DeclareEarlierMeaning],
+// though a converting schema had it too and did not take them for its own. Same says that its program had declared [SameMeaning].
+func (c *Codec) Refolds(earlier, converting []byte, same bool) (from, to reflect.Type, refolds bool) {
+	w, err := parseSchema(earlier)
+	s, otherErr := parseSchema(converting)
+	if err != nil || otherErr != nil {
+		return nil, nil, false
+	}
+	r, _ := c.readingFor(earlier)
+	forms := c.settle(r)
+	i := forms[0]
+	if len(forms) > 1 || i == 0 || c.forms[i].is(w.forms[0]) || r.forms[i].distance()[0] > 0 {
+		return nil, nil, false
+	}
+	from, to = c.forms[i].typ, c.forms[0].typ
+	_, declared := earlierMeanings.Load([2]reflect.Type{from, to})
+	had, _ := c.supersededBy(s, c.resolutions(s.forms[0]))
+	then := s.reading(w)
+	return from, to, !declared && had[i] && then.folds != nil && (same || !then.grown)
+}
+
+// AskRefold is the remedy for that.
+func AskRefold(from, to reflect.Type) string {
+	types := fmt.Sprintf("[%s, %s]()", shortName(from), shortName(to))
+	keep := "call actor.SameMeaning" + types
+	if SameMeaning(from, to) {
+		keep = "add an actor.Convert from the type that wrote them"
+	}
+	return fmt.Sprintf("to keep them as they are, %s; to convert them, call only actor.EarlierMeaning%s in an init function", keep, types)
+}
+
+// Precedes reports whether a schema converts from the codec's type, which therefore refuses each of its values.
+func (c *Codec) Precedes(stored []byte) bool {
+	r, err := c.readingFor(stored)
+	return err == nil && r.later
 }
 
 // Overlap says how near a conversion's result is to the earlier values that it takes.

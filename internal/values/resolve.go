@@ -38,7 +38,8 @@ type op func(d *decoder, p unsafe.Pointer)
 type resolution struct {
 	read    op
 	misfits []Misfit
-	gained  int // how many fields the reader has and the writer had not
+	gained  int  // how many fields the reader has and the writer had not
+	drops   bool // the reader discards something that the writer stored
 	// retypesWord says that both have Go types, and that a word has another. No schema shows that.
 	retypesWord bool
 	// unsetEnums has the paths of those within the gained fields, if the reader has Go types.
@@ -107,6 +108,7 @@ const otherFields = "has other Go fields than when it was stored in the form %q:
 func (x *resolver) rule(w, r *node, path string) op {
 	switch {
 	case w.kind == kindDropped || r.kind == kindDropped:
+		x.drops = x.drops || w.kind != kindDropped
 		return func(d *decoder, _ unsafe.Pointer) { d.skip(w) }
 	case w.kind == kindPointer && r.kind == kindPointer:
 		elem := x.resolve(w.elem, r.elem, path)

@@ -88,11 +88,26 @@ func (r Record) misreadings(recorded, own Entry) []values.Misfit {
 	misfits := own.codec.CompareUnmarked(recorded.Schema, recorded.Unmarked)
 	if recorded.Meaning == Unstated && r.skips(recorded, own, values.Alike) {
 		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and this release would read the values from before and after it alike: " + keepConvert})
-	} else if recorded.Meaning == Unknown && r.skips(recorded, own, values.Alike) && !r.follows(own, recorded) {
+	} else if recorded.Meaning == Unknown && r.skips(recorded, own, values.Alike) && !r.follows(own, recorded) && !own.codec.Precedes(recorded.Schema) {
 		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and the backup does not say whether its cluster had deleted that: " +
 			"restore under a release that has the Convert, and if it changes no meaning, actor.SameMeaning"})
 	}
-	return misfits
+	return append(misfits, r.refoldings(recorded, own)...)
+}
+
+// refoldings refuses a release that would begin to convert the values from before a recorded entry's fold.
+// One that is recorded itself is refused only if it has lost the declaration, so that no upgrade is.
+func (r Record) refoldings(recorded, own Entry) []values.Misfit {
+	same, isNew := recorded.Meaning == Same, !slices.ContainsFunc(r.Schemas, own.equals)
+	if len(values.IDs(recorded.Schema)) < 2 || !same && !isNew {
+		return nil
+	}
+	for _, earlier := range r.before(recorded) {
+		if from, to, refolds := own.codec.Refolds(earlier.Schema, recorded.Schema, same); refolds && (isNew || !values.SameMeaning(from, to)) {
+			return []values.Misfit{{Refused: true, Why: "has an actor.Convert that this release would begin to apply to the values from before a field that it folds in: " + values.AskRefold(from, to)}}
+		}
+	}
+	return nil
 }
 
 // meaningMisfits adds to [Record.misreadings] those that refuse only a new schema.
