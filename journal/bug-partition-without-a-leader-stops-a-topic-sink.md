@@ -10,7 +10,7 @@
 
 **The fix.** A run asks every partition before it fences. If the transaction hangs anywhere, the run first notes the decision in the part's consumer group, where a later run finds it.
 
-**What is left.** The mending is a transaction too. If that is cut short between its tombstones and its commit, it is aborted, and takes the hanging records with it. That takes a second fault within those milliseconds, and was read, not run.
+**What it left.** The mending is a transaction too, and [could be aborted](bug-too-few-replicas-abort-a-committed-page.md).
 
 **The cost.** One more question to each broker when a part is claimed. While a partition has no leader, a dead owner's open transaction lasts until its time-out.
 

@@ -16,6 +16,6 @@ A source whose rule has changed, in this or any other way, passes over other sou
 | Own ids for every new source | A source of 79a1140c whose offsets have expired looks new, and all its records would count again. So would those that a connector of that release reads again. |
 | Another id after `id_reused` | It misses equal messages, and lets the key's later records pass. |
 
-**The cost.** A file of 79a1140c with such a pair needs a line for each source, and that release refuses the line. With `shared` the two collide as before. Sources in different files are not compared, and a message with `IDFrom` keeps the id in its body.
+**The cost.** A file of 79a1140c with such a pair needs a line for each source, and that release refuses the line. With `shared` the two collide as before. Sources [in different files](bug-sources-in-two-files-give-one-id.md) are not compared, and those with `IDFrom` [are refused later](bug-own-ids-still-collide.md).
 
 **Tests.** `TestActorGetsARecordFromEachOfTwoSources`, `TestLettersOfTwoSourcesCountOnceInEachAtOneActor`, `TestSourceThatGetsOwnIDsCountsNoEarlierRecordAgain` and `TestSourcesThatCouldGiveOneActorOneIDAreRefused`.

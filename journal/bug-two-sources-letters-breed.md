@@ -14,7 +14,7 @@ A review also found that an invalid letter of another source got its new place f
 
 **Not taken.** To drop every stored refusal of another's letter needs no reading. But a source that was renamed, or that began after the original and crashed, would lose its only letter.
 
-**What is left.** The topic is the only record. If a source's letter has been deleted or has expired when the other's is put back, it is written again, with the same `keelhaul-read-by` and `keelhaul-id`.
+**What is left.** The topic is the only record. If a source's letter has been deleted or has expired when the other's is put back, it is [written again](bug-deleted-letter-is-written-again.md), with the same `keelhaul-read-by` and `keelhaul-id`.
 
 **Tests.** `TestRecordThatTwoSourcesRefuseCountsOnceInEach`, `TestRecordThatTwoSourcesRefusedCountsOnceAfterARestore`, `TestSourceWithNoLetterOfItsOwnWritesOneForAnothers`.
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,10 +25,14 @@ func TestPageThatWasCommittedWithoutALeaderCountsOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		records, cursors int32 // their brokers
 		fenced           bool  // by a connector that died before it had mended the page
+		cutShort         bool  // its mending is
+		fewReplicas      bool  // are in sync when its leader is back
 	}{
-		"its records hang":              {2, 1, false},
-		"its cursor hangs":              {1, 2, false},
-		"the coordinator has forgotten": {2, 1, true},
+		"its records hang":              {2, 1, false, false, false},
+		"its cursor hangs":              {1, 2, false, false, false},
+		"the coordinator has forgotten": {2, 1, true, false, false},
+		"its mending is aborted":        {2, 1, false, true, false},
+		"it has too few replicas":       {2, 1, false, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +44,10 @@ func TestPageThatWasCommittedWithoutALeaderCountsOnce(t *testing.T) {
 			first.stop()
 			second := kafka.addBroker(t)
 			owner, out, cursors := "keelhaul-connect."+w.name+"-topic.1-of-1", w.topic("far"), "keelhaul-connect."+w.name+"-topic.cursors"
+			if c.fewReplicas {
+				_ = kafka.addBroker(t).end(syscall.SIGKILL)
+				eventually(t, 2, func() any { return len(must.Get(kafka.admin.ListBrokers(ctx))) })
+			}
 			kafka.makeTopicOn(t, c.records, out)
 			kafka.makeTopicOn(t, c.cursors, cursors)
 			w.configure(servers + "sinks:\n" + strings.Replace(toTopic, ".out", ".far", 1))
@@ -91,11 +100,41 @@ func TestPageThatWasCommittedWithoutALeaderCountsOnce(t *testing.T) {
 				must.Do(t, poll(func() error { return kafka.admin.CommitAllOffsets(ctx, owner, noted) }))
 				asOwner()
 			}
+			if c.cutShort {
+				second.start()
+				eventually(t, 2, leader)
+				w.abortNextTransaction(sink, owner, out, cursors)
+				sink.says("has lost the end of a transaction", "refill FILE $NAME-topic")
+				sink.stop()
+				w.command(0, "", "refill", w.name+"-topic")
+				for range 2 { // the second time with a cursor
+					sink.start()
+					sink.says("ready\n")
+					sink.stop()
+				}
+				return
+			}
 
-			sink.start()
-			sink.says("looking for open transactions")
-			second.start()
-			eventually(t, 2, leader)
+			if c.fewReplicas {
+				second.start()
+				eventually(t, 2, leader)
+				needsReplicas := func(n string) {
+					must.Get(kafka.admin.AlterTopicConfigs(ctx, []kadm.AlterConfig{{Name: "min.insync.replicas", Value: &n}}, out))
+				}
+				needsReplicas("2")
+				must.Do(t, must.Get(kafka.admin.AlterPartitionAssignments(ctx, kadm.AlterPartitionAssignmentsReq{out: {0: {2, 3}}})).Error())
+				for _, id := range []int{1, 2} {
+					eventually(t, 2, func() any { return len(kafka.partitionsAt(t, id, out)[0].Replicas) })
+				}
+				sink.start()
+				sink.says("too few replicas in sync")
+				needsReplicas("1")
+			} else {
+				sink.start()
+				sink.says("looking for open transactions")
+				second.start()
+				eventually(t, 2, leader)
+			}
 			sink.says("ready\n")
 			for _, topic := range []string{out, cursors} {
 				read := w.followTopic(topic)
@@ -109,6 +148,44 @@ func TestPageThatWasCommittedWithoutALeaderCountsOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// abortNextTransaction starts a sink, and has it stand by while its topic gets another partition. It notices that just before its first commit.
+func (w *world) abortNextTransaction(sink *connector, group, out, cursors string) {
+	ctx := w.Context()
+	members := func() any {
+		groups, _ := w.kafka.admin.DescribeGroups(ctx, group)
+		return fmt.Sprint(groups[group].State, len(groups[group].Members))
+	}
+	member := must.Get(kgo.NewClient(kgo.SeedBrokers(w.kafka.address), kgo.ConsumerGroup(group), kgo.ConsumeTopics(cursors), kgo.DisableAutoCommit()))
+	defer member.Close()
+	eventually(w, "Stable1", members)
+	sink.start()
+	eventually(w, "Stable2", members)
+	must.Get(w.kafka.admin.CreatePartitions(ctx, 1, out))
+	for _, id := range []int{1, 2} {
+		eventually(w, 2, func() any { return len(w.kafka.partitionsAt(w, id, out)) })
+	}
+	must.Do(w, poll(func() error {
+		described, err := w.kafka.admin.DescribeProducers(ctx, kadm.TopicsSet{out: {0: {}, 1: {}}})
+		described.EachPartition(func(p kadm.DescribedProducersPartition) { err = cmp.Or(err, p.Err) })
+		return err
+	}))
+}
+
+// partitionsAt are those of a topic, as one broker knows them.
+func (b *broker) partitionsAt(t testing.TB, broker int, topic string) (partitions []kmsg.MetadataResponseTopicPartition) {
+	asked := kmsg.NewPtrMetadataRequest()
+	asked.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
+	must.Do(t, poll(func() error {
+		answer, err := asked.RequestWith(t.Context(), b.client.Broker(broker))
+		if err != nil {
+			return err
+		}
+		partitions = answer.Topics[0].Partitions
+		return kerr.ErrorForCode(answer.Topics[0].ErrorCode)
+	}))
+	return partitions
 }
 
 // makeTopicOn makes one of a single partition, and waits until it can be described.

@@ -1,11 +1,16 @@
 package test
 
 import (
+	"encoding/base64"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // tollsBy is a source that takes the gate from the header of its own name.
@@ -117,6 +122,30 @@ func TestRecordThatTwoSourcesRefusedCountsOnceAfterARestore(t *testing.T) {
 	w.wantState("gate/south", "trucks", 1)
 }
 
+func TestLettersThatArePutBackAfterAReplayCountOnceInEachSource(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	c := w.run()
+	w.keelhaul("backup", w.dir+"/backup")
+	w.produce(record("k", "{}", "in", "north", "out", "south"))
+	letters := w.settled(1, "in", "out")
+	w.Nodes[0].Kill()
+	w.restore()
+	c.says("resume FILE $NAME-in oldest", "resume FILE $NAME-out oldest")
+	for _, source := range []string{"-in", "-out"} {
+		w.command(0, "goes on at offset 0", "resume", w.name+source, "oldest")
+	}
+	w.settled(1, "in", "out")
+	c.stop()
+	c.start()
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.keelhaul("send", "gate/south", "open", "{}")
+	w.produce(withoutID(letters[0]), withoutID(letters[1]))
+	w.settled(3, "in", "out")
+	w.wantState("gate/north", "trucks", 1)
+	w.wantState("gate/south", "trucks", 1)
+}
+
 // The letters of one record say first that it was too early, and then that it was refused. The header "kind" stands in for a handler that says both.
 func TestRecordThatWasEarlyAndThenRefusedCountsOnceAfterARestore(t *testing.T) {
 	w := newWorld(t)
@@ -140,6 +169,27 @@ func TestRecordThatWasEarlyAndThenRefusedCountsOnceAfterARestore(t *testing.T) {
 	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
 	w.wantCommitted(4)
 	w.wantState("gate/north", "trucks", 1)
+}
+
+func TestLetterWithARefusedIDIsRefusedAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sources:\n" + tollsBy("in"))
+	c := w.run()
+	w.keelhaul("backup", w.dir+"/backup")
+	w.produce(record("k", "{}", "in", "north"))
+	letter := w.wantDead("k:refused")[0]
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.produce(withoutID(letter))
+	w.wantCommitted(2)
+	w.Nodes[0].Kill()
+	w.restore()
+	w.keelhaul("send", "gate/north", "open", "{}")
+	c.says("resume FILE $NAME-in oldest")
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
+	w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
+	w.wantCommitted(3)
+	w.wantState("gate/north", "trucks", 1)
+	w.wantDead("k:refused", "k:refused")
 }
 
 func TestActorGetsARecordFromEachOfTwoSources(t *testing.T) {
@@ -194,4 +244,55 @@ func TestSourceThatGetsOwnIDsCountsNoEarlierRecordAgain(t *testing.T) {
 	w.settled(3, "in")
 	w.wantState("gate/north", "trucks", 3)
 	w.wantState("gate/south", "trucks", 1)
+}
+
+// Such a record is a letter of 79a1140c, which does not name its source, or a letter of another topic.
+func TestCarriedIDIsEachSourcesOwn(t *testing.T) {
+	w := newWorld(t)
+	w.configure(ownTolls)
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.run()
+	first := record("k", "{}", "in", "north", "out", "north")
+	w.produce(first)
+	id := must.Get(w.kafka.admin.ListTopics(t.Context(), first.Topic))[first.Topic].ID
+	place := fmt.Sprintf("%s/%d/%d/%s", base64.RawURLEncoding.EncodeToString(id[:]), first.Partition, first.Offset, strconv.FormatInt(first.Timestamp.UnixMilli(), 36))
+	w.produce(record("k", "{}", "in", "south", "out", "north", "keelhaul-id", place, "keelhaul-topic", first.Topic))
+	w.settled(2, "in")
+	w.wantState("gate/north", "trucks", 2)
+
+	w.keelhaul("send", "gate/west", "open", "{}")
+	w.produce(record("k", "{}", "in", "west", "out", "west", "keelhaul-id", "e", "keelhaul-first-id", "e", "keelhaul-topic", "far", "keelhaul-read-by", "far"))
+	w.settled(3, "in")
+	w.wantState("gate/west", "trucks", 2)
+}
+
+func TestSourcesThatTakeOneIDFromTheBodyAreRefused(t *testing.T) {
+	w := newWorld(t)
+	sources := strings.NewReplacer("message: toll", "message: pass", "  key: {header: in}\n", "", "  key: {header: out}\n", "")
+	w.configure(sources.Replace(ownTolls))
+	w.command(1, "IDFrom", "check")
+	w.configure(sources.Replace(twoTolls))
+	w.command(0, "", "check")
+	w.configure(strings.Replace(strings.Replace(ownTolls, "message: toll", "message: pass", 1), "  key: {header: in}\n", "", 1))
+	w.command(0, "", "check")
+}
+
+func TestLetterFromBeforeASourceBeganCountsAfterAChangeOfItsRule(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sources:\n" + tollsBy("in"))
+	c := w.run()
+	w.produce(record("k", "{}", "right", "north", "later", "north"))
+	letter := w.wantDead("k:invalid")[0]
+	w.wantCommitted(1)
+	c.stop()
+	ends := must.Get(w.kafka.admin.ListEndOffsets(t.Context(), w.topic("in"))).Offsets()
+	must.Do(t, w.kafka.admin.CommitAllOffsets(t.Context(), "keelhaul-connect."+w.name+"-out", ends))
+	for _, key := range []string{"out", "right", "later"} {
+		w.configure(servers + "sources:\n" + strings.Replace(tollsBy("out"), "header: out", "header: "+key, 1))
+		w.command(0, "goes on at offset 1", "resume", w.name+"-out", "committed")
+	}
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.run()
+	w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
+	w.wantState("gate/north", "trucks", 1)
 }

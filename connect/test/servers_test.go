@@ -42,6 +42,7 @@ func makeCertificate() {
 
 // broker is one Kafka node. Its secure address wants TLS, a client's certificate and a password.
 type broker struct {
+	added int // other brokers
 	*process
 	dir, address, secure string
 	client               *kgo.Client
@@ -94,16 +95,17 @@ func ownBroker(t *testing.T) *broker {
 	return b
 }
 
-// addBroker gives a test's own broker a second one, and waits for it. That can be killed and started.
+// addBroker gives a test's own broker another one, and waits for it. That can be killed and started.
 func (b *broker) addBroker(t *testing.T) *broker {
 	dir := t.TempDir()
-	settings := fmt.Appendf(must.Get(os.ReadFile(b.dir+"/kafka.properties")), "process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://%s\nlog.dirs=%s/kafka\n", newAddress(), dir)
+	b.added++
+	settings := fmt.Appendf(must.Get(os.ReadFile(b.dir+"/kafka.properties")), "process.roles=broker\nnode.id=%d\nlisteners=PLAINTEXT://%s\nlog.dirs=%s/kafka\n", 1+b.added, newAddress(), dir)
 	must.Do(t, os.WriteFile(dir+"/kafka.properties", settings, 0o600))
 	formatBroker(dir)
 	second := &broker{dir: dir, client: b.client}
 	second.start()
 	t.Cleanup(func() { _ = second.end(syscall.SIGKILL) })
-	eventually(t, 2, func() any { return len(must.Get(b.admin.ListBrokers(t.Context()))) })
+	eventually(t, 1+b.added, func() any { return len(must.Get(b.admin.ListBrokers(t.Context()))) })
 	return second
 }
 

@@ -3,6 +3,7 @@ package sink
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -19,6 +20,18 @@ type decision struct {
 	Producer int64  `json:"producer"`
 	Epoch    int16  `json:"epoch"`
 	State    string `json:"state"`
+	// Mending is the [digest] of what hung when a transaction began that was to commit it. If that one is aborted, so is what hung.
+	Mending string `json:"mending,omitempty"`
+}
+
+// digest names the offsets at which a transaction is open.
+func digest(open []kadm.DescribedProducer) string {
+	var places []string
+	for _, p := range open {
+		places = append(places, fmt.Sprintln(p.Topic, p.Partition, p.CurrentTxnStartOffset))
+	}
+	slices.Sort(places)
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(places, ""))))
 }
 
 // covers reports whether it says how to end what is open in some partitions. The transaction's end may have raised the epoch by one.

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelhaul/keelhaul/connect/internal/job"
+	"github.com/keelhaul/keelhaul/connect/internal/topics"
 )
 
 // A broker that ends a transaction while a partition has no leader takes that for deleted, and writes no marker there. The
@@ -28,6 +29,7 @@ const markersWithin = 3 * time.Second
 //
 // The fence wipes that decision out, so it waits until every partition answers and the decision is noted. If there is none, a page
 // whose cursor hangs is aborted and written again. If only its records do, nothing shows whether the cursor has passed them, and [topic.prepare] fails.
+// So it does if the transaction that was to commit a hanging page has been aborted, and has taken some of the page with it.
 func (t *topic) succeed(ctx context.Context) error {
 	described, err := t.admin.DescribeTransactions(ctx, t.owner)
 	last := described[t.owner]
@@ -36,23 +38,31 @@ func (t *topic) succeed(ctx context.Context) error {
 	} else if strings.HasPrefix(last.State, "Prepare") {
 		return fmt.Errorf("the last transaction of %s is still ending", t.owner)
 	}
-	decided := decision{last.ProducerID, last.ProducerEpoch, last.State}
+	noted, err := t.noted(ctx)
+	if err != nil {
+		return err
+	}
+	decided := decision{Producer: last.ProducerID, Epoch: last.ProducerEpoch, State: last.State}
 	open, err := t.openOf(ctx, last.ProducerID, t.allPartitions())
-	if err == nil && len(open) > 0 {
-		if decided.covers(open) {
-			err = t.note(ctx, decided)
-		} else if last.State == "Empty" {
-			decided, err = t.noted(ctx)
-		}
+	if err != nil {
+		return err
+	} else if last.State == "Empty" || noted.Mending != "" && last.State != "CompleteCommit" {
+		decided = noted
+	} else if noted.Mending != "" || len(open) > 0 && decided.covers(open) {
+		err = t.note(ctx, decided)
 	}
 	if err != nil {
 		return err
 	} else if err := t.takeOver(ctx); err != nil {
 		return err
+	} else if t.spoilt = decided.Mending != "" && decided.Mending != digest(t.hanging); t.spoilt {
+		return t.abortHanging(ctx)
+	} else if decided.Mending != "" || decided.State == "CompleteCommit" && decided.covers(t.hanging) {
+		return t.commitHanging(ctx, decided)
 	} else if decided.covers(t.hanging) {
-		return t.endHanging(ctx, decided.State == "CompleteCommit")
+		return t.abortHanging(ctx)
 	} else if slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic }) {
-		return t.endHanging(ctx, kgo.TryAbort)
+		return t.abortHanging(ctx)
 	}
 	return nil
 }
@@ -112,18 +122,53 @@ func (t *topic) awaitMarkers(ctx context.Context, records []*kgo.Record) error {
 	return ctx.Err()
 }
 
+// commitHanging has only one try, so it waits until the partitions take writes. It notes that it has begun, until it is seen to have ended.
+func (t *topic) commitHanging(ctx context.Context, d decision) error {
+	if len(t.hanging) == 0 {
+		return nil
+	}
+	for _, p := range t.hanging {
+		if err := topics.TakesWrites(ctx, t.kafka, p.Topic, p.Partition); err != nil {
+			return fmt.Errorf("ending the last transaction of %s: %w", t.owner, err)
+		}
+	}
+	d.Mending = digest(t.hanging)
+	if err := t.note(ctx, d); err != nil {
+		return err
+	} else if err := t.endHanging(ctx, kgo.TryCommit); err != nil {
+		return err
+	}
+	d.Mending = ""
+	if err := t.note(ctx, d); err != nil {
+		return err
+	}
+	return t.takeOver(ctx)
+}
+
+func (t *topic) abortHanging(ctx context.Context) error {
+	if len(t.hanging) == 0 {
+		return nil
+	} else if err := t.endHanging(ctx, kgo.TryAbort); err != nil {
+		return err
+	}
+	return t.takeOver(ctx)
+}
+
+// forgetSpoilt is for a part that has no cursor, as after a refill, and so lacks nothing that it will not write.
+func (t *topic) forgetSpoilt(ctx context.Context) error {
+	if !t.spoilt || t.cursors[t.part] != "" {
+		return nil
+	}
+	t.spoilt = false
+	return t.note(ctx, decision{})
+}
+
 // endHanging writes a tombstone of no actor wherever a transaction hangs, since one without a record gets no marker.
 func (t *topic) endHanging(ctx context.Context, end kgo.TransactionEndTry) error {
 	var records []*kgo.Record
 	for _, p := range t.hanging {
 		records = append(records, &kgo.Record{Topic: p.Topic, Partition: p.Partition, Key: []byte("/")})
 	}
-	if len(records) == 0 {
-		return nil
-	}
 	slog.Warn("ending a transaction that a broker has left hanging", "transactional_id", t.owner, "commit", end)
-	if err := t.transact(ctx, records, end); err != nil {
-		return err
-	}
-	return t.takeOver(ctx)
+	return t.transact(ctx, records, end)
 }

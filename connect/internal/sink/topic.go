@@ -49,6 +49,7 @@ type topic struct {
 	member   *kgo.Client
 	producer *kgo.Client
 	hanging  []kadm.DescribedProducer
+	spoilt   bool // some of a committed page has been aborted
 	cursors  map[string]string
 	divided  map[string]string // each cursor's [partitionsHeader]
 	had      map[string]string // each part's [typesHeader]
@@ -187,7 +188,9 @@ func (t *topic) liveKeys(ctx context.Context) (map[placedKey]struct{}, error) {
 }
 
 func (t *topic) prepare(ctx context.Context) (string, error) {
-	if len(t.hanging) > 0 {
+	if err := t.forgetSpoilt(ctx); err != nil {
+		return "", err
+	} else if len(t.hanging) > 0 || t.spoilt {
 		return "", outOfStep{fmt.Errorf("a broker has lost the end of a transaction in %s", t.name)}
 	}
 	if len(t.cursors) == 0 {
@@ -291,7 +294,7 @@ func (t *topic) empty(ctx context.Context) error {
 	}
 	if err := t.commitAll(ctx, cursors); err != nil {
 		return err
-	} else if err := t.endHanging(ctx, kgo.TryAbort); err != nil {
+	} else if err := t.abortHanging(ctx); err != nil {
 		return err
 	}
 	live, err := t.liveKeys(ctx)

@@ -13,6 +13,8 @@ type bookmark struct {
 	Trail trail `json:"trail"`
 	// Replay is how far the partition had been read when a resume last went back.
 	Replay int64 `json:"replay,omitempty"`
+	// Began is where the source began, once a change of its rule has taken that from the trail.
+	Began int64 `json:"began,omitempty"`
 }
 
 // basis is what must be unchanged for the records before an offset to count as dealt with.

@@ -20,7 +20,8 @@ type ends struct {
 	breaks    []int64 // see [entry.BreaksMs]
 	lineage   string
 	present   rules
-	ruleFrom  map[int32]int64 // the offsets at which the rule last changed, if it has
+	oldRules  map[int32]span // what was read before the rule last changed, if it has
+	replayed  bool           // a resume has ever gone back, as it does after a restore
 	hasLedger bool
 	brokers   *config.Kafka
 	keelhaul  *cluster.Session
@@ -38,6 +39,9 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 	}
 	context.AfterFunc(ctx, e.kafka.Close) // nothing else ends the wait for a dead letter that has left
 	if e.declared, err = declarations(ctx, e.keelhaul, s); err == nil {
+		err = e.checkDeclaredIDs(ctx, e.keelhaul, f.Sources)
+	}
+	if err == nil {
 		e.topicID, err = e.topics(ctx)
 	}
 	if err != nil {

@@ -99,8 +99,8 @@ func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[
 	})
 }
 
-// passesOver reports whether a record's message is among the refusals. It may have been refused only when its letter was put back,
-// and another source's letter may have none at its own offset. A later copy that has no letter may have been applied after a restore, and is sent.
+// passesOver reports whether a record's message is among the refusals. It may have been refused only when its letter was put back.
+// A later copy that has no letter is left to [consumer.repeatsARefusal].
 func (m *mapping) passesOver(refused refusals, r *kgo.Record, message client.Message) bool {
 	if len(refused.subjects) == 0 {
 		return false
@@ -110,12 +110,32 @@ func (m *mapping) passesOver(refused refusals, r *kgo.Record, message client.Mes
 			return true
 		}
 	}
-	original := m.place(r) // whose own letter is the first that the topic drops
-	if m.isAnothersLetter(r) {
-		original = firstID(r)
-	}
-	return refused.subjects[subject{key: message.Key, id: message.ID, firstID: original}.refused()]
+	// The original's own letter is the first that the topic drops.
+	return refused.subjects[subject{key: message.Key, id: message.ID, firstID: m.place(r)}.refused()]
 }
+
+// repeatsARefusal reports whether a record is a letter for a message that this source has refused, which the cluster may not know after a restore.
+// The dead letters are read once, when the first such record comes: a restore ends the run, so the cluster has all later refusals.
+func (c *consumer) repeatsARefusal(ctx context.Context, r *kgo.Record, message client.Message) (bool, error) {
+	if !c.replayed || !c.isAnothersLetter(r) && topics.Header(r, headerID) == "" {
+		return false, nil
+	} else if c.refused == nil {
+		refused := map[messageID]bool{}
+		err := c.ownLetters(ctx, func(letter *kgo.Record) {
+			if s := c.subjectOf(letter); s == s.refused() {
+				refused[messageID{s.key, s.id}] = true
+			}
+		})
+		if err != nil {
+			return false, err
+		}
+		c.refused = refused
+	}
+	return c.refused[messageID{message.Key, message.ID}], nil
+}
+
+// span is some offsets, without the last.
+type span struct{ from, to int64 }
 
 // repeatsAnOldRecord reports whether a record is another source's letter for one that this source took under an earlier rule. Its id may not show the repeat.
 func (e *ends) repeatsAnOldRecord(r *kgo.Record) bool {
@@ -125,5 +145,5 @@ func (e *ends) repeatsAnOldRecord(r *kgo.Record) bool {
 	var partition int32
 	var offset int64
 	_, err := fmt.Sscanf(firstID(r), e.topicID+"/%d/%d/", &partition, &offset) // see [mapping.place]
-	return err == nil && offset < e.ruleFrom[partition]
+	return err == nil && e.oldRules[partition].from <= offset && offset < e.oldRules[partition].to
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -36,6 +37,33 @@ func declarations(ctx context.Context, session *cluster.Session, s *config.Sourc
 		all[name] = declared
 	}
 	return all, nil
+}
+
+// checkDeclaredIDs fails if another source takes its ids from the same place in the same records, unless the file says that they share them.
+// Own ids cannot part the two, since a node takes no other id than the one in the body.
+func (m *mapping) checkDeclaredIDs(ctx context.Context, session *cluster.Session, sources []config.Source) error {
+	places := map[string]bool{}
+	for _, declared := range m.declared {
+		if declared.IDFrom != "" {
+			places[declared.IDFrom] = true
+		}
+	}
+	for _, other := range sources {
+		if len(places) == 0 || other.Name == m.Name || other.Topic != m.Topic || other.Type != m.Type || m.IDs == config.SharedIDs && other.IDs == config.SharedIDs {
+			continue
+		}
+		theirs, err := declarations(ctx, session, &other)
+		if err != nil && !api.HasCode(err, api.CodeUnknownMessage) { // or else that source does not run
+			return err
+		}
+		for _, declared := range theirs {
+			if places[declared.IDFrom] {
+				return fmt.Errorf(`the messages of the sources %s and %s have IDFrom(%q), so an actor that gets a record from both would apply only one, even with own ids; `+
+					`send one of them a message without it, or give "ids: shared" to both if their keys never meet`, m.Name, other.Name, declared.IDFrom)
+			}
+		}
+	}
+	return nil
 }
 
 // message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
@@ -85,7 +113,11 @@ func (m *mapping) carriedID(r *kgo.Record) string {
 	if m.isAnothersLetter(r) {
 		return m.own(firstID(r))
 	}
-	return topics.Header(r, headerID)
+	id := topics.Header(r, headerID)
+	if id == "" || topics.Header(r, headerPrefix+"read-by") == string(m.Name) {
+		return id
+	}
+	return m.own(id) // it is a letter of another topic, or of 79a1140c
 }
 
 // isAnothersLetter reports whether a record was put back for another source of the topic. For this one it repeats the original.

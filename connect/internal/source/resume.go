@@ -52,6 +52,9 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 		return entry{}, fmt.Errorf("the source did not stop cleanly, so records from offset %d to %d may be applied, and would count twice; "+
 			"change their keys and ids back, let it catch up and stop it again, or else %s", offset, p.unsent-1, ownWord)
 	case newRule:
+		if began.second() == 0 {
+			p.Began = began.offset()
+		}
 		p.Trail, p.rules = nil, rules{} // so that nothing before this is ever read again
 	case began.second() > 0 && began.offset() > p.first && (s.oldest && restored || !s.time.IsZero() && s.time.Add(-clockSlack).Unix() < began.second()):
 		return entry{}, fmt.Errorf("records before offset %d were sent with other actors or ids, so none of them can be sent again; "+

@@ -126,10 +126,11 @@ func (e *ends) begin(ctx context.Context) error {
 		return err
 	}
 	entries := map[int32]entry{}
-	e.ruleFrom = map[int32]int64{}
+	e.oldRules = map[int32]span{}
 	for number, p := range partitions {
-		if began := p.Trail[0]; began.second() > 0 {
-			e.ruleFrom[number] = began.offset()
+		e.replayed = e.replayed || p.Replay > 0
+		if changed := p.Trail[0]; changed.second() > 0 {
+			e.oldRules[number] = span{p.Began, changed.offset()}
 		}
 		if !p.inLedger {
 			entries[number] = e.goingOn(p)

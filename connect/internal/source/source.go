@@ -46,6 +46,7 @@ type consumer struct {
 	status   *job.Status
 	offsets  *offsets
 	rejected *rejections
+	refused  map[messageID]bool // see [consumer.repeatsARefusal]
 	origins  origins
 	underWay underWay
 }
@@ -123,7 +124,7 @@ func (c *consumer) read(ctx context.Context) error {
 		}
 		for _, fetch := range fetches {
 			for _, topic := range fetch.Topics {
-				if err := c.take(topic, producers); err != nil {
+				if err := c.take(ctx, topic, producers); err != nil {
 					return err
 				}
 			}
@@ -142,7 +143,7 @@ func (c *consumer) judge(failure kgo.FetchError) error {
 	return fmt.Errorf("reading %s: %w", c.Topic, failure.Err)
 }
 
-func (c *consumer) take(topic kgo.FetchTopic, producers map[int32]*api.Producer) error {
+func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map[int32]*api.Producer) error {
 	for _, fetched := range topic.Partitions {
 		if len(fetched.Records) == 0 {
 			continue
@@ -167,6 +168,11 @@ func (c *consumer) take(topic kgo.FetchTopic, producers map[int32]*api.Producer)
 				continue
 			} else if c.passesOver(refused, it.Record, m) || c.repeatsAnOldRecord(it.Record) {
 				c.answered(it, nil, time.Time{})
+				continue
+			} else if repeats, err := c.repeatsARefusal(ctx, it.Record, m); err != nil {
+				return err
+			} else if repeats {
+				c.rejected.add(rejection{item: it, problem: api.Errorf(api.CodeRefused, "this id has been refused before, as an earlier dead letter says")})
 				continue
 			}
 			if !c.origins.continues(m.Key, it.Partition) {

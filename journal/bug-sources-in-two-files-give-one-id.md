@@ -1,0 +1,13 @@
+# Sources in two files can give one actor one id
+
+`sources_in_two_files_give_one_id` is open.
+
+**Who found it.** A review.
+
+**How it shows.** Two connectors have a source each, of one topic and type, and neither has `ids: own`. If a record leads both to one actor with the same message, one is lost in silence. With different messages, one is a dead letter.
+
+**The cause.** The [refusal of such a pair](bug-two-sources-give-one-actor-one-id.md) sees only one file.
+
+**Why it is open.** Own ids cannot be the default, as that entry says. A source would have to find the others in Kafka, where it need not be allowed to read their groups or bookmarks, and those do not say their type. No such fix was tried.
+
+**Test.** `TestBugSourcesInTwoFilesGiveOneID`, which is expected to fail.
