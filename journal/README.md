@@ -359,6 +359,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
+- [`added_field_undoes_same_meaning`](bug-added-field-undoes-same-meaning.md) An added field undid `SameMeaning`.
 - [`added_name_stops_a_source_at_its_next_start`](bug-added-name-stops-a-source-at-its-next-start.md) An added name stopped a source at its next start.
 - [`added_partition_is_not_read`](bug-added-partition-is-not-read.md) A new partition went unread for five minutes.
 - [`address_within_methods_grows`](bug-address-within-methods-grows.md) Within a ByMethods type, an address of four bytes comes back in sixteen.
@@ -428,6 +429,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
 - [`changed_index_keeps_old_values`](bug-changed-index-keeps-old-values.md) An index whose function had changed answered from old values for good.
 - [`changed_methods_misread_their_form`](bug-changed-methods-misread-their-form.md) A release with changed ByMethods methods read 0 for 900.
+- [`changed_rule_drops_a_renamed_sources_letter`](bug-changed-rule-drops-a-renamed-sources-letter.md) After a change of `key`, a source dropped a letter from before it had begun.
 - [`changed_rule_hides_a_restore`](bug-changed-rule-hides-a-restore.md) A changed rule hid a restore, and the source's advice lost records.
 - [`check_holds_up_another_types_index`](bug-check-holds-up-another-types-index.md) The check of a large type's index held up the build of a small one.
 - [`check_on_two_machines_hides_a_hung_node`](bug-check-on-two-machines-hides-a-hung-node.md) A risk of the layout hid a hung node from the check.
@@ -491,6 +493,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`decimal_comma_column_loses_its_thousands`](bug-decimal-comma-column-loses-its-thousands.md) One column was read with both decimal marks.
 - [`decimal_loses_its_last_zeros`](bug-decimal-loses-its-last-zeros.md) A decimal loses its last zeros.
 - [`deferred_constraint_stops_a_sink`](bug-deferred-constraint-stops-a-sink.md) A deferred constraint or a foreign key stopped a whole PostgreSQL sink.
+- [`deleted_letter_is_written_again`](bug-deleted-letter-is-written-again.md) A refusal's letter is written again once the first has been deleted.
 - [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
 - [`derived_member_fails_a_newer_client`](bug-derived-member-fails-a-newer-client.md) A newer Go client could not read a state whose marshaler adds a member.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
@@ -891,6 +894,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`overrun_before_a_crash_leaves_its_handler_trusted`](bug-overrun-before-a-crash-leaves-its-handler-trusted.md) A message that overran before it crashed left its handler trusted.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
+- [`own_ids_still_collide`](bug-own-ids-still-collide.md) Own ids were not given to every record.
 - [`own_retry_is_called_a_duplicate`](bug-own-retry-is-called-a-duplicate.md) A Go call's own retry was called a duplicate.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
@@ -1169,6 +1173,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`sound_recovery_demands_overwrite`](bug-sound-recovery-demands-overwrite.md) A sound recovery demands `--overwrite`.
 - [`sound_settings_are_refused`](bug-sound-settings-are-refused.md) Stricter settings refused sound ones.
 - [`source_stays_with_a_cut_off_broker`](bug-source-stays-with-a-cut-off-broker.md) A source went on fetching from a leader that had been replaced.
+- [`sources_in_two_files_give_one_id`](bug-sources-in-two-files-give-one-id.md) Sources in two files can give one actor one id.
 - [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
 - [`split_after_a_vouch_forks`](bug-split-after-a-vouch-forks.md) A shard that split after a vouch forked on the node that returned.
 - [`split_changes_host_four_times`](bug-split-changes-host-four-times.md) A stranded shard changed its host four times.
@@ -1215,6 +1220,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`timers_wait_behind_one_actors_backlog`](bug-timers-wait-behind-one-actors-backlog.md) Timers waited behind one actor's backlog.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
+- [`too_few_replicas_abort_a_committed_page`](bug-too-few-replicas-abort-a-committed-page.md) A topic sink lost a committed page in silence if its mending was aborted.
 - [`topic_change_puts_off_a_time_out`](bug-topic-change-puts-off-a-time-out.md) A change of topic put a time-out off by an hour.
 - [`topic_changes_keep_mail_late`](bug-topic-changes-keep-mail-late.md) After an outage, a busy pair's mail stayed late.
 - [`topic_refill_keeps_an_idle_removed_type`](bug-topic-refill-keeps-an-idle-removed-type.md) A topic's refill keeps an idle type that was removed.
@@ -1242,6 +1248,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
 - [`two_sources_give_one_actor_one_id`](bug-two-sources-give-one-actor-one-id.md) Two sources of one topic gave one actor the same id.
 - [`two_sources_letters_breed`](bug-two-sources-letters-breed.md) The letters of a record that two sources refuse never run out.
+- [`two_sources_letters_count_twice_after_a_restore`](bug-two-sources-letters-count-twice-after-a-restore.md) After a restore, a record that two sources had refused counted twice in each.
 - [`typed_feed_zeroes_a_renamed_field`](bug-typed-feed-zeroes-a-renamed-field.md) A typed feed gave zeros for a renamed field.
 - [`typed_read_zeroes_a_hidden_field`](bug-typed-read-zeroes-a-hidden-field.md) A Go client read 0 for a field that JSON passes over.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
@@ -1312,6 +1319,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`webhook_copy_begins_again_without_reset`](bug-webhook-copy-begins-again-without-reset.md) A webhook's copy began again without a reset.
 - [`whole_number_with_point_counts_twice`](bug-whole-number-with-point-counts-twice.md) An id that was saved again as 7.0 counted twice.
 - [`widened_float_says_id_reused`](bug-widened-float-says-id-reused.md) A redelivery got id_reused after a float was widened.
+- [`withdrawn_canary_bars_a_restore`](bug-withdrawn-canary-bars-a-restore.md) A withdrawn release barred the restore under the release that the cluster ran.
 - [`withdrawn_never_restored_loses_turns`](bug-withdrawn-never-restored-loses-turns.md) `disks-never-restored` was confirmed as withdrawn while a member still went by it.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`woken_host_sends_cancelled_calls`](bug-woken-host-sends-cancelled-calls.md) A host that woke from a pause made calls that had been cancelled.
