@@ -186,6 +186,35 @@ class CallsTest(unittest.TestCase):
         client.webhook("t", "m").send({"id": "a", "key": "k"}, id=told.exception.id)
         self.assertEqual(set(self.applied), {"a"})
 
+    def test_a_webhook_does_not_deny_an_event_that_a_call_in_another_spelling_may_apply(self) -> None:
+        unknown, denied = keelhaul.Unknown, keelhaul.Unavailable
+        spellings = {
+            b'{"id": "a", "key": "k",  "n": 5}': unknown,
+            b'{"n":5.0,"key":"\\u006b","id":"a"}': unknown,
+            b'{"id":"a","key":"k","n":5,"new":[0,"",null,false]}': unknown,
+            b'{"id":"b","key":"k","n":5}': denied,
+            b'{"id":"a","key":"other","n":5}': denied,
+        }
+        asked, answer = threading.Event(), threading.Event()
+
+        def hold(path: str) -> None:
+            asked.set()
+            answer.wait()
+
+        for (body, told), (key, id) in product(spellings.items(), [(None, None), ("k", "a")]):
+            with self.subTest(body=body, id=id), ThreadPoolExecutor() as pool:
+                hook, self.before = self.client().webhook("t", "m"), hold
+                asked.clear()
+                answer.clear()
+                patient = pool.submit(hook.send, {"id": "a", "key": "k", "n": 5}, key=key, id=id, timeout=60)
+                asked.wait()
+                try:
+                    self.assertRaises(unknown if id else told, hook.send, body, key=key, id=id, timeout=0.02)
+                finally:
+                    answer.set()
+                patient.result()
+                self.assertEqual(self.applied, ["a"])
+
     def test_a_kept_webhook_calls_no_sound_event_invalid_after_a_deploy(self) -> None:
         client, body = self.client(), {"id": "a", "new": "b", "newer": "c", "key": "k"}
         hook = client.webhook("t", "m")

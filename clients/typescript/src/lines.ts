@@ -34,8 +34,13 @@ export interface Send extends ActorRequest {
 export interface Arrival {
   /** Its actor and id, if they are known. */
   address?: { actor: string; id: string };
-  /** If they are not: what equal calls have in common, as far as it has been read. */
-  event?: { name: string; text?: string; mayHave(actor: string, id: string): boolean };
+  /** If they are not: what the calls of one message have in common. */
+  event?: {
+    name: string;
+    /** Its address and its values, as far as they are known. Events that share one may be one message, and an unread one may be any. */
+    marks(): { address?: string; values?: string };
+    mayHave(actor: string, id: string): boolean;
+  };
   /** Is called if it gives up. It can ask whether an arrival of that moment may be the same message, and says whether this one stays. */
   doubted(alike: () => boolean): boolean;
   /** Takes it to its actor's line without its caller. */
@@ -44,7 +49,11 @@ export interface Arrival {
 
 function mayBe(a: Arrival, b: Arrival): boolean {
   if (a.address && b.address) return a.address.id === b.address.id && a.address.actor === b.address.actor;
-  if (a.event && b.event) return a.event.name === b.event.name && (a.event.text ?? b.event.text) === (b.event.text ?? a.event.text);
+  if (a.event && b.event) {
+    if (a.event.name !== b.event.name) return false;
+    const [x, y] = [a.event.marks(), b.event.marks()];
+    return !x.values || !y.values || x.values === y.values || (!!x.address && x.address === y.address);
+  }
   const [address, event] = [a.address ?? b.address, a.event ?? b.event];
   return !!address && !!event && event.mayHave(address.actor, address.id);
 }

@@ -26,6 +26,16 @@ const standIn = "keelhaul-stand-in-";
 /** Whether a caller leaves the id to the body. */
 const isOpen = (id?: string) => id === undefined || (typeof id === "string" && id.startsWith(standIn));
 
+/** A body means the same without these. */
+const zeros = ["", "0", "false"];
+
+interface Marks {
+  address?: string;
+  values?: string;
+  /** Those by which the address was sought. */
+  pointers?: Pointers;
+}
+
 /** One call of `Webhook.send`. */
 interface Call {
   body: Blob | string;
@@ -87,6 +97,20 @@ export class Webhook {
     return [key === undefined ? textAt(tree, key_from, "key") : key, id_from && isOpen(id) ? textAt(tree, id_from, "id") : id];
   }
 
+  /** Says what a repeat would share with this call, however it is spelled. */
+  #marks(text: string, key?: string, id?: string): Marks {
+    const marks: Marks = { pointers: this.#pointers };
+    try {
+      const tree = parse(text);
+      marks.values = JSON.stringify([...new Set(texts(tree))].filter((value) => !zeros.includes(value)).sort());
+      const address = this.#pointers ? this.#address(this.#pointers, tree, key, id) : [key, isOpen(id) ? undefined : id];
+      if (!address.includes(undefined)) marks.address = JSON.stringify(address);
+    } catch {
+      // It has no address.
+    }
+    return marks;
+  }
+
   /** Sends once the body has been read, and the pointers are known. Until then any of its texts may be its key or its id. */
   async #arrive(call: Call): Promise<Ack> {
     const { body, key, id, limit } = call;
@@ -99,12 +123,17 @@ export class Webhook {
     let found: { ids: string[]; actors: string[] } | undefined;
     const candidates = () => (found ??= candidatesIn(tree, this.type, key, id));
     const repeated = () => candidates().actors.map((actor) => this.lines.unsettled(actor, candidates().ids)).find(Boolean);
+    let [text, marks]: [string?, Marks?] = [typeof body === "string" ? body : undefined];
     const event: NonNullable<Arrival["event"]> = {
       name: JSON.stringify([this.message, key, isOpen(id) ? null : id].map(String)),
-      text: typeof body === "string" ? body : undefined,
+      marks: () => {
+        if (text === undefined) return {};
+        if (!marks || marks.pointers !== this.#pointers) marks = this.#marks(text, key, id);
+        return marks;
+      },
       mayHave: (actor, id) => tree === undefined || (candidates().ids.includes(id) && candidates().actors.includes(actor)),
     };
-    const reading = read(body).then((result) => ([event.text, tree] = result)[0]);
+    const reading = read(body).then((result) => ([text, tree] = result)[0]);
     reading.catch(() => {});
     let unknown: Promise<string | undefined> | undefined;
     const doubted = (alike: () => boolean) => {

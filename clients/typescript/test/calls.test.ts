@@ -145,6 +145,33 @@ test("a webhook that gives up unread is judged by the calls of that moment", asy
   }
 });
 
+test("a webhook does not deny an event that a call in another spelling may apply", async () => {
+  const [unknown, denied] = ["Unknown", "AbortError"];
+  const spellings: [body: string, beforeLookUp: string, after: string][] = [
+    ['{"id": "a", "key": "k", "n": 5}', unknown, unknown],
+    ['{"n":5.0,"key":"\\u006b","id":"a"}', unknown, unknown],
+    ['{"id":"a","key":"k","n":5,"new":[0,"",null,false]}', unknown, unknown],
+    ['{"id":"a","key":"k","n":5,"attempt":2}', "", unknown], // see webhook_with_other_values_is_denied_before_its_look_up
+    ['{"id":"b","key":"k","n":5}', denied, denied],
+    ['{"id":"a","key":"other","n":5}', denied, denied],
+  ];
+  for (const [body, beforeLookUp, after] of spellings) {
+    for (const [when, answer] of Object.entries({ beforeLookUp, after, addressed: unknown })) {
+      for (const repeat of answer ? [Buffer.from(body), JSON.parse(body)] : []) {
+        const [cluster, leave] = [new Cluster(), new AbortController()];
+        const client = cluster.client();
+        const [hook, to] = [client.webhook("t", "m"), when === "addressed" ? event("a") : {}];
+        if (when === "after") await hook.send(event("x"));
+        const calls = [hook.send({ ...event("a"), n: 5 }, to), hook.send(repeat, { ...to, signal: leave.signal }).catch((error) => error.name)];
+        leave.abort();
+        assert.equal((await Promise.all(calls))[1], answer, `${when}: ${body}`);
+        await sends["send"]!(client, "c");
+        assert.deepEqual(cluster.applied.filter((id) => id !== "x"), ["a", "c"]);
+      }
+    }
+  }
+});
+
 test("a backlog of webhooks is aborted within a small heap", () => {
   const program = `
     const { Client } = await import("keelhaul");

@@ -84,11 +84,14 @@ class Arrival:
     address: tuple[str, str] | None = None  # its actor and id, if they are known
     may_have: Callable[[str, str], bool] = lambda actor, id: False  # if they are not
     id: str = ""  # tells equal calls apart, in case they are two messages
+    gist: Callable[[], object] | None = None  # the same for an event in any spelling
 
     def repeats(self, other: "Arrival") -> bool:
         return (self.name, self.id) == (other.name, other.id)
 
     def may_be(self, other: "Arrival") -> bool:
+        if self.gist and other.gist:
+            return self.gist() == other.gist()
         pairs = (self, other), (other, self)
         return self.name == other.name or any(a.address and b.may_have(*a.address) for a, b in pairs)
 

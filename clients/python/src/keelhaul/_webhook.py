@@ -92,8 +92,9 @@ class Webhook:
                 request.repeats = came
                 lines.keep(actor._path, request)
 
-        name = self.message, key, None if _is_open(id) else id, body
-        arrival = Arrival(name, keep, may_have=lambda actor, id: id in ids() and actor in actors(), id=own)
+        given = self.message, key, None if _is_open(id) else id
+        gist = cache(lambda: (given, _texts(tree) - {"0"} if None in given else None))  # a body means the same without its zeros
+        arrival = Arrival((*given, body), keep, may_have=lambda actor, id: id in ids() and actor in actors(), id=own, gist=gist)
         try:
             ack: Ack = lines.arrive(self.type, arrival, deadline, send, doubted, lambda: pointers.update(self._look_up(deadline)))
             return ack
@@ -116,13 +117,15 @@ def _is_open(id: str | None) -> bool:
 
 
 def _texts(tree: Any) -> set[str]:
-    """Return all that could be a key or an id."""
+    """Return all that could be a key or an id, or another spelling of one."""
     texts, parts = set[str](), [tree]
     for part in parts:
         if isinstance(part, list):
             parts += [value for _, value in part] if isinstance(part, Members) else part
         elif isinstance(part, str) and 0 < len(part) <= MAX_KEY:
             texts.add(part.encode(errors="replace").decode())
+        elif isinstance(part, float) and part.is_integer():
+            texts.add(str(int(part)))
     return texts
 
 
