@@ -22,7 +22,7 @@ func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message strin
 	} else if first := journal.Identity(receipt.GetIdentity()); !repeats && (len(first) == 0 || first.OtherName(message)) {
 		return api.Ack{}, otherwise
 	} else if !repeats { // without the message's type, nothing says what other bytes mean
-		return api.Ack{}, errUnverified(id, receipt)
+		return api.Ack{}, errUnverified(h.Types[a.Type], message, id, receipt)
 	}
 	ack, err := journal.Answer(receipt)
 	ack.Duplicate = true

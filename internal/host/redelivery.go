@@ -65,7 +65,7 @@ func (r redelivery) answer() error {
 	}
 	r.repay(len(r.receipt.Reply))
 	if like == undecided {
-		a.answerWhenConfirmed(j, errUnverified(j.id, r.receipt))
+		a.answerWhenConfirmed(j, errUnverified(a.typ, j.message, j.id, r.receipt))
 		return nil
 	}
 	a.shard.metrics.duplicates.Inc()
@@ -181,16 +181,28 @@ func (r redelivery) takeOver(error) {
 	if err := r.a.leaveLink(r.j); err != nil {
 		r.a.turnAway(r.j, err)
 	} else {
-		r.a.answerWhenConfirmed(r.j, errUnverified(r.j.id, r.receipt))
+		r.a.answerWhenConfirmed(r.j, errUnverified(r.a.typ, r.j.message, r.j.id, r.receipt))
 	}
 	r.a.shard.workers.work(r.a.lane)
 }
 
-func errUnverified(id string, r *pb.Receipt) error {
+// surelyNamed reports whether a receipt is of no other message of the type, which may be nil. It has only a short sum of the name.
+func surelyNamed(typ *app.Type, message string, first journal.Identity) bool {
+	if typ != nil {
+		for name := range typ.Handlers {
+			if name != message && !first.OtherName(name) {
+				return false
+			}
+		}
+	}
+	return len(first) > 0
+}
+
+func errUnverified(typ *app.Type, message, id string, r *pb.Receipt) error {
 	err := api.Errorf(api.CodeIDUnverified, "id %q has had its turn, with a body that was written differently and can no longer be compared with this one; "+
 		"if this is that event again, take the first answer, and do not send it under a new id", id)
 	err.Position = ident.Position(r.Position)
-	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused, Erased: r.Erased, SameName: len(r.Identity) > 0}
+	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused, Erased: r.Erased, SameName: surelyNamed(typ, message, r.Identity)}
 	if r.Refused {
 		err.First.Reason = string(r.Reply)
 	} else {
