@@ -738,6 +738,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`library_line_hides_a_crashs_report`](bug-library-line-hides-a-crashs-report.md) A library's line hid a crash's report.
 - [`library_struct_stops_the_upgrade`](bug-library-struct-stops-the-upgrade.md) A library's struct with a hidden field could not be stored in any way.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
+- [`limited_token_sees_a_namesakes_reply`](bug-limited-token-sees-a-namesakes-reply.md) A limited token saw the reply to a message with a like name.
 - [`limping_nodes_trade_a_shard`](bug-limping-nodes-trade-a-shard.md) Two nodes with slow links passed a shard back and forth.
 - [`line_of_refused_rows_blocks_an_unrelated_swap`](bug-line-of-refused-rows-blocks-an-unrelated-swap.md) A line of refused rows kept an unrelated swap refused.
 - [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
@@ -1019,6 +1020,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
 - [`replayed_erasure_pays_twice`](bug-replayed-erasure-pays-twice.md) A replayed erasure pays twice.
 - [`reserves_of_many_services_outgrow_memory`](bug-reserves-of-many-services-outgrow-memory.md) The reserves of many services outgrow a node's memory.
+- [`respelled_webhook_repeat_is_told_not_applied`](bug-respelled-webhook-repeat-is-told-not-applied.md) A webhook's repeat in another spelling was told "not applied".
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
 - [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md) A new cluster never serves if most founders restart during `init`.
 - [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
@@ -1317,6 +1319,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
 - [`webhook_copy_begins_again_without_reset`](bug-webhook-copy-begins-again-without-reset.md) A webhook's copy began again without a reset.
+- [`webhook_with_other_values_is_denied_before_its_look_up`](bug-webhook-with-other-values-is-denied-before-its-look-up.md) A webhook's repeat with other values is told "not applied" before its look-up.
 - [`whole_number_with_point_counts_twice`](bug-whole-number-with-point-counts-twice.md) An id that was saved again as 7.0 counted twice.
 - [`widened_float_says_id_reused`](bug-widened-float-says-id-reused.md) A redelivery got id_reused after a float was widened.
 - [`withdrawn_canary_bars_a_restore`](bug-withdrawn-canary-bars-a-restore.md) A withdrawn release barred the restore under the release that the cluster ran.
