@@ -990,6 +990,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`release_leaves_mail_behind_a_gap`](bug-release-leaves-mail-behind-a-gap.md) A release leaves mail parked behind a gap, if its sender was recovered since.
 - [`release_leaves_mail_parked_after_a_second_recovery`](bug-release-leaves-mail-parked-after-a-second-recovery.md) A release left mail parked after its sender's second recovery.
 - [`release_leaves_revived_news_parked`](bug-release-leaves-revived-news-parked.md) No release freed news that its receiver's recovery had parked again.
+- [`release_overrules_a_lost_verdict_behind_a_gap`](bug-release-overrules-a-lost-verdict-behind-a-gap.md) A release overrules a lost verdict on mail behind a gap.
 - [`released_losses_hide_later_ones`](bug-released-losses-hide-later-ones.md) Released losses hid later ones.
 - [`released_losses_return_with_a_lagging_replica`](bug-released-losses-return-with-a-lagging-replica.md) Released losses are listed again if a recovery keeps a replica that missed the release.
 - [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
@@ -1064,6 +1065,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`retyped_word_passes_every_check`](bug-retyped-word-passes-every-check.md) A retyped word passed every check.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md) A reverted machine voted beside a peer that had heard from it since.
+- [`revived_retry_behind_a_gap_gets_new_keys`](bug-revived-retry-behind-a-gap-gets-new-keys.md) The retry of revived mail behind a gap gives its call a new key.
 - [`revoke_leaves_a_second_entry`](bug-revoke-leaves-a-second-entry.md) A revoked token went on working if the file had it twice.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
