@@ -132,3 +132,30 @@ func TestCascadeTakesNoStaleRowBeforeItsCopyIsOver(t *testing.T) {
 	w.wantRows("SELECT reason FROM keelhaul._refused", "[[ON DELETE CASCADE would take the row of gate/child with it]]")
 	w.nowRows(both, "[[a child]]")
 }
+
+// A retry has both actors in one page, and the parent's type comes first.
+func TestErasureTakesNoStaleRowOfALiveChildWhoseStateIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.fillTables()
+	w.wantRows(gateHasParent, "[]")
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int < 10)", "[]")
+	w.wantRows("CREATE TABLE notes (gate text REFERENCES keelhaul.gate ON DELETE CASCADE)", "[]")
+	w.keelhaul("send", "gate/child", "open", `{"sign": "a"}`)
+	c := w.run()
+	w.wantRows(gateKeys, "[[child] [g]]")
+	w.wantRows("INSERT INTO notes VALUES ('child')", "[]")
+	c.stop()
+	w.keelhaul("send", "gate/child", "open", `{"sign": "nobody"}`)
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	c.start()
+	w.wantRows("SELECT key, copying FROM keelhaul._refused, keelhaul._cursors", "[[child false]]")
+	c.stop()
+	w.keelhaul("erase", "shipment/a", "--yes")
+	w.pay("a", 10)
+	c.start()
+	w.wantRows("SELECT count(*), count(DISTINCT tried) FROM keelhaul._refused", "[[2 1]]")
+	w.nowRows("SELECT key, position FROM keelhaul.gate JOIN notes ON gate = key", "[[child 0]]")
+	w.keelhaul("send", "gate/child", "open", "{}")
+	w.wantRows(paid, "[]")
+	w.nowRows("SELECT gate FROM notes", "[[child]]")
+}

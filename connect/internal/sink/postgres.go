@@ -238,10 +238,14 @@ func (t *tables) store(ctx context.Context, tx pgx.Tx, page client.FeedPage, sif
 	t.noteSampled(&after)
 	t.noteTypes(&after)
 	err := tx.SendBatch(ctx, &before).Close()
-	for _, alike := range slices.Concat(live, ended) {
+	groups := slices.Concat(live, ended)
+	for _, alike := range groups {
 		if err == nil && len(alike) > 0 {
 			err = put(ctx, tx, alike)
 		}
+	}
+	// Only now are all refused states back in their table, where the guard against cascades looks for them.
+	for _, alike := range groups {
 		if err == nil && sifting && len(alike) > 0 {
 			err = t.deleteErased(ctx, tx, page, alike[0].Type)
 		}
