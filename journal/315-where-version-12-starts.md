@@ -29,13 +29,13 @@ The same testers judged the changes to existing tests in their parts. All were a
 
 ## Costs
 
-`make bench` on 32 cores, in three alternating runs. These are medians and ranges, and no answer was wrong.
+`make bench` on 32 cores, in three alternating runs. These are medians and ranges, and no answer was wrong. The ranges overlap. Like runs after the first fixes, at e3627522, gave 210 and 193 thousand.
 
-| | 79a1140c | e3627522 |
+| | 79a1140c | 9318c69d |
 | --- | --- | --- |
-| Saturated, thousands a second | 210 (196-214) | 193 (187-207) |
-| CPU for an event, µs | 92 (90-97) | 104 (102-104) |
-| p99 at 20,000 a second, ms | 8.4 (8.4-16) | 9.5 (8.6-9.7) |
+| Saturated, thousands a second | 211 (200-216) | 198 (194-218) |
+| CPU for an event, µs | 97 (95-100) | 107 (99-109) |
+| p99 at 20,000 a second, ms | 9.3 (8.5-22) | 9.4 (7.7-9.7) |
 
 Each bug's entry has its own cost. The connector's are measured, in [its page](../docs/connect.md). These may show in the rate, and have not been measured one by one:
 

@@ -545,6 +545,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
 - [`erased_actors_calls_wait_for_good`](bug-erased-actors-calls-wait-for-good.md) After any loss, an erased actor's calls wait for an operator.
 - [`erasing_many_timers_outgrows_memory`](bug-erasing-many-timers-outgrows-memory.md) Erasing many timers outgrows memory.
+- [`erasure_cascades_to_a_live_refused_row`](bug-erasure-cascades-to-a-live-refused-row.md) An erasure cascades to a live actor's refused row.
 - [`erasure_drops_news_that_awaits_a_release`](bug-erasure-drops-news-that-awaits-a-release.md) An erasure dropped new mail that only awaited a release.
 - [`erasure_keeps_a_parked_answer`](bug-erasure-keeps-a-parked-answer.md) An erasure left a service's answer in a parked sequel.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
