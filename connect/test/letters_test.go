@@ -246,6 +246,49 @@ func TestSourceThatGetsOwnIDsCountsNoEarlierRecordAgain(t *testing.T) {
 	w.wantState("gate/south", "trucks", 1)
 }
 
+// placeOf is the id of a record that has been produced, in a source that goes by the place and has no own ids.
+func (w *world) placeOf(r *kgo.Record) string {
+	id := must.Get(w.kafka.admin.ListTopics(w.Context(), r.Topic))[r.Topic].ID
+	return fmt.Sprintf("%s/%d/%d/%s", base64.RawURLEncoding.EncodeToString(id[:]), r.Partition, r.Offset, strconv.FormatInt(r.Timestamp.UnixMilli(), 36))
+}
+
+func TestLetterOf79a1140cKeepsTheIDThatItsRecordHad(t *testing.T) {
+	t.Parallel()
+	otherKey := strings.Replace(ownTolls, "header: out", "header: later", 1)
+	for name, files := range map[string][]string{
+		"own ids came later":           {twoTolls, ownTolls},
+		"and then another key":         {twoTolls, ownTolls, otherKey},
+		"own ids were there all along": {ownTolls, otherKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.keelhaul("send", "gate/north", "open", "{}")
+			w.keelhaul("send", "gate/south", "open", "{}")
+			gates := []string{"in", "north", "out", "south", "later", "south"}
+			var letters []*kgo.Record
+			finished := 0
+			for i, file := range files {
+				w.configure(file)
+				if i > 0 {
+					w.command(0, "goes on at offset", "resume", w.name+"-out", "committed")
+				}
+				c := w.run()
+				fresh := record("k", "{}", gates...)
+				w.produce(fresh)
+				letters = append(letters, record("k", "{}", append(gates, "keelhaul-id", w.placeOf(fresh), "keelhaul-topic", fresh.Topic)...))
+				for _, letter := range letters {
+					w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
+				}
+				finished += 1 + len(letters)
+				w.settled(finished)
+				w.wantState("gate/north", "trucks", i+1)
+				w.wantState("gate/south", "trucks", i+1)
+				c.stop()
+			}
+		})
+	}
+}
+
 // Such a record is a letter of 79a1140c, which does not name its source, or a letter of another topic.
 func TestCarriedIDIsEachSourcesOwn(t *testing.T) {
 	w := newWorld(t)
@@ -254,9 +297,7 @@ func TestCarriedIDIsEachSourcesOwn(t *testing.T) {
 	w.run()
 	first := record("k", "{}", "in", "north", "out", "north")
 	w.produce(first)
-	id := must.Get(w.kafka.admin.ListTopics(t.Context(), first.Topic))[first.Topic].ID
-	place := fmt.Sprintf("%s/%d/%d/%s", base64.RawURLEncoding.EncodeToString(id[:]), first.Partition, first.Offset, strconv.FormatInt(first.Timestamp.UnixMilli(), 36))
-	w.produce(record("k", "{}", "in", "south", "out", "north", "keelhaul-id", place, "keelhaul-topic", first.Topic))
+	w.produce(record("k", "{}", "in", "south", "out", "north", "keelhaul-id", w.placeOf(first), "keelhaul-topic", first.Topic))
 	w.settled(2, "in")
 	w.wantState("gate/north", "trucks", 2)
 

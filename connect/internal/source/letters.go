@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -139,11 +138,5 @@ type span struct{ from, to int64 }
 
 // repeatsAnOldRecord reports whether a record is another source's letter for one that this source took under an earlier rule. Its id may not show the repeat.
 func (e *ends) repeatsAnOldRecord(r *kgo.Record) bool {
-	if !e.isAnothersLetter(r) {
-		return false
-	}
-	var partition int32
-	var offset int64
-	_, err := fmt.Sscanf(firstID(r), e.topicID+"/%d/%d/", &partition, &offset) // see [mapping.place]
-	return err == nil && e.oldRules[partition].from <= offset && offset < e.oldRules[partition].to
+	return e.isAnothersLetter(r) && e.liesIn(e.oldRules, firstID(r))
 }

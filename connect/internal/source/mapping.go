@@ -20,8 +20,9 @@ import (
 // mapping turns records into messages. A record must become the same message whoever reads it, and whenever.
 type mapping struct {
 	*config.Source
-	topicID  string
-	declared map[string]api.Webhook // by message
+	topicID   string
+	declared  map[string]api.Webhook // by message
+	beforeOwn map[int32]span         // what was read before the source had own ids
 }
 
 func topicIDText(id [16]byte) string { return base64.RawURLEncoding.EncodeToString(id[:]) }
@@ -116,6 +117,8 @@ func (m *mapping) carriedID(r *kgo.Record) string {
 	id := topics.Header(r, headerID)
 	if id == "" || topics.Header(r, headerPrefix+"read-by") == string(m.Name) {
 		return id
+	} else if topics.Header(r, headerPrefix+"topic") == r.Topic && m.liesIn(m.beforeOwn, id) {
+		return id // as the original had it here
 	}
 	return m.own(id) // it is a letter of another topic, or of 79a1140c
 }
@@ -140,6 +143,14 @@ func (m *mapping) place(r *kgo.Record) string {
 	id = strconv.AppendInt(append(id, '/'), int64(r.Partition), 10)
 	id = strconv.AppendInt(append(id, '/'), r.Offset, 10)
 	return string(strconv.AppendInt(append(id, '/'), r.Timestamp.UnixMilli(), 36))
+}
+
+// liesIn reports whether an id is the [mapping.place] of a record within its partition's span.
+func (m *mapping) liesIn(spans map[int32]span, id string) bool {
+	var partition int32
+	var offset int64
+	_, err := fmt.Sscanf(id, m.topicID+"/%d/%d/", &partition, &offset)
+	return err == nil && spans[partition].from <= offset && offset < spans[partition].to
 }
 
 // selected is empty only if the selector is not set.

@@ -55,6 +55,9 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 		if began.second() == 0 {
 			p.Began = began.offset()
 		}
+		if e.onlyGainsOwnIDs(p) {
+			p.OwnFrom = offset
+		}
 		p.Trail, p.rules = nil, rules{} // so that nothing before this is ever read again
 	case began.second() > 0 && began.offset() > p.first && (s.oldest && restored || !s.time.IsZero() && s.time.Add(-clockSlack).Unix() < began.second()):
 		return entry{}, fmt.Errorf("records before offset %d were sent with other actors or ids, so none of them can be sent again; "+

@@ -10,6 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/keelhaul/keelhaul/connect/internal/config"
 )
 
 // saved is where the source stands in a partition, which has the offsets from first to end.
@@ -83,6 +85,15 @@ func (e *ends) sameRule(p saved) bool {
 	return p.rules.agree(e.present)
 }
 
+// onlyGainsOwnIDs reports whether a partition's records were sent by the present rule, but without its own ids.
+func (e *ends) onlyGainsOwnIDs(p saved) bool {
+	settings := *e.Source
+	settings.IDs = config.SharedIDs
+	shared := ends{mapping: mapping{Source: &settings, declared: e.declared}}
+	shared.basis.Rule, shared.present = shared.rule(), shared.rules()
+	return e.IDs == config.OwnIDs && shared.sameRule(p)
+}
+
 // goingOn is the entry of a partition whose records are about to be sent.
 func (e *ends) goingOn(p saved) entry {
 	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), BreaksMs: e.breaks, Lineage: e.lineage}
@@ -126,11 +137,12 @@ func (e *ends) begin(ctx context.Context) error {
 		return err
 	}
 	entries := map[int32]entry{}
-	e.oldRules = map[int32]span{}
+	e.oldRules, e.beforeOwn = map[int32]span{}, map[int32]span{}
 	for number, p := range partitions {
 		e.replayed = e.replayed || p.Replay > 0
 		if changed := p.Trail[0]; changed.second() > 0 {
 			e.oldRules[number] = span{p.Began, changed.offset()}
+			e.beforeOwn[number] = span{p.Began, p.OwnFrom}
 		}
 		if !p.inLedger {
 			entries[number] = e.goingOn(p)

@@ -66,7 +66,7 @@ func TestTrailIsShortAndNeverAheadOfItsTime(t *testing.T) {
 
 func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 	now, hour := basis{History: "new"}, time.Now().Add(-time.Hour)
-	e := &ends{basis: now}
+	e := &ends{mapping: mapping{Source: &config.Source{}}, basis: now}
 	ours := bookmark{basis: basis{History: "old"}, Trail: trail{{0, 10}, {hour.Unix(), 50}, {time.Now().Unix(), 90}}}
 	otherRule := bookmark{basis: basis{History: "new", Rule: 1}, Trail: ours.Trail}
 	sinceRule := must.Get(Start{}.place(saved{bookmark: otherRule, committed: 80, unsent: 80, end: 100}, e)).bookmark
