@@ -44,11 +44,29 @@ func (c *Codec) settle(r *reading) []int {
 		_, earlier := earlierMeanings.Load(types)
 		if same := SameMeaning(types[0], types[1]); earlier && !same && !r.blind {
 			return []int{i}
+		} else if !earlier && !same && c.takesLater(r, i) {
+			return []int{i}
 		} else if earlier || !same || resolve(c.forms[i].node, c.forms[0].node, "").retypesWord { // only the old type may read its word
 			return []int{i, 0}
 		}
 	}
 	return []int{0}
+}
+
+// takesLater reports whether a form alone reads a value that is like those from after the folds before it, as it reads those.
+func (c *Codec) takesLater(r *reading, i int) bool {
+	return r.grown && len(r.chosen) == 1 && len(r.forms[r.chosen[0]].misfits) == 0 && len(r.forms[i].misfits) == 0 &&
+		!resolve(c.forms[i].node, c.forms[0].node, "").retypesWord
+}
+
+// ConvertsLater reports whether an earlier schema's values skip a fold that has [SameMeaning], and go through a later conversion.
+func (c *Codec) ConvertsLater(earlier []byte) bool {
+	r, err := c.readingFor(earlier)
+	if err != nil || !r.grown {
+		return false
+	}
+	forms := c.settle(r)
+	return len(forms) == 1 && forms[0] != 0 && forms[0] != r.chosen[0]
 }
 
 // Refolds returns the types of a conversion that the codec would apply to an earlier schema's values, without [DeclareEarlierMeaning],

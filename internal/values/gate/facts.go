@@ -51,7 +51,7 @@ func (r Record) follows(e, earlier Entry) bool {
 // meaningOf is what a release's entry says of its conversions from some schemas. It is 0 if there is nothing to record.
 func meaningOf(own Entry, earlier []Entry) (m Meaning) {
 	for _, e := range earlier {
-		if overlap, from, to := own.codec.Converts(e.Schema); overlap != values.Apart && !values.SameMeaning(from, to) {
+		if overlap, from, to := own.codec.Converts(e.Schema); overlap != values.Apart && !values.SameMeaning(from, to) || own.codec.ConvertsLater(e.Schema) {
 			return Unstated
 		} else if overlap != values.Apart {
 			m = Same
