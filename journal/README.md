@@ -309,6 +309,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
 - [316](316-changed-fault-tests-reviewed.md) Changed fault tests, and four promises, as a reviewer sees them.
+- [317](317-the-last-checks-of-version-12.md) The last broad checks of version 12.
 
 ## Bugs
 
@@ -729,6 +730,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`late_joiner_shuts_out_restarted_founders`](bug-late-joiner-shuts-out-restarted-founders.md) A change of the table shuts out founders that restarted during init.
 - [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
+- [`later_convert_stops_reads_under_same_meaning`](bug-later-convert-stops-reads-under-same-meaning.md) With `SameMeaning`, a later `Convert` made old values unreadable.
 - [`later_read_vouches_for_a_lost_position`](bug-later-read-vouches-for-a-lost-position.md) A later read vouches for a position that a recovery has lost.
 - [`later_sends_pass_lost_ones`](bug-later-sends-pass-lost-ones.md) After a forced recovery, later sends passed the lost ones.
 - [`later_timer_passes_a_chain_after_an_outage`](bug-later-timer-passes-a-chain-after-an-outage.md) After an outage, a later timer passes a chain of earlier ones.
@@ -847,6 +849,7 @@ Those whose mechanism has been replaced [follow these](#superseded-stamps-and-pr
 - [`old_host_repeats_an_erased_reply`](bug-old-host-repeats-an-erased-reply.md) A replaced host gave a repeat a reply that had been erased.
 - [`old_host_uses_up_a_calls_attempts`](bug-old-host-uses-up-a-calls-attempts.md) In a deploy, old hosts gave up calls that they had never made.
 - [`old_keeper_lets_sends_pass_lost_ones`](bug-old-keeper-lets-sends-pass-lost-ones.md) After a forced recovery, a node of the last release let sends pass lost ones.
+- [`old_letter_counts_again_with_own_ids`](bug-old-letter-counts-again-with-own-ids.md) After the step to own ids, a letter of 79a1140c counted again.
 - [`old_node_confirms_what_is_not_so`](bug-old-node-confirms-what-is-not-so.md) The command took an old node's word for `set` and `vouch --all`.
 - [`old_node_denies_a_new_feed`](bug-old-node-denies-a-new-feed.md) In a deploy, an old node denied the feed that the new ones had begun.
 - [`old_node_is_given_newer_values`](bug-old-node-is-given-newer-values.md) An old node kept shards that it could not read, beside a new one that could.
