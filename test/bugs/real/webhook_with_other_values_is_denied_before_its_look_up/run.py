@@ -37,6 +37,7 @@ def run(c):
     hook = keelhaul.Client(["http://127.0.0.1:7701"]).webhook("order", "paid")
     for node in c.process.values():
         node.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, node.pid, os.WSTOPPED)  # until then its threads could still answer the look-up
     with ThreadPoolExecutor() as pool:
         first = pool.submit(hook.send, FIRST, timeout=60)
         time.sleep(0.5)
