@@ -22,30 +22,10 @@ func appendTurn(to *codec.Buffer, t *pb.Turn, size int) int {
 	return len(field)
 }
 
-// cutField finds the first field of a number in a message. If there is none, all of data is before it, and value is nil.
-func cutField(data []byte, number protowire.Number) (before, value, after []byte, err error) {
-	for rest := data; len(rest) > 0; {
-		field, typ, n := protowire.ConsumeTag(rest)
-		if n < 0 {
-			return nil, nil, nil, protowire.ParseError(n)
-		}
-		size := protowire.ConsumeFieldValue(field, typ, rest[n:])
-		if size < 0 {
-			return nil, nil, nil, protowire.ParseError(size)
-		}
-		if field == number && typ == protowire.BytesType {
-			value, _ = protowire.ConsumeBytes(rest[n:])
-			return data[:len(data)-len(rest)], value, rest[n+size:], nil
-		}
-		rest = rest[n+size:]
-	}
-	return data, nil, nil, nil
-}
-
 // decodeAround gives each field of a number to one function, and all the rest of the message to the other.
 func decodeAround(data []byte, number protowire.Number, field, rest func([]byte) error) error {
 	for len(data) > 0 {
-		before, value, after, err := cutField(data, number)
+		before, value, after, err := codec.CutField(data, number)
 		if len(before) > 0 {
 			err = rest(before)
 		}

@@ -1,6 +1,10 @@
 package journal
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+)
 
 // tip is what a replica must know of an actor to judge its next turn.
 type tip struct{ position, activation uint64 }
@@ -54,7 +58,7 @@ func (t *tips) warm(turns [][]byte) {
 	}
 	var places [warmedTogether]uint64
 	for i, turn := range turns {
-		_, address, _, _ := cutField(turn, actorField)
+		_, address, _, _ := codec.CutField(turn, actorField)
 		places[i] = maphash.Bytes(t.seeds[0], address) & uint64(len(slots)-1)
 	}
 	for _, place := range places[:len(turns)] {

@@ -168,17 +168,21 @@ func answerFrom(data []byte, err error) *pb.Answer {
 	return a
 }
 
+// answerJSONField is the number of Answer.json, in router.proto.
+const answerJSONField = 7
+
 // decodeAnswer takes data over. A node may have no room for a second copy of a large answer.
 func decodeAnswer(data []byte, a *pb.Answer) error {
 	if len(data) < limits.FeedFull {
 		return a.UnmarshalVT(data)
 	}
-	var inPlace pb.Answer
-	if err := inPlace.UnmarshalVTUnsafe(data); err != nil {
+	before, json, after, err := codec.CutField(data, answerJSONField)
+	if err != nil {
 		return err
 	}
-	a.Json, inPlace.Json = slices.Clip(inPlace.Json), nil
-	return a.UnmarshalVT(codec.Encode(&inPlace)) // the rest may be kept for long, and must not keep data
+	err = errors.Join(a.UnmarshalVT(before), a.UnmarshalVT(after)) // copies: they may be kept for long
+	a.Json = slices.Clip(json)
+	return err
 }
 
 // answerDropped stands in for an answer that a node on its way had no memory for.
