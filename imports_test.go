@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"connect"},
 	{"examples", "cmd"},
 	{"test", "bench"},
-	{"internal/ops/bench", "internal/ops/bulk"},
+	{"internal/ops/bench", "internal/ops/bulk", "internal/ops/starter"},
 	{"."},
 	{"internal/node", "internal/node/program", "internal/ops/dev", "internal/ops/backup", "client", "actortest"},
 	{"actor"},

@@ -73,6 +73,7 @@ func main() {
 
 func (c *cli) commands() []*cobra.Command {
 	return []*cobra.Command{
+		c.newCommand(),
 		c.initCommand(),
 		c.statusCommand(),
 		c.doctorCommand(),
@@ -118,6 +119,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	root := &cobra.Command{
 		Use:           "keelhaul",
 		Short:         "Operate a Keelhaul cluster",
+		Version:       program.ThisBuild().String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {

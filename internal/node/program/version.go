@@ -12,8 +12,11 @@ import (
 
 const module = "github.com/keelhaul/keelhaul"
 
-// Build says what a program was made from. The go command records all of it, so
-// there is nothing to stamp at release time.
+// Release is Keelhaul's version. "make release" names its files by it, and a test holds
+// the manifests of the clients and of the chart to it.
+const Release = "0.1.0"
+
+// Build says what a program was made from.
 type Build struct {
 	Version  string `json:"version"`  // of the program's own module
 	Keelhaul string `json:"keelhaul"` // of the runtime in it
@@ -24,20 +27,30 @@ type Build struct {
 
 // ThisBuild describes the running program.
 func ThisBuild() Build {
-	b := Build{Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	b := Build{Keelhaul: Release, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		b.Version = info.Main.Version
-		for _, m := range append(info.Deps, &info.Main) {
-			if m.Path == module {
-				b.Keelhaul = m.Version
-			}
+		ours := info.Main.Path == module || info.Main.Path == module+"/connect"
+		if ours {
+			b.Version = Release // the go command knows it only in a clone that has the tag
 		}
 		for _, s := range info.Settings {
-			b.Cgo = b.Cgo || s.Key == "CGO_ENABLED" && s.Value == "1"
+			switch {
+			case s.Key == "CGO_ENABLED":
+				b.Cgo = s.Value == "1"
+			case ours && s.Key == "vcs.revision":
+				b.Version += fmt.Sprintf("+%.8s", s.Value)
+			case ours && s.Key == "vcs.modified" && s.Value == "true":
+				b.Version += ".dirty"
+			}
 		}
 	}
-	b.Version, b.Keelhaul = cmp.Or(b.Version, "unknown"), cmp.Or(b.Keelhaul, "unknown")
+	b.Version = cmp.Or(b.Version, "unknown")
 	return b
+}
+
+func (b Build) String() string {
+	return fmt.Sprintf("%s\nKeelhaul runtime %s, %s, %s, cgo %t", b.Version, b.Keelhaul, b.Go, b.Platform, b.Cgo)
 }
 
 // VersionCommand prints [ThisBuild], as JSON if the program has --json and that is set.
@@ -51,8 +64,7 @@ func VersionCommand() *cobra.Command {
 			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(b)
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s %s\nKeelhaul runtime %s, %s, %s, cgo %t\n",
-				cmd.Root().Name(), b.Version, b.Keelhaul, b.Go, b.Platform, b.Cgo)
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), cmd.Root().Name(), b)
 			return err
 		},
 	}
