@@ -10,7 +10,7 @@ const (
 	Baseline = 11
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 12
+	Version = 13
 )
 
 // erasureVersion brought what erasure and retention need beyond their first form: the mark on an erasing turn's receipt, the position

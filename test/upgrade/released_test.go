@@ -207,6 +207,9 @@ func (s *site) rollOut() {
 
 // refuseOldCommand checks that a command which would drop a part of a backup neither takes nor restores one. A schedule may still run it.
 func (s *site) refuseOldCommand() {
+	if s.release.ClusterVersion >= api.OriginVersion {
+		return // it drops nothing
+	}
 	backup := filepath.Join(s.t.TempDir(), "backup")
 	wantRefusal := func(why string, args ...string) {
 		said, err := exec.Command(s.oldCommand, append([]string{"--url", s.urls[0]}, args...)...).CombinedOutput()
