@@ -59,7 +59,7 @@ func TestBulkCommandsResumeWithoutRepeats(t *testing.T) {
 		rows = append(rows, fmt.Sprintf("b%d,first,5\nb%[1]d,second,5\n", i))
 	}
 	load := "import shipment payment --key-field box --id-field receipt" + at
-	code, _, log := runUntil(t, load+" --rate 20", "box,receipt,cents\nbad,1,five\n"+strings.Join(rows, ""), func() bool {
+	code, _, log := runUntil(t, load+" --rate 20 --one-header", "box,receipt,cents\nbad,1,five\n"+strings.Join(rows, ""), func() bool {
 		return strings.Contains(wantSaid(t, "get shipment/b1"+at, "", exitOK), "after 2 turns")
 	})
 	if code != exitUnavailable || !strings.Contains(log, `line 2: cents: "five"`) {

@@ -36,9 +36,10 @@ func (c *cli) importCommand() *cobra.Command {
 Each row or line is the body of a MESSAGE. Without TYPE and MESSAGE, each line is
 {"type", "key", "message", "id", "body"}.
 
-An actor gets its messages in the file's order. A bad line is named, and the rest
-go on. To resume, run the command again: ids keep anything from counting twice,
-even if lines have been added, moved or mended.`,
+An actor gets its messages in the file's order. Every bad line is named. In CSV
+no row below one is sent, unless --one-header says that it is not the header of
+another file. To resume, run the command again: ids keep anything from counting
+twice, even if lines have been added, moved or mended.`,
 		Example: `  keelhaul import shipment customs_fee fees.csv --key-field shipment --id-field invoice
   keelhaul import shipment set_manifest boxes.jsonl --key-field box --id first-load`,
 		Args: cobra.MaximumNArgs(3),
@@ -54,7 +55,7 @@ even if lines have been added, moved or mended.`,
 	flags.StringToStringVar(&j.dialect.As, "as", nil, "CSV: `COLUMN=text` or COLUMN=json, for a field that takes any JSON")
 	flags.StringVar(&j.dialect.Decimal, "decimal", "", "CSV: the decimal `mark`, point or comma")
 	flags.StringVar(&j.dialect.Spaces, "spaces", "", "CSV: `trim` or keep the spaces around a text")
-	flags.BoolVar(&j.dialect.OneHeader, "one-header", false, "CSV: every later row is data, even if it has the names of columns")
+	flags.BoolVar(&j.dialect.OneHeader, "one-header", false, "CSV: no files were joined, so go on below a bad line, or a row of column names")
 	cmd.RunE = j.run
 	return cmd
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -61,4 +62,14 @@ func TestAnIDWithoutAFieldCountsOnceByEveryDoor(t *testing.T) {
 	wantSaid(t, "import bills hooked --id backfill --id-field id"+at, event, exitFailed, "send it with the body's")
 	wantSaid(t, "send bills hooked -"+at, `{"id": "e2", "data": {"order": "a", "cents": 900}}`, exitFailed, "no place")
 	wantSaid(t, "export bills"+at, "", exitOK, `["900 cents"]`)
+}
+
+func TestADirtyFileIsMendedAndImportedAgain(t *testing.T) {
+	at := startBills(t)
+	const dirty = "id,data.order,cents\n1,a,1\n2,a,\n3,a,3\n4,a,four\n"
+	wantSaid(t, "import bills hooked"+at, dirty, exitFailed, "line 3: cents", "line 5: cents", "from line 4 on", "--one-header")
+	wantSaid(t, "export bills"+at, "", exitOK, `["1 cents"]`)
+	mended := strings.NewReplacer("a,\n", "a,2\n", "four", "4").Replace(dirty)
+	wantSaid(t, "import bills hooked"+at, mended, exitOK, "3 applied, 1 applied before")
+	wantSaid(t, "export bills"+at, "", exitOK, `["1 cents","2 cents","3 cents","4 cents"]`)
 }

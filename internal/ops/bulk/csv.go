@@ -21,18 +21,22 @@ type Dialect struct {
 	As      map[string]string // "text" or "json", for the columns of fields that take any JSON
 	Decimal string            // "point" or "comma"
 	Spaces  string            // around a text: "trim" or "keep"
-	// OneHeader says that no files were joined, so that every later row is data.
+	// OneHeader says that no files were joined, so that every later row is data, and a bad line holds none back.
 	OneHeader bool
 }
 
 // Rows reads CSV with a header.
 func (f *File) Rows(l *Layout, d Dialect) Items {
 	return func(yield func(Item, error) bool) {
-		out := &delay{length: d.Skip, yield: yield}
+		out := &delay{length: d.Skip, oneHeader: d.OneHeader, yield: yield}
 		if d.OneHeader {
 			out.length = 0
 		}
-		if err := f.rows(l, d, out); out.release(0) && err != nil {
+		err := f.rows(l, d, out)
+		if !out.release(0) {
+			return
+		}
+		if err := errors.Join(out.errUnsent(), err); err != nil {
 			yield(Item{}, err)
 		}
 	}
@@ -94,10 +98,8 @@ func (f *File) rows(l *Layout, d Dialect, out *delay) error {
 		default:
 			item.Flaw = t.read(&item, row)
 		}
-		if !d.OneHeader && (marked || t.mayBeHeader(row, raw, item.Flaw != nil)) {
+		if !d.OneHeader && (marked || t.mayBeHeader(row, raw)) {
 			return cmp.Or(out.dropTitle(item.Line), fmt.Errorf("line %d may begin another file: %w", item.Line, errSeam))
-		} else if !d.OneHeader && item.Flaw != nil && t.mayHeadRows(row, raw, item.Flaw) {
-			return cmp.Or(out.dropTitle(item.Line), fmt.Errorf("line %d is bad (%v), and may be another file's header: mend it; or %w", item.Line, item.Flaw, errSeam))
 		}
 		more = out.add(item)
 	}

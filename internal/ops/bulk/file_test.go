@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
@@ -72,8 +71,6 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{plain + "\ufeff" + plain, fee + "\n" + fee},
 		{packed.String(), fee + "\n008 b"},
 		{packed.String()[:packed.Len()-8], "stop: nothing was sent"},
-		{"box,id,cents,note\nx,y,1,234,\nx,y,1,\"two\nlines\"\nx,y\"\n,y,1,\n1.23457E+11,y,1,\nx ,y,1,\nx,y,1,\xe5\n007,a,5,\n",
-			"line 2: it has 5 cells\nx y\nline 5: it has a stray quote\nline 6: it has no value\nline 7: box: \"1.23457E+11\" is a number\nline 8: box: \"x \" has space\nline 9: it is not UTF-8\n" + fee},
 		{plain + "x,\"y,1\nx,z,2\n", fee + "\nstop: line 3: a quote is not closed"},
 		{"Fees\n" + plain, "stop: line 1 should be a header"},
 		{"box,id,cnets\n", `stop: line 1: the column "cnets"`},
@@ -111,9 +108,6 @@ func TestCellsAreReadByTheirFieldsWithoutAGuess(t *testing.T) {
 		wantLines(t, text, transcript(text, byID, Dialect{Decimal: c.decimal, OneHeader: true}), want)
 		numbered := strings.Replace(text, "k;i;", "k;7;", 1)
 		wantLines(t, numbered, transcript(numbered, byID, Dialect{Decimal: c.decimal}), strings.Replace(want, "k i", "k 7", 1))
-		if slices.Contains([]string{"NaN", "-e3", "x", "a,b"}, c.cell) { // the row is all words, as a header is
-			want = "stop: line 2 is bad (" + c.column
-		}
 		wantLines(t, text, transcript(text, byID, Dialect{Decimal: c.decimal}), want)
 	}
 }
@@ -144,16 +138,16 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: plain + "\ufeff\"box\",\"cents\",\"id\"\nk,400,8\n", want: fee + "\n" + `k 8 {"cents":400}`},
 		{text: plain + "box,id,euros\nk,8,4\n", want: fee + "\nstop: line 3 is another header"},
 		{text: "box,id,cents\nk,7,5box,cents,id\nk,400,8\n", want: "stop: line 2 is another header"},
-		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {"},
+		{text: "box\tid\tnote\nk\t1\t\"Urgent\nk\t2\tpipes 12\"\nk\t3\t\"a\nb\"\n", want: "line 2: its quotes join 2 lines\nk 3 {", Dialect: Dialect{OneHeader: true}},
 		{text: "box,id,note,cents\nk,note,id,5\n", want: `k note {"note":"id","cents":5}`},
 		{text: "box,id,note\ncrate,note,id\nk,a,7\n", want: "stop: line 2 is another header"},
 		{"box,id,note\nk,note,id\nk,box,id\nbox,id,note\n", `k note {"note":"id"}` + "\nk box {\nbox id {", Dialect{OneHeader: true}},
-		{text: "box,id,note,to.port\r\n\r\nk\"\r\nk,1,\"a\r\nb\nc\r\r\n.\",\"d\ne\r\nf\"\r\n", want: "line 3: it has a stray\n" + `k 1 {"note":"a\r\nb\nc\r\r\n.","to":{"port":"d\ne\r\nf"}}`},
+		{text: "box,id,note,to.port\r\n\r\nk\"\r\nk,1,\"a\r\nb\nc\r\r\n.\",\"d\ne\r\nf\"\r\n", want: "line 3: it has a stray\n" + `k 1 {"note":"a\r\nb\nc\r\r\n.","to":{"port":"d\ne\r\nf"}}`, Dialect: Dialect{OneHeader: true}},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
-		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {"},
+		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {", Dialect: Dialect{OneHeader: true}},
 		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},
 		{text: "box,id,kilos\nk,1,\"12,5\"\nk,2,1.234\nk,3,1.5\n", want: "k 1 {\"kilos\":12.5}\nline 3: kilos: \"1.234\" may\nline 4: kilos: \"1.5\" has another"},
-		{text: "box,id,kilos\nk,1,1.234\nk,2,1.5\nk,3,1.234\n", want: "line 2: kilos: \"1.234\" may\nk 2 {\nk 3 {\"kilos\":1.234}"},
+		{text: "box,id,kilos\nk,1,1.234\nk,2,1.5\nk,3,1.234\n", want: "line 2: kilos: \"1.234\" may\nk 2 {\nk 3 {\"kilos\":1.234}", Dialect: Dialect{OneHeader: true}},
 		{plain, `stop: line 1: --rename gives the column "id" to "kiloss"`, Dialect{Rename: map[string]string{"id": "kiloss"}}},
 		{"box,id,\"Amount\r\nin cents\"\r\nk,7,5\r\nk\r\n", fee + "\nline 4: it has 1 cells", Dialect{Rename: map[string]string{"Amount in cents": "cents"}}},
 		{text: "box,id,\"cents\nk,7,5\n", want: "stop: line 1 should be a header, and has a quote"},
@@ -231,38 +225,37 @@ func TestJoinedFilesAreReadAsTheyAreApart(t *testing.T) {
 func TestImportStopsWhereAnotherFileMayBegin(t *testing.T) {
 	l := Layout{Key: "box", ID: "load"}
 	for text, want := range map[string]string{
-		"box,note\nk,abox,to.port\nl,b\n":                     "stop: line 2",
-		"box,note\nk,ato.port,box\nb,l\n":                     "stop: line 2",
-		"box,note\nk,a\"box\",\"to.port\"\nl,b\n":             "stop: line 2",
-		"box,note\nk,a\nbox;kilos\nl;1,5\n":                   "k load\nstop: line 3",
-		"box\nk\nbox;note\nl;b\n":                             "k load\nstop: line 3",
-		"box,note\nk,a\n\"box\", \"to.port\"\nl,b\n":          "k load\nstop: line 3",
-		"box,note\nk,a\nsep=,\r\nbox,to.port\nl,b\n":          "k load\nstop: line 3",
-		"box,note\nk,a\n\ufeffcrate,harbour\nl,b\n":           "k load\nstop: line 3",
-		"box,note\nk,a\n\n\ufeffcrate,harbour\nl,b\n":         "k load\nstop: line 4",
-		"box,note\nk,a\n\ufeff,\ncrate,harbour\nl,b\n":        "k load\nstop: line 4",
-		"box,note,to.port\nk,a,b\ncrate,paid,Kilos\nl,true,1": "k load\nstop: line 3",
-		"box,cents\nk,5\nbox,euros\nl,7\n":                    "k load\nstop: line 3",
-		"box,cents\nk,5\ncrate,euros\nl,7\n":                  "k load\nstop: line 3",
-		"box,cents\nk,5\n,euros\nl,7\n":                       "k load\nstop: line 3",
-		"cents,box,note\n5,k,a\n,crate,ref\n7,l,b\n":          "k load\nstop: line 3",
-		"cents,box\n5,k\n\"\",\"crate\"\n7,l\n":               "k load\nstop: line 3",
-		"box,cents,note\nk,5,\ncrate,euros,\nl,7,\n":          "k load\nstop: line 3",
-		"box,cents\nk,5crate,euros\nl,7\n":                    "stop: line 2",
-		"box,cents\nk,5\ncrate;euros\nl;7,5\n":                "k load\nstop: line 3",
-		"box,cents\nk,5\n\"crate\", \"euros\"\nl,7\n":         "k load\nstop: line 3",
-		"box,cents\nk,5\ncrate,\"euros, 2027\"\nl,7\n":        "k load\nstop: line 3",
-		"box,note\nk,a\ncrate, harbour\nl,b\n":                "k load\nstop: line 3",
-		"note,box\na,k\nnote;box;Weight,kg\nb;l;7,5\n":        "k load\nstop: line 3",
-		"box,note\nk,post|box|paid\nl,b\n":                    "stop: line 2",
-		"box;note\nk;\"post, box, paid\"\nl;b\n":              "stop: line 2",
-		"box,cents\ninbox,x\nk,1,2\nl,7\n":                    "stop: line 2 is bad (cents", // for its words, and not for the key's name in "inbox"
-		// Nothing marks these.
+		"box,note\nk,abox,to.port\nl,b\n":                                    "line 2: \nstop: line 2 is bad",
+		"box,note\nk,ato.port,box\nb,l\n":                                    "line 2: \nstop: line 2 is bad",
+		"box,note\nk,a\"box\",\"to.port\"\nl,b\n":                            "line 2: \nstop: line 2 is bad",
+		"box,note\nk,a\nbox;kilos\nl;1,5\n":                                  "k load\nstop: line 3",
+		"box\nk\nbox;note\nl;b\n":                                            "k load\nstop: line 3",
+		"box,note\nk,a\n\"box\", \"to.port\"\nl,b\n":                         "k load\nline 3: \nstop: line 3 is bad",
+		"box,note\nk,a\nsep=,\r\nbox,to.port\nl,b\n":                         "k load\nstop: line 3",
+		"box,note\nk,a\n\ufeffcrate,harbour\nl,b\n":                          "k load\nstop: line 3",
+		"box,note\nk,a\n\n\ufeffcrate,harbour\nl,b\n":                        "k load\nstop: line 4",
+		"box,note\nk,a\n\ufeff,\ncrate,harbour\nl,b\n":                       "k load\nstop: line 4",
+		"box,note,to.port\nk,a,b\ncrate,paid,Kilos\nl,true,1":                "k load\nstop: line 3",
+		"box,cents\nk,5\nbox,euros\nl,7\n":                                   "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents\nk,5\ncrate,euros\nl,7\n":                                 "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents\nk,5\n,euros\nl,7\n":                                      "k load\nline 3: \nstop: line 3 is bad",
+		"cents,box,note\n5,k,a\n,crate,ref\n7,l,b\n":                         "k load\nline 3: \nstop: line 3 is bad",
+		"cents,box\n5,k\n\"\",\"crate\"\n7,l\n":                              "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents,note\nk,5,\ncrate,euros,\nl,7,\n":                         "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents\nk,5crate,euros\nl,7\n":                                   "line 2: \nstop: line 2 is bad",
+		"box,cents\nk,5\ncrate;euros\nl;7,5\n":                               "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents\nk,5\n\"crate\", \"euros\"\nl,7\n":                        "k load\nline 3: \nstop: line 3 is bad",
+		"box,cents\nk,5\ncrate,\"euros, 2027\"\nl,7\n":                       "k load\nline 3: \nstop: line 3 is bad",
+		"box,note\nk,a\ncrate, harbour\nl,b\n":                               "k load\nline 3: \nstop: line 3 is bad",
+		"note,box\na,k\nnote;box;Weight,kg\nb;l;7,5\n":                       "k load\nstop: line 3",
+		"box,note\nk,post|box|paid\nl,b\n":                                   "stop: line 2",
+		"box;note\nk;\"post, box, paid\"\nl;b\n":                             "stop: line 2",
+		"box,cents\ninbox,x\nk,1,2\nl,7\n":                                   "line 2: cents\nline 3: it has 3\nstop: line 2 is bad",
 		"box,note\nk,box;crate\ninbox,note\nl,a\ufeffb\nm,\"a\nbox;note\"\n": "k load\ninbox load\nl load\nm load",
-		"box,cents\ninbox,$5\nk,1,2\nm,\nn\nl,7\n":                           "line 2: cents\nline 3: it has 3\nline 4: cents\nline 5: it has 1\nl load",
-		"box,cents\n,5\nl,7\n":                                               "line 2: it has no value\nl load",
-		"cents,box,kilos\n,k,2\n7,l,2\n":                                     "line 2: cents\nl load",
-		"box,note,cents\nk,a,\nl,b,7\n":                                      "line 2: cents\nl load",
+		"box,cents\ninbox,$5\nk,1,2\nm,\nn\nl,7\n":                           "line 2: cents\nline 3: it has 3\nline 4: cents\nline 5: it has 1\nstop: line 2 is bad",
+		"box,cents\n,5\nl,7\n":                                               "line 2: it has no value\nstop: line 2 is bad",
+		"cents,box,kilos\n,k,2\n7,l,2\n":                                     "line 2: cents\nstop: line 2 is bad",
+		"box,note,cents\nk,a,\nl,b,7\n":                                      "line 2: cents\nstop: line 2 is bad",
 	} {
 		wantLines(t, text, transcript(text, l, Dialect{}), want)
 		if got := transcript(text, l, Dialect{OneHeader: true}); strings.Contains(got, "stop:") {
@@ -280,7 +273,7 @@ func TestTitleOfAJoinedFileIsNoRow(t *testing.T) {
 		"l,\"b\nm,c\n":                "k load\nstop: line 4: a quote",
 		"June,\n\nbox,to.port\nl,b\n": "k load\nstop: line 4 may be the title",
 		"June,\nbox;to.port\nl;b\n":   "k load\nstop: line 4 may be the title",
-		"June\nbox,to.port\nl,b\n":    "k load\nline 4: it has 1 cells\n" + `l load {"to"`,
+		"June\nbox,to.port\nl,b\n":    "line 4: it has 1 cells\nstop: line 4 is bad, and could be another file's header, so no row was sent from line 3",
 	} {
 		wantLines(t, second, transcript(first+second, Layout{Key: "box", ID: "load"}, Dialect{Skip: 1}), want)
 	}
@@ -313,7 +306,7 @@ func TestHalfACharacterOfUTF16MakesABadLine(t *testing.T) {
 	}
 	whole := "\ufffd" + strings.Repeat("a\U0001f600", 3000)
 	text := encode("\ufeffbox,id,note\nk,1,") + "\xd8\x3d" + encode("\nk,2,"+whole+"\nk,3,") + "\xde\x00" + encode("\nk,4,a") + "\x00"
-	wantLines(t, text, transcript(text, byID, Dialect{}), "line 2: it is not\n"+`k 2 {"note":"`+whole+"\"}\nline 4: it is not\nline 5: it is not")
+	wantLines(t, text, transcript(text, byID, Dialect{OneHeader: true}), "line 2: it is not\n"+`k 2 {"note":"`+whole+"\"}\nline 4: it is not\nline 5: it is not")
 }
 
 func TestNothingIsReadOfADamagedGzip(t *testing.T) {
@@ -334,4 +327,27 @@ func TestNothingIsReadOfADamagedGzip(t *testing.T) {
 			t.Error("what is spooled to the disk comes back changed")
 		}
 	}
+}
+
+// A bad line may be the header of a joined file, whose columns mean something else.
+func TestNoRowBelowABadLineIsSent(t *testing.T) {
+	l := Layout{Key: "box", ID: "load"}
+	for text, want := range map[string]string{
+		"box,cents\nk,5\ncrate,20ft rate\nl,7\n":     "k load\nline 3: cents\nstop: line 3 is bad",
+		"box,note,cents\nk,a,5\ncrate,ref,\nl,b,7\n": "k load\nline 3: cents\nstop: line 3 is bad",
+		"box,cents\nk,\nl,7\nbox,cents\nm,8\nn,x\n":  "line 2: cents\nline 6: cents\nstop: line 2 is bad",
+		"box,cents\nk,5\nl,x\n":                      "k load\nline 3: cents",
+		"box,cents\nk,x\nl,7\nm,\"8\nn,9\n":          "line 2: cents\nstop: line 2 is bad\nline 4: a quote",
+	} {
+		wantLines(t, text, transcript(text, l, Dialect{}), want)
+	}
+
+	const dirty = "box,id,cents,note\nx,y,1,234,\nx,y,1,\"two\nlines\"\nx,y\"\n,y,1,\n1.23457E+11,y,1,\n" +
+		"x ,y,1,\nx,y,1,\xe5\n007,a,5,\n"
+	const later = "line 5: it has a stray quote\nline 6: it has no value\nline 7: box: \"1.23457E+11\" is a number\n" +
+		"line 8: box: \"x \" has space\nline 9: it is not UTF-8\n"
+	wantLines(t, dirty, transcript(dirty, byID, Dialect{}), "line 2: it has 5 cells\n"+later+
+		"stop: line 2 is bad, and could be another file's header, so no row was sent from line 3 on (2 of them sound)")
+	wantLines(t, dirty, transcript(dirty, byID, Dialect{OneHeader: true}),
+		"line 2: it has 5 cells\nx y\n"+later+`007 a {"cents":5}`)
 }

@@ -2,11 +2,11 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // Where CSV files were joined, the rows of the second must not be read by the header of the first.
@@ -19,60 +19,22 @@ func isMarked(line []byte) bool {
 	return bytes.HasPrefix(line, []byte(byteOrderMark)) || bytes.HasPrefix(line, []byte("sep=")) && len(line) == len("sep=,")
 }
 
-// mayBeHeader takes a row both as it was read and as its text. It is true if all cells but one are names, and at least two;
-// if the row is bad and has the key's name; or if another separator gives it the key's name and one more.
-func (t *table) mayBeHeader(row []string, text []byte, bad bool) bool {
+// mayBeHeader takes a row both as it was read and as its text. It is true if all cells but one are names,
+// and at least two; or if another separator gives it the key's name and one more.
+func (t *table) mayBeHeader(row []string, text []byte) bool {
 	if len(row) > 2 && (t.isName(row[0]) || t.isName(row[1])) && t.countNames(row) >= len(row)-1 {
 		return true
 	}
 	for _, separator := range separators {
-		if !bad && (separator == t.separator || !bytes.ContainsRune(text, separator)) {
+		if separator == t.separator || !bytes.ContainsRune(text, separator) {
 			continue
 		}
 		cells := headings(strings.Split(strings.ReplaceAll(string(text), `"`, ""), string(separator)))
-		if key := t.find(cells, t.Key); key >= 0 && (bad || t.countNames(cells) >= 2) {
-			return true
-		}
-		// After a file without a last line break, the next one's first name ends the last cell of a row.
-		if last := len(t.header) - 1; bad && len(cells) > len(t.header) && strings.HasSuffix(strings.ToLower(cells[last]), strings.ToLower(t.header[t.sources[0]])) {
+		if t.find(cells, t.Key) >= 0 && t.countNames(cells) >= 2 {
 			return true
 		}
 	}
 	return false
-}
-
-// mayHeadRows is true of a bad line that could be a header of unknown names, above rows that would fit this table.
-func (t *table) mayHeadRows(row []string, text []byte, flaw error) bool {
-	if errors.Is(flaw, errEmptyCell) && row[0] != "" { // the commonest bad row, though a header may lack a later name too
-		return false
-	}
-	width, unquoted := len(t.header), strings.ReplaceAll(string(text), `"`, "")
-	if len(row) == width && couldBeNames(row) {
-		return true
-	}
-	return strings.ContainsFunc(separators, func(separator rune) bool {
-		cells := strings.Split(unquoted, string(separator))
-		if separator != t.separator {
-			return len(cells) > len(row) && couldBeNames(cells)
-		} else if len(cells) == 2*width-1 { // after a file without a last line break, one cell is of both
-			cells = append([]string{t.Key}, cells[width:]...)
-		}
-		return len(cells) == width && couldBeNames(cells)
-	})
-}
-
-// couldBeNames is true of two words or more, and no number or date. An empty first cell counts as a word, since pandas and R head their index so.
-func couldBeNames(cells []string) bool {
-	words := 0
-	for i, cell := range cells {
-		letter, digit := strings.IndexFunc(cell, unicode.IsLetter), strings.IndexFunc(cell, unicode.IsDigit)
-		if digit >= 0 && (letter < 0 || digit < letter) {
-			return false
-		} else if i == 0 || strings.TrimSpace(cell) != "" {
-			words++
-		}
-	}
-	return words >= 2
 }
 
 // countNames counts each name once.
@@ -102,23 +64,48 @@ func (t *table) isName(cell string) bool {
 }
 
 // delay holds back as many rows as a title has lines, since only the header below shows that they were one.
+//
+// Nothing tells a bad line from another file's header. So from the first on, only bad lines get through.
 type delay struct {
-	length  int
-	yield   func(Item, error) bool
-	held    []Item
-	stopped bool
+	length    int
+	oneHeader bool
+	yield     func(Item, error) bool
+	held      []Item
+	stopped   bool
+
+	firstBad, firstUnsent int // lines
+	unsent                int // sound rows
 }
 
 func (d *delay) add(item Item) (more bool) {
+	if item.Flaw != nil && !d.oneHeader {
+		d.firstBad = cmp.Or(d.firstBad, item.Line)
+	}
 	d.held = append(d.held, item)
 	return d.release(d.length)
 }
 
 func (d *delay) release(keep int) (more bool) {
 	for ; len(d.held) > max(keep, 0) && !d.stopped; d.held = d.held[1:] {
-		d.stopped = !d.yield(d.held[0], nil)
+		item := d.held[0]
+		if item.Flaw == nil && d.firstBad > 0 {
+			d.firstUnsent = cmp.Or(d.firstUnsent, item.Line)
+			d.unsent++
+			continue
+		}
+		d.stopped = !d.yield(item, nil)
 	}
 	return !d.stopped
+}
+
+// errUnsent is nil unless a bad line has kept rows from being sent.
+func (d *delay) errUnsent() error {
+	if d.unsent == 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d is bad, and could be another file's header, so no row was sent from line %d on "+
+		"(%d of them sound): mend the bad lines and run the command again, which repeats nothing; "+
+		"or if no files were joined, give --one-header to send the sound rows now", d.firstBad, d.firstUnsent, d.unsent)
 }
 
 // dropTitle is for a line that may begin another file. It fails if that file's title would be sent.
