@@ -72,7 +72,8 @@ func begin(cfg Config) (*life, error) {
 	l := new(life)
 	cfg.Env.Log = slog.New(naming{cfg.Env.Log.Handler(), l.nameOf})
 	cfg.Env.Pulse = new(env.Pulse)
-	e, peers, memory := cfg.Env, cfg.peerEnv(), Memory(cfg.Memory)
+	roster := new(rosterHosts)
+	e, peers, memory := cfg.Env, cfg.peerEnv(roster), Memory(cfg.Memory)
 	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(memory.Store()), disk.WithSegments(cfg.SegmentBytes),
 		disk.WithPage(cfg.Page))
 	if err != nil {
@@ -107,6 +108,7 @@ func begin(cfg Config) (*life, error) {
 		l.transport.Close()
 		return nil, errors.Join(err, d.Close())
 	}
+	roster.follow(l.directory.Table)
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, Signalled: l.signalled, NoLease: cfg.NoLease, Lie: cfg.Lie,

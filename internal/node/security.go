@@ -64,10 +64,10 @@ func (c *Config) apiOrigins() (origins []string) {
 }
 
 // peerEnv is the world of the parts that talk to other nodes.
-func (c *Config) peerEnv() env.Env {
+func (c *Config) peerEnv(roster *rosterHosts) env.Env {
 	e := c.Env
 	if c.ring != nil {
-		e.Net = sealed.Network(e, c.ring)
+		e.Net = sealed.NodeNetwork(e, c.ring, roster.has)
 	}
 	return e
 }

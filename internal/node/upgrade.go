@@ -124,7 +124,9 @@ func (r *rollCall) interval() time.Duration {
 
 // await calls the roll until the folder may be converted, or ctx ends.
 func (r *rollCall) await(ctx context.Context, cfg Config, cluster ident.Cluster) error {
-	e := cfg.peerEnv()
+	roster, saved := new(rosterHosts), &placement.Table{Members: r.roster}
+	roster.follow(func() *placement.Table { return saved })
+	e := cfg.peerEnv(roster)
 	e.Metrics = prometheus.NewRegistry() // the node's life registers its own
 	t, err := transport.New(transport.Config{
 		Env: e, Listen: cfg.transportListen(), Self: cmp.Or(r.self, ident.Node(e.Rand.Uint64()|1)), Waiting: r.hear,

@@ -9,6 +9,13 @@ var _ = guard([]safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "crowd: no stranger displaces the roster's callers",
+		file: "internal/transport/sealed",
+		find: "if err == nil && l.inRoster != nil", put: "if !BROKEN && err == nil && l.inRoster != nil",
+		pkg: "internal/transport/sealed", test: "TestStrangersKeepNoPeerWaitingUntilItGivesUp",
+		unseen: "it has no attackers",
+	},
+	{
 		name: "descriptors: the API's share",
 		file: "internal/transport/sealed",
 		find: "s.taken >= max(s.most(), 1)", put: "!BROKEN && s.taken >= max(s.most(), 1)",

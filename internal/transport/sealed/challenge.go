@@ -136,7 +136,7 @@ func (l *listener) examine() {
 
 // judge begins TLS with a connection that has given a good proof, and closes any other.
 func (l *listener) judge(c *challenged, err error) {
-	l.lobby.Leave(c.Conn)
+	l.lobby.leave(c.Conn)
 	if err == nil && !l.network.ring.Proves(c.proof[:], c.asked[:]) {
 		err = errNoProof
 	}

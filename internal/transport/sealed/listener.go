@@ -18,7 +18,7 @@ const handshakeTimeout = 5 * time.Second
 type listener struct {
 	net.Listener
 	network   *network
-	lobby     *Lobby
+	lobby     *peerLobby
 	onTrust   chan struct{} // has a place for each handshake that began without a [challenge]
 	examiners examiners
 	arrivals  chan arrival
@@ -38,7 +38,10 @@ func (n *network) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: inner, network: n, lobby: newPeerLobby(n.env.Files.Lobby()), onTrust: make(chan struct{}, trustedHandshakes), arrivals: make(chan arrival)}
+	l := &listener{
+		Listener: inner, network: n, lobby: newPeerLobby(n.env.Files.Lobby(), n.inRoster),
+		onTrust: make(chan struct{}, trustedHandshakes), arrivals: make(chan arrival),
+	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.running.Go(l.run)
 	return l, nil
@@ -51,7 +54,7 @@ func (l *listener) run() {
 			l.deliver(arrival{err: err}) // the user knows which errors pass, and sets the pace
 			continue
 		}
-		l.lobby.Enter(raw)
+		l.lobby.enter(raw)
 		select {
 		case l.onTrust <- struct{}{}:
 			l.running.Go(func() { l.admit(raw, func() { <-l.onTrust }) })
@@ -71,7 +74,7 @@ func (l *listener) admit(raw net.Conn, shaken func()) {
 	c := &conn{Conn: tls.Server(below, l.network.ring.PeerConfig()), ring: l.network.ring}
 	err := c.HandshakeContext(ctx)
 	below.left = unrationed
-	l.lobby.Leave(raw)
+	l.lobby.leave(raw)
 	shaken()
 	if err == nil && l.deliver(arrival{conn: c}) {
 		return

@@ -14,10 +14,7 @@ const (
 	tlsGrace = time.Second
 	// silentGrace is that of one that has sent nothing. An honest caller speaks without waiting for us.
 	silentGrace = 100 * time.Millisecond
-	// crowdGrace is that of one from an address which holds more than its share, where there are shares.
-	// It is time enough for a near peer to answer a [challenge].
-	crowdGrace = 250 * time.Millisecond
-	lobbyPoll  = 10 * time.Millisecond
+	lobbyPoll   = 10 * time.Millisecond
 )
 
 // Lobby holds the connections of one port that have yet to say who they are.
@@ -26,37 +23,31 @@ const (
 // slow strangers lock everyone out. But a burst of honest clients must not close
 // each other's either, so a newcomer waits until the oldest has had its grace.
 //
-// So a full lobby admits only its size in each grace, and a peer that waits in the kernel behind
-// thousands of strangers gives up. Those who show themselves to be no honest caller get a shorter one.
+// So a full lobby admits only its size in each grace, and callers wait in the kernel behind strangers.
+// Those who send nothing get a shorter one. The port for peers cannot wait at all: see [peerLobby].
 type Lobby struct {
 	size  int
 	grace time.Duration
-	// share, unless zero, is the most guests that an honest address has. A load balancer may have all.
-	share int
 
 	mu     sync.Mutex
 	queue  list.List // of *guest, oldest first
 	places map[net.Conn]*list.Element
-	from   map[string]int // how many guests each address has
 }
 
 // NewLobby returns a lobby of that many places. For its grace, a connection is safe from being closed to make room.
 func NewLobby(size int, grace time.Duration) *Lobby {
-	return &Lobby{size: size, grace: grace, places: map[net.Conn]*list.Element{}, from: map[string]int{}}
-}
-
-// newPeerLobby is for a port that only nodes should call, each with a few connections.
-func newPeerLobby(size int) *Lobby {
-	l := NewLobby(size, tlsGrace)
-	l.share = max(size/16, 1)
-	return l
+	return &Lobby{size: size, grace: grace, places: map[net.Conn]*list.Element{}}
 }
 
 type guest struct {
 	conn   net.Conn
-	from   string
 	since  time.Time
 	spoken bool // as far as has been looked
+}
+
+func (g *guest) silent() bool {
+	g.spoken = g.spoken || !env.Silent(g.conn)
+	return !g.spoken
 }
 
 // Enter may block for the grace. Call it from the loop that accepts, so that
@@ -78,12 +69,7 @@ func (l *Lobby) tryEnter(c net.Conn) bool {
 		l.remove(leaver.conn)
 		leaver.conn.Close()
 	}
-	g := &guest{conn: c, since: time.Now()}
-	if l.share > 0 {
-		g.from, _, _ = net.SplitHostPort(c.RemoteAddr().String())
-	}
-	l.places[c] = l.queue.PushBack(g)
-	l.from[g.from]++
+	l.places[c] = l.queue.PushBack(&guest{conn: c, since: time.Now()})
 	return true
 }
 
@@ -100,11 +86,10 @@ func (l *Lobby) leaver() *guest {
 func (l *Lobby) suspect() *guest {
 	for place := l.queue.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*guest)
-		stayed := time.Since(g.since)
-		if stayed < silentGrace {
+		if time.Since(g.since) < silentGrace {
 			break // and so have all behind it
 		}
-		if g.spoken = g.spoken || !env.Silent(g.conn); !g.spoken || l.share > 0 && l.from[g.from] > l.share && stayed >= crowdGrace {
+		if g.silent() {
 			return g
 		}
 	}
@@ -127,10 +112,7 @@ func (l *Lobby) Leave(c net.Conn) {
 
 func (l *Lobby) remove(c net.Conn) {
 	if place := l.places[c]; place != nil {
-		g := l.queue.Remove(place).(*guest)
+		l.queue.Remove(place)
 		delete(l.places, c)
-		if l.from[g.from]--; l.from[g.from] == 0 {
-			delete(l.from, g.from)
-		}
 	}
 }

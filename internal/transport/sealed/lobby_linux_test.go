@@ -1,7 +1,10 @@
 package sealed
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,28 +49,48 @@ func accepted(t *testing.T, said string) net.Conn {
 	return conn
 }
 
-// A peer waits in the kernel behind 3,000 strangers, and gives up after 1.2 s. Once it is in, more of them must not push it out.
+func inRoster(ip netip.Addr) bool { return ip == netip.MustParseAddr("10.0.0.1") }
+
+// A peer gives up if it waits in the kernel behind 3,000 strangers. Once it is in, more of them must not push it out.
 func TestStrangersKeepNoPeerWaitingUntilItGivesUp(t *testing.T) {
 	silent, spoken := accepted(t, ""), accepted(t, "x")
-	for name, stranger := range map[string]caller{
-		"silent, at the peer's own address": {Conn: silent, ip: "10.0.0.1"},
-		"speaking, at another":              {Conn: spoken, ip: "10.0.0.9"},
+	for name, stranger := range map[string]func(int) *caller{
+		"silent, at the peer's own address": func(int) *caller { return &caller{Conn: silent, ip: "10.0.0.1"} },
+		"speaking, at another":              func(int) *caller { return &caller{Conn: spoken, ip: "10.0.0.9"} },
+		"speaking, at many":                 func(i int) *caller { return &caller{Conn: spoken, ip: fmt.Sprint("10.0.9.", i%256)} },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			lobby, began := newPeerLobby(env.MaxLobby), time.Now()
-			for range 3000 {
-				lobby.Enter(new(stranger))
+			lobby, began := newPeerLobby(env.MaxLobby, inRoster), time.Now()
+			var crowd []*caller
+			flood := func() {
+				for i := range 3000 {
+					crowd = append(crowd, stranger(i))
+					lobby.enter(crowd[len(crowd)-1])
+				}
 			}
 			peer := &caller{Conn: spoken, ip: "10.0.0.1"}
-			if lobby.Enter(peer); time.Since(began) > 600*time.Millisecond {
-				t.Errorf("%s: the peer waited for %v", name, time.Since(began))
+			flood()
+			lobby.enter(peer)
+			flood()
+			if waited := time.Since(began); waited > 0 || peer.closed {
+				t.Errorf("%s: the port waited for %v, and the peer was closed: %v", name, waited, peer.closed)
 			}
-			for entered := time.Now(); time.Since(entered) < 200*time.Millisecond; {
-				lobby.Enter(new(stranger))
-			}
-			if peer.closed {
-				t.Errorf("%s: the peer was closed before it could answer", name)
+			open := slices.DeleteFunc(crowd, func(c *caller) bool { return c.closed })
+			if len(open) != env.MaxLobby-1 {
+				t.Errorf("%s: %d strangers are open", name, len(open))
 			}
 		})
+	}
+}
+
+func TestACrowdAtAMembersAddressLeavesRoomForANewNode(t *testing.T) {
+	spoken, lobby := accepted(t, "x"), newPeerLobby(env.MaxLobby, inRoster)
+	joiner := &caller{Conn: spoken, ip: "10.0.0.2"}
+	lobby.enter(joiner)
+	for range 3000 {
+		lobby.enter(&caller{Conn: spoken, ip: "10.0.0.1"})
+	}
+	if joiner.closed {
+		t.Error("the new node was closed")
 	}
 }

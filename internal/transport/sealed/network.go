@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,12 +27,18 @@ const warnEvery = 30 * time.Second
 
 // Network returns e's network, sealed with the ring's keys.
 func Network(e env.Env, ring *keys.Ring) env.Network {
-	return &network{env: e, ring: ring, warnings: rate.Sometimes{Interval: warnEvery}}
+	return NodeNetwork(e, ring, nil)
+}
+
+// NodeNetwork is [Network] for a node, which knows the addresses of its roster. No stranger displaces their callers.
+func NodeNetwork(e env.Env, ring *keys.Ring, inRoster func(netip.Addr) bool) env.Network {
+	return &network{env: e, ring: ring, inRoster: inRoster, warnings: rate.Sometimes{Interval: warnEvery}}
 }
 
 type network struct {
 	env      env.Env
 	ring     *keys.Ring
+	inRoster func(netip.Addr) bool
 	warnings rate.Sometimes
 }
 
