@@ -13,6 +13,7 @@ groups:
         annotations:
           summary: Shards have lost most of their disks.
           description: Put the old disks back, or see `keelhaul recover`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulshardslost
 
       - alert: KeelhaulShardsUnavailable
         expr: min by (job) (keelhaul_cluster_shard_conditions{condition="unavailable"}) > 0
@@ -21,6 +22,7 @@ groups:
         annotations:
           summary: Some actors cannot be reached from any node.
           description: Start the nodes that are down, or mend the network. `keelhaul doctor` names them.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulshardsunavailable
 
       # Only the node that has the work can see this, so any node's word counts.
       - alert: KeelhaulShardsStalled
@@ -30,6 +32,7 @@ groups:
         annotations:
           summary: Shards have work, and commit nothing.
           description: '`keelhaul doctor` names them, and their nodes.'
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulshardsstalled
 
       - alert: KeelhaulNoNodeAnswers
         expr: max by (job) (up) == 0 and on (job) max_over_time(keelhaul_node_ready[1d]) >= 0
@@ -38,6 +41,7 @@ groups:
         annotations:
           summary: No node can be scraped.
           description: Check the nodes, and then the scraper's token and authority.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulnonodeanswers
 
       - alert: KeelhaulReplicasDiverged
         expr: keelhaul_replication_divergences_total > 0
@@ -45,6 +49,7 @@ groups:
         annotations:
           summary: Replicas that should be equal differ.
           description: Keep the data folders and the logs. Suspect hardware first, then report a bug.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulreplicasdiverged
 
       - alert: KeelhaulSendsFailing
         expr: |
@@ -55,6 +60,7 @@ groups:
         annotations:
           summary: Over 5% of sends are turned away or time out.
           description: Run `keelhaul doctor`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulsendsfailing
 
       - alert: KeelhaulNodeDown
         expr: min by (job) (keelhaul_cluster_nodes{state="dead"}) > 0
@@ -63,6 +69,7 @@ groups:
         annotations:
           summary: Nodes are down or cut off.
           description: Start them, or `keelhaul node remove` those that are gone for good.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulnodedown
 
       - alert: KeelhaulNodeNotReady
         expr: keelhaul_node_ready == 0
@@ -71,6 +78,7 @@ groups:
         annotations:
           summary: A node runs, but takes no sends.
           description: Its /readyz says why.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulnodenotready
 
       - alert: KeelhaulReplicasMissing
         expr: min by (job) (keelhaul_cluster_shard_conditions{condition="under_replicated"}) > 0
@@ -79,6 +87,7 @@ groups:
         annotations:
           summary: Shards lack a replica, and repair has not made up for it.
           description: Stop no other node. Bring the missing one back, or add one.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulreplicasmissing
 
       - alert: KeelhaulHostsFlapping
         expr: sum by (job) (increase(keelhaul_host_fences_total[5m])) > max by (job) (keelhaul_cluster_shards)
@@ -87,6 +96,7 @@ groups:
         annotations:
           summary: Shards keep changing hosts.
           description: Look in the logs for the node that keeps giving them up. It is starved, or loses packets.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulhostsflapping
 
       - alert: KeelhaulSendsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(keelhaul_http_request_duration_seconds_bucket{route=~"send|batch"}[5m]))) > 0.5
@@ -95,6 +105,7 @@ groups:
         annotations:
           summary: One send in a hundred takes over half a second.
           description: Look for a slow disk, a busy node or a hot actor in the console.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulsendsslow
 
       - alert: KeelhaulDiskFilling
         expr: keelhaul_disk_free_bytes < 0.1 * keelhaul_disk_size_bytes or keelhaul_disk_free_bytes < keelhaul_disk_needed_bytes or predict_linear(keelhaul_disk_free_bytes[6h], 4 * 3600) < 0
@@ -103,6 +114,7 @@ groups:
         annotations:
           summary: A disk is nine tenths full, is down to its reserve, or will be full within four hours.
           description: Turns are held back at the reserve, and a node stops when it is full. Make room, or add nodes.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhauldiskfilling
 
       - alert: KeelhaulDiskSlow
         expr: histogram_quantile(0.5, rate(keelhaul_disk_sync_duration_seconds_bucket[5m])) > 0.1
@@ -111,6 +123,7 @@ groups:
         annotations:
           summary: Most syncs take over 100 ms.
           description: Look for other users of the disk, or a cap on its operations; or drain the node.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhauldiskslow
 
       - alert: KeelhaulMessagesParked
         expr: sum by (job) (keelhaul_host_parked) > 0
@@ -119,6 +132,7 @@ groups:
         annotations:
           summary: Messages keep failing, and are parked.
           description: See `keelhaul parked`. Mend the handler and deploy, or skip them.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmessagesparked
 
       - alert: KeelhaulMailStuck
         expr: sum by (job) (keelhaul_host_routes_stuck) > 0
@@ -127,6 +141,7 @@ groups:
         annotations:
           summary: Mail between actors is not getting through.
           description: Its receivers are unavailable, overloaded or have a message parked. Run `keelhaul doctor`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmailstuck
 
       - alert: KeelhaulHandlersFailing
         expr: sum by (job) (rate(keelhaul_host_handler_failures_total[2m])) > 0
@@ -135,6 +150,7 @@ groups:
         annotations:
           summary: Handlers keep panicking, overrunning or failing.
           description: Search the logs for "a handler failed".
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulhandlersfailing
 
       - alert: KeelhaulCallsFailing
         expr: |
@@ -145,6 +161,7 @@ groups:
         annotations:
           summary: Most calls to an outside service fail.
           description: They are repeated until it answers. See `keelhaul calls list --failing`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsfailing
 
       - alert: KeelhaulCallsHeld
         expr: sum by (job) (keelhaul_host_shards_holding_calls) > 0
@@ -153,3 +170,4 @@ groups:
         annotations:
           summary: No call leaves, since a restore or a recovery.
           description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsheld

@@ -31,7 +31,7 @@ func TestAuditStaysOutside(t *testing.T) {
 }
 
 func TestEveryCheckAndPlanIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/audit.md")
+	page, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -134,3 +134,20 @@ func TestMetricsOfARealNode(t *testing.T) {
 		}
 	})
 }
+
+func TestEachAlertLinksToWhatToDo(t *testing.T) {
+	page := read(t, "../../docs/monitoring.md")
+	rules := strings.Split(read(t, deploy+"alerts.yaml"), "- alert: ")[1:]
+	for _, rule := range rules {
+		name, _, _ := strings.Cut(rule, "\n")
+		if !strings.Contains(rule, "/docs/monitoring.md#"+strings.ToLower(name)+"\n") {
+			t.Errorf("%s has no runbook_url to its section", name)
+		}
+		if !strings.Contains(page, "\n### "+name+"\n") {
+			t.Errorf("docs/monitoring.md has no section for %s", name)
+		}
+	}
+	if sections := strings.Count(page, "\n### Keelhaul"); sections != len(rules) {
+		t.Errorf("docs/monitoring.md has %d alerts, and alerts.yaml %d", sections, len(rules))
+	}
+}

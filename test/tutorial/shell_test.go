@@ -29,7 +29,7 @@ func newShell(t *testing.T) shell {
 }
 
 func (sh shell) command(line string) *exec.Cmd {
-	const keep = `status=$?; { export -p; echo "cd '$PWD'"; } >"$0"; exit $status`
+	const keep = `status=$?; { export -p; echo "cd '$PWD'"; } >"$0.new"; mv "$0.new" "$0"; exit $status` // a command in the background may be reading it
 	cmd := exec.CommandContext(sh.t.Context(), "sh", "-c", ". \"$0\"\n"+line+"\n"+keep, sh.session)
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "KEELHAUL_") { // those are for some other cluster

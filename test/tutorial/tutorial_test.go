@@ -20,42 +20,79 @@ import (
 
 const patience = 2 * time.Minute
 
-// TestTutorial saves each Go block and runs each command. It departs from the
-// page only in what the reader has to fill in, and in the loopback address.
+// TestTutorial saves each file and runs each command. It departs from the page only in what the
+// reader has to fill in, in the loopback address, and in writing nothing in or beside the clone.
 func TestTutorial(t *testing.T) {
 	t.Parallel()
 	_, err := exec.LookPath("curl")
 	clustertest.Need(t, "curl", err)
 	sh := newShell(t)
-	ip := solo.IP()
-	page := strings.NewReplacer("/path/to/keelhaul", "'"+clone(t)+"'", "127.0.0.1", ip).Replace(read(t, "docs/tutorial.md"))
+	sh.must("mkdir clone && cd clone")
+	page := strings.NewReplacer(
+		"go build -o bin/", fmt.Sprintf(`go build -C '%s' -o "$PWD/bin/"`, clone(t)),
+		"--source .", fmt.Sprintf("--source '%s'", clone(t)),
+		"127.0.0.1", solo.IP(),
+	).Replace(read(t, "docs/tutorial.md"))
 
-	var dev func() string
-	var last string // the output of the command before
+	var host string // its number
+	var stopped bool
 	for _, b := range blocks(page) {
-		if b.language == "go" {
-			name, _, _ := strings.Cut(strings.TrimPrefix(b.text, "// "), "\n")
-			sh.save(name, b.text)
+		if name := regexp.MustCompile(`^(?://|#) (\S+)\n`).FindStringSubmatch(b.text); name != nil {
+			sh.save(name[1], b.text)
 			continue
 		}
 		for _, s := range b.steps() {
-			switch words := strings.Fields(s.command); {
-			case s.command == "./parking dev":
-				dev = sh.start(s.command + " --http " + ip + ":7700")
-				eventually(t, func() error { return s.check(dev(), nil) })
-			case s.command == "kill -9 PID":
-				host := find(t, `(?m)^\d+ +(n\d) `, last)
-				last = sh.must(strings.Replace(s.command, "PID", find(t, host+` +http\S+ +(\d+)`, dev()), 1))
-			case words[0] == "./keelhaul" && (words[1] == "get" || words[1] == "status"):
+			s.command = strings.NewReplacer("HOST", "n"+host, " N ", " "+host+" ", "770N", "770"+host).Replace(s.command)
+			switch verb := strings.Fields(s.command)[1]; {
+			case strings.HasSuffix(s.command, " &"):
+				sh.start(strings.TrimSuffix(s.command, " &"))
+			case s.command == "kill $(cat n?.pid)":
+				checkBeyondThePage(sh)
+				sh.must(s.command)
+				stopped = true
+			case verb == "get":
 				// We type faster than mail arrives, or a node restarts.
 				eventually(t, func() error { return s.check(sh.run(s.command)) })
 			default:
-				last, err = sh.run(s.command)
-				must.Do(t, s.check(last, err))
+				output, err := sh.run(s.command)
+				must.Do(t, s.check(output, err))
+				if verb == "placement" {
+					host = find(t, `(?m)^\d+ +n(\d) `, output)
+				}
 			}
 		}
 	}
-	eventually(t, func() error { return step{want: []string{"Started n... again, with PID ..."}}.check(dev(), nil) })
+	if !stopped {
+		t.Error("the page does not stop its nodes")
+	}
+}
+
+// checkBeyondThePage tries what a reader would do next, while the tutorial's cluster still runs.
+func checkBeyondThePage(sh shell) {
+	healthy := step{"keelhaul status", []string{"... the cluster is healthy."}}
+	eventually(sh.t, func() error { return healthy.check(sh.run(healthy.command)) })
+
+	sh.save("visit/main.go", read(sh.t, "test/tutorial/testdata/visit.go"))
+	for _, s := range []step{
+		{`curl -sS --noproxy '*' --cacert keys/ca.crt --oauth2-bearer "$(cat keys/admin.token)" "${KEELHAUL_URL##*,}/v1/actors/meter/elm-7/park" ` +
+			`-H 'Idempotency-Key: visit-1' -d '{"driver": "ada", "seconds": 3600}'`,
+			[]string{`{"position":1,"token":...,"duplicate":true,"reply":{"cents":350}}`}},
+		{"keelhaul history meter/elm-7", []string{
+			`1 ... id visit-1... park applied {"driver":"ada","seconds":3600}`,
+			`2 ... id visit-2... park refused {"driver":"bob","seconds":60} refused: taken by ada`}},
+		{"go run ./visit", []string{"parked for 50 cents", "turn 1 was park", "turn 2 was expire"}},
+	} {
+		must.Do(sh.t, s.check(sh.run(s.command)))
+	}
+}
+
+// The manual's saga is an excerpt, so that it is compiled and tested.
+func TestTheSagaIsAsInItsPackage(t *testing.T) {
+	const file = "examples/saga/booking.go"
+	excerpt := find(t, "(?s)// From "+file+"\n(.*?)```", read(t, "docs/actors.md"))
+	if !strings.Contains(read(t, file), excerpt) {
+		t.Errorf("docs/actors.md quotes what is not in %s", file)
+	}
 }
 
 // TestReadmeExample gives the README's Go the imports that it leaves out.
@@ -80,8 +117,15 @@ func TestReadmeExample(t *testing.T) {
 	sh.must("go get ./... && go build")
 
 	// What the compiler cannot see in the definitions stops a node from starting.
-	dev := sh.start("./readme dev --nodes 1 --http 127.0.0.1:0")
-	eventually(t, func() error { return step{want: []string{"The cluster is ready at ..."}}.check(dev(), nil) })
+	for _, flags := range []string{"--nodes 1 --http 127.0.0.1:0", "--http " + solo.IP() + ":7700"} {
+		dev := sh.start("./readme dev " + flags)
+		eventually(t, func() error {
+			return step{want: []string{"The cluster is ready at ...", "n1 http....log"}}.check(dev(), nil)
+		})
+
+		sh.must("kill -9 " + find(t, `n1 +http\S+ +(\d+)`, dev()))
+		eventually(t, func() error { return step{want: []string{"Started n1 again, with PID ..."}}.check(dev(), nil) })
+	}
 }
 
 // block is a fenced block of Markdown.
