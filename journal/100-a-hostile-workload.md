@@ -10,7 +10,7 @@ have judged more: its record holds a body as a struct of Parcelwise's fields.
 
 ## What was built
 
-`test/hostile` runs beside the old workload in both the simulator and `keelhaul chaos`. [The chaos page](../docs/chaos.md#the-hostile-workload)
+`test/hostile` runs beside the old workload in both the simulator and `keelhaul chaos`. [The chaos page](../test/chaos/README.md#the-hostile-workload)
 lists what it sends and the seven checks. These choices shape it.
 
 **The message says how to misbehave.** `test/rogue` has one handler, which does what its body asks: grow the state to this size,

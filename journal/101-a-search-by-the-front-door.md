@@ -74,4 +74,4 @@ retry. And an actor whose key has a NUL cannot be named on a command line, so it
 | The sweep deletes a `KeepID` id; `End` loses a sequel; a parked answer and its time-out both run. | Reading. |
 | Users' bytes reach a metric's label, the console's HTML, or the framing of a watch. | Reading: labels are codes and registered names, the console makes only text nodes, and an event is one line of compact JSON. |
 
-Large replies to a batch, and states or histories too large for a frame between nodes, were suspected too. The [limits on sizes](../docs/limits.md) had come to cover them.
+Large replies to a batch, and states or histories too large for a frame between nodes, were suspected too. The [limits on sizes](../docs/guarantees.md#size-limits) had come to cover them.

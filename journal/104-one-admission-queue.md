@@ -6,7 +6,7 @@ Only HTTP handlers passed admission control. A request from another node, a time
 nothing could order or refuse it. Each symptom had been given a limit of its own, until there were 46 mechanisms. Under `keelhaul drill flood`, on a busy machine, that code kept
 54 to 93% of its rate by HTTP, a light caller's p99 was 0.7 to 10 s, batches mostly got 503 and not 429, and there were up to 18 changes of host in a run.
 
-[docs/overload.md](../docs/overload.md) describes what replaced them. This entry is about how a node can know that it has time for more.
+[docs/overload.md](../internal/admission/doc.go) describes what replaced them. This entry is about how a node can know that it has time for more.
 
 ## How to tell that the processors are free
 

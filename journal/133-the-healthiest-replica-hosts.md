@@ -4,7 +4,7 @@
 [took 22 to 33 s](112-the-campaign-after-hostile-work-and-overload.md#at-full-size) over their backlog while the others idled. Only [heat](53-hot-shards.md) moved hosting, and it knew nothing of machines.
 
 **Choice.** The directory's leader reads every node's counters every 3 s, and a pure state machine (`placement.HostBalancer`) names a *stand-in* for a shard whose first replica is lastingly slower or busier than another.
-It replaces heat. [Running a cluster](../docs/cluster.md#which-replica-hosts) has the rule, and the transcripts in `internal/placement/testdata/hosting` show it at work.
+It replaces heat. [Running a cluster](../internal/cluster/placement/hosting.go) has the rule, and the transcripts in `internal/placement/testdata/hosting` show it at work.
 
 - **In the table, not between the replicas.** Clients find hosts by the table, so a leader that decided alone would have every send forwarded. The table also outlasts a restart or a cut, so a slow node is not handed its shards back after one.
 - **A stand-in is never replaced.** We first thought of marking nodes as slow. But a flooded shard makes each of its hosts slow in turn, and would go round. A column of the shard makes "once" true by construction.

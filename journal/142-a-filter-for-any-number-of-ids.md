@@ -47,4 +47,4 @@ reads away from expired ids' tombstones, which went when ids were partitioned by
 - **A new host must learn random ids again.** Its first turns cost about 100 µs, as before. A saturated actor shows it: with 2 million ids, on a quiet machine, it took 5,000 to 25,000 events a second in the
   3 s after its host was killed, against 26,000 to 35,000 before, and the longest wait was 1.3 to 2.0 s with 8,192 events queued. The old filter's runs of that size did not end within the 130 s that we allowed.
 
-So [the advice](../docs/actors.md#what-a-turn-costs) for a very busy actor is ids that count up.
+So [the advice](../docs/actors.md#collections) for a very busy actor is ids that count up.

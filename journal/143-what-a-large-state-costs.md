@@ -3,9 +3,9 @@
 ## The problem
 
 Every figure that we had published was for a state of 100 bytes. A turn decodes all of its state, encodes all of it, and replicates and writes all of it, and we could not say what that costs.
-So Parcelwise's shipments can now carry a manifest, and the benchmark has [harsher forms](../docs/benchmarking.md#harsher-forms). The manifest is a list of records: one long string would have cost almost nothing to decode.
+So Parcelwise's shipments can now carry a manifest, and the benchmark has [harsher forms](../bench/README.md#harsher-forms). The manifest is a list of records: one long string would have cost almost nothing to decode.
 
-[A turn](../docs/actors.md#what-a-turn-costs) came to about 45 µs of CPU for each kB. We had expected JSON to be most of it. In a profile of three nodes at 64 kB, it was a quarter.
+[A turn](../docs/actors.md#collections) came to about 45 µs of CPU for each kB. We had expected JSON to be most of it. In a profile of three nodes at 64 kB, it was a quarter.
 Most of the rest moves the bytes: system calls were 21%, and plain copies 12%. Two things were needlessly proportional to the state.
 
 ## A nil slice

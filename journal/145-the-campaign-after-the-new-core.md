@@ -5,7 +5,7 @@ Two later commits change how a node keeps to its memory (`bfc2b647`, `5fcb4a2d`)
 
 ## What had not been checked from outside
 
-We compared the documents' promises with [the audit's list](../docs/audit.md). Three new paths were reached by no plan, so each got one (`a33a0267`):
+We compared the documents' promises with [the audit's list](../test/audit/README.md). Three new paths were reached by no plan, so each got one (`a33a0267`):
 
 - `deltas`: large states that change a little, read back through failovers. With a node built to flip one bit in some of the deltas that it applies, the plan found 610 wrong answers.
 - `many-ids`: tens of thousands of ids on one actor, random or rising, and repeated at every age.

@@ -1,6 +1,6 @@
 # At full size again
 
-One sitting at `5fcb4a2`, after the work in entries 113 to 143. [Scale](../docs/scale.md#the-latest-sitting) has the tables. This entry is about what they mean.
+One sitting at `5fcb4a2`, after the work in entries 113 to 143. [Scale](308-figures-of-earlier-engines.md#the-latest-sitting) has the tables. This entry is about what they mean.
 
 ## How much is ours
 

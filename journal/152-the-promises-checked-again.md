@@ -1,6 +1,6 @@
 # 152. The promises, checked again
 
-This repeats the check of [the list of promises](../docs/promises.md) on commit `f9e6931`, by someone who wrote none of the fixes.
+This repeats the check of [the list of promises](../test/record/PROMISES.md) on commit `f9e6931`, by someone who wrote none of the fixes.
 Every node was its own process, built once from that commit. There were 25 minutes and 8 cores, shared by up to four recorder runs, the audit
 and the reproductions, so the cores were mostly over 90% busy. That is far from the quiet machine that the time limits ask for.
 

@@ -1,6 +1,6 @@
 # 155. The promises, checked after the fixes
 
-This repeats [the check](152-the-promises-checked-again.md) of [the promises](../docs/promises.md) on commit `bcbf6e4`, by someone who wrote none of the code.
+This repeats [the check](152-the-promises-checked-again.md) of [the promises](../test/record/PROMISES.md) on commit `bcbf6e4`, by someone who wrote none of the code.
 Every node was its own process. There were twelve minutes and 20 cores. Most runs had three cores, and seeds 32 and 35 to 38 had two. Other work shared them at first.
 
 **No run gave a wrong answer, or lost or repeated anything. One plan of the audit failed:** beside a flood, a light caller was refused too often.

@@ -1,6 +1,6 @@
 # 157. The promises, checked with several faults at once
 
-This repeats [the check](155-the-promises-checked-after-the-fixes.md) of [the promises](../docs/promises.md) on commit `8ebcda1`, by someone who wrote none of the code.
+This repeats [the check](155-the-promises-checked-after-the-fixes.md) of [the promises](../test/record/PROMISES.md) on commit `8ebcda1`, by someone who wrote none of the code.
 Every node was its own process. It plays what that check left out, and then faults that no real run had played. Each run had two or three cores, on a machine
 whose load average was 80 to 170, so **most runs were short of processors**. Seeds 400, 410 and 411 ran beside a drill of 300 nodes.
 

@@ -1,6 +1,6 @@
 # 160. The promises, checked after the last fixes
 
-This repeats [the check](157-the-promises-checked-with-several-faults-at-once.md) of [the promises](../docs/promises.md) on commit `f6f7255`, by someone who wrote none of the code.
+This repeats [the check](157-the-promises-checked-with-several-faults-at-once.md) of [the promises](../test/record/PROMISES.md) on commit `f6f7255`, by someone who wrote none of the code.
 Every node was its own process. Each run had three cores, shared with other work, on a machine whose load average was 75 to 205. Each was played once.
 
 **No run gave a wrong answer, or lost or repeated anything,** but for what a forced recovery is documented to lose. The race detector, in one run, reported nothing.
@@ -87,7 +87,7 @@ All with seed 1.
 - **`flood` in `flood-large`.** Of the light caller's 691 sends, 11 were not served, where one in a hundred is allowed. That is the open [`light_caller_refused`](bug-light-caller-refused.md), against P84.
 - **`recover` broke no promise, but failed its own test.** The audit forges lies into each record, and `mail` missed three: a lost letter, a letter twice and a late letter. No open bug explains that; **the audit is at fault.**
   All three changed one letter that was sent as its shard's turns were being lost, and `mail` leaves such letters out (`lettersInDoubt`). On the same record, it caught all three once they were put on a letter that it judges.
-  It judged 2,613 and left out 159. None of those arrived twice; 17 never arrived and 4 had lost their sender's turn, as [a recovery allows](../docs/cluster.md#when-most-of-a-shards-disks-are-lost).
+  It judged 2,613 and left out 159. None of those arrived twice; 17 never arrived and 4 had lost their sender's turn, as [a recovery allows](../docs/recovery.md#forced-recovery).
   The forgeries should pass over letters in doubt. That is not mended, so `recover` can fail so again wherever it is the first plan with mail.
 
 After the last change of the product (4f7ad88), seeds 208 and 31 and the 16 edges were run again, at 0d86800. They held.

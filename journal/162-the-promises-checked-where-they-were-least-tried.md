@@ -1,6 +1,6 @@
 # 162. The promises, checked where they were least tried
 
-This repeats [the check](160-the-promises-checked-after-the-last-fixes.md) of [the promises](../docs/promises.md) on commit `4c12670`, by someone who wrote none of the code.
+This repeats [the check](160-the-promises-checked-after-the-last-fixes.md) of [the promises](../test/record/PROMISES.md) on commit `4c12670`, by someone who wrote none of the code.
 It plays what that check left out, and new mixtures of faults. Every node was its own process. Each run had three cores, on a machine whose load average was
 about 50 to 115, and the first few shared them with builds and tests. Each was played once.
 

@@ -1,6 +1,6 @@
 # 165. The promises, checked at version 5
 
-This repeats [the check](160-the-promises-checked-after-the-last-fixes.md) of [the promises](../docs/promises.md) on commit `a8349d6`, by someone who wrote none of the code.
+This repeats [the check](160-the-promises-checked-after-the-last-fixes.md) of [the promises](../test/record/PROMISES.md) on commit `a8349d6`, by someone who wrote none of the code.
 Every node was its own process. Each run had three cores, on a machine whose load average was about 60 to 105. Other tests shared the machine, above all in the first minutes. Each was played once.
 
 **No run gave a wrong answer, or lost or repeated anything,** but for what a forced recovery is documented to lose. The race detector, in one run, reported nothing. The checks of `edges.py` held.

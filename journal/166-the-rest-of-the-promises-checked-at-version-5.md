@@ -1,6 +1,6 @@
 # 166. The rest of the promises, checked at version 5
 
-This plays what [the last check](165-the-promises-checked-at-version-5.md) of [the promises](../docs/promises.md) left out, on commit `9946fe3`, and follows up its two doubts. The checker wrote none of the code.
+This plays what [the last check](165-the-promises-checked-at-version-5.md) of [the promises](../test/record/PROMISES.md) left out, on commit `9946fe3`, and follows up its two doubts. The checker wrote none of the code.
 Every node was its own process. Each run had three cores unless we say otherwise, on a machine whose load average was about 45 to 85. Every run that was played is listed.
 
 **No run gave a wrong answer, or lost or repeated anything, and we found no new bug.** The only violations were of `deadline`, which breaks P51.

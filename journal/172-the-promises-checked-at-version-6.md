@@ -1,6 +1,6 @@
 # 172. The promises, checked at version 6
 
-This repeats [check 165](165-the-promises-checked-at-version-5.md) of [the promises](../docs/promises.md) on commit `b61316bd`, after the last fix. The checker wrote none of the code.
+This repeats [check 165](165-the-promises-checked-at-version-5.md) of [the promises](../test/record/PROMISES.md) on commit `b61316bd`, after the last fix. The checker wrote none of the code.
 Every node was its own process. Each run had three cores, on a machine whose load average was about 55 to 165. Other tests shared those cores in the first minutes, and at idle priority for most of the rest. Each was played once.
 Seed 515, an upgrade from `9946fe3`, was not in that check. Since check 166 the recorder syncs an old copy that it puts in a node's place, where power can be lost (`4dff77ae`).
 

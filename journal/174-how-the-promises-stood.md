@@ -1,6 +1,6 @@
 # 174. How the promises stood, up to cluster version 6
 
-This was part of [the list of promises](../docs/promises.md), which has their words and their present states.
+This was part of [the list of promises](../test/record/PROMISES.md), which has their words and their present states.
 
 **Each row has two states.** The first is that of commit 4401034, before the bugs that it names were worked on. Of the first 109 promises,
 37 held there, 68 were broken, and 4 were not checked. The second is that of commit f9e6931, from [a shorter check](152-the-promises-checked-again.md).

@@ -26,4 +26,4 @@ Two scripts of fixed bugs are now in `make promises`, which CI does not run. Eac
 ## Besides
 
 Two pieces of repeated test code were folded; a search for runs of six like lines found no repeated logic in the runtime. The console and the dashboard called a count "actors in memory" that leaves out the packed ones, and now call it active.
-[The cost of a turn](../docs/actors.md#what-a-turn-costs) was measured again: a kB of state takes 6 to 14 µs, where JSON took 30 to 45 on another machine.
+[The cost of a turn](../docs/actors.md#collections) was measured again: a kB of state takes 6 to 14 µs, where JSON took 30 to 45 on another machine.

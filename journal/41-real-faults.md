@@ -1,6 +1,6 @@
 # Real faults
 
-`keelhaul chaos` is described in [docs/chaos.md](../docs/chaos.md). All figures
+`keelhaul chaos` is described in [docs/chaos.md](../test/chaos/README.md). All figures
 here are from one 32-core machine that was heavily loaded by other work.
 
 ## Leaving nothing behind

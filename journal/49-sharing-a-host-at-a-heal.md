@@ -60,7 +60,7 @@ Every cut here lasted five minutes, and no answer was wrong. The new code is `73
 
 | | Timed, before | Now | All, before | Now |
 | --- | --- | --- | --- | --- |
-| [300 nodes](../docs/scale.md#splits) on 60 machines, 80,000 a second; one run each | 17.4 s | **7.2 s** | 18 s | 11 s |
+| [300 nodes](308-figures-of-earlier-engines.md#splits) on 60 machines, 80,000 a second; one run each | 17.4 s | **7.2 s** | 18 s | 11 s |
 | 40 nodes on five machines, 10,700 a second; one run | | 3.7 s | | 5 s |
 | The 100 nodes on one full machine, three runs each in turn | 17.0, 15.0, 16.2 s | 14.1, 13.6, **15.6 s** | 30, 23, 27 s | 21, 22, 23 s |
 | 300 nodes on one machine, with keys, 6,000 a second; one run | | **26 s** | | 26 s |

@@ -29,4 +29,4 @@ The same variant gave 30 and 70 ms, so these runs rank packets well and tails po
   best, but then a dead node's work falls on just two. Small clusters keep 16: with six, a property test found a death
   among 9 nodes that put 6 more shards on one.
 
-**It was not enough.** 300 nodes held 80,000 events a second at a p99 of 153 ms. [55](55-the-tail.md) goes on from there, and [scale](../docs/scale.md) has the latest figures.
+**It was not enough.** 300 nodes held 80,000 events a second at a p99 of 153 ms. [55](55-the-tail.md) goes on from there, and [scale](308-figures-of-earlier-engines.md) has the latest figures.

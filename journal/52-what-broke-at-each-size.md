@@ -1,6 +1,6 @@
 # What broke at each size
 
-Found by `keelhaul drill`. The figures that stand are in [scale](../docs/scale.md).
+Found by `keelhaul drill`. The figures that stand are in [scale](308-figures-of-earlier-engines.md).
 
 **12 nodes: a planned move stalled a shard for 1.2 to 1.4 s**, and nine sends failed. That is nearly the time-out of a hand-over. Raft orders an
 heir to take over once, and an heir ignores the order while it has a change of membership to apply, such as its own promotion. We read that from
@@ -15,7 +15,7 @@ Routers were slowed too, once a search was 5 s old.
 **300 nodes, the split at full load: the larger side collapsed.** Its p99 was 7.7 s, and its last shard served after 31.6 s: only the heal ended it.
 With the directory on the other side it took 22.6 s.
 
-![The split, before the fix](../docs/scale/split-before.svg)
+![The split, before the fix](scale/split-before.svg)
 
 We had been wrong to think the first 5 s of a search harmless. Every node has mail for ever more stranded shards, so there were always young
 searches, each asking three replicas 20 times a second. Reads had been forgotten altogether. Now a search asks only every 8 s while gossip shows
@@ -28,7 +28,7 @@ machines had healed, and all 23 came in between. It now takes the agreed time.
 **300 nodes, a cut of five minutes: 30 s to serve everything after the heal.** The checker found 51 messages and a fee later than promised, and two nodes
 of the larger side lost their lease for a moment. See [54](54-after-a-long-cut.md).
 
-![The long cut, before the fix](../docs/scale/split-long-before.svg)
+![The long cut, before the fix](scale/split-long-before.svg)
 
 **300 nodes on one machine: growing filled the disk**, some 65 GB, with next to no data. We take that to be write-ahead logs, which are allocated in
 advance and sized by `--memory`. With 256 MiB for each node in place of 1 GiB, the same run finished. The drill now uses that.

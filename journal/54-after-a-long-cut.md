@@ -72,6 +72,6 @@ Fresh messages also still wait at the heal: their p99 was 1 to 4 s for 6 s, wher
 
 ## At full size
 
-One run on 300 nodes at 80,000 events a second, on larger machines than the first ([scale](../docs/scale.md#splits)): **17.4 s, down from 30, and still over the 15 promised.**
+One run on 300 nodes at 80,000 events a second, on larger machines than the first ([scale](308-figures-of-earlier-engines.md#splits)): **17.4 s, down from 30, and still over the 15 promised.**
 Nothing collapsed. No lease lapsed on the larger side, and its p99 during the cut was 192 ms, not 3.3 s. This time the size of the backlog does seem to be the cause:
 some 3.4M events, answered at up to 568,000 a second, with the rate back to normal after 18 s. That reading was only half right: see [49](49-sharing-a-host-at-a-heal.md).

@@ -60,5 +60,5 @@ Fee to charge is timed by two nodes' clocks, and these machines' were up to 90 m
 **Not done.** 25 ms was not reached in any variant. A slow machine could give up hosting, at the price of even hosting. The stalls of several seconds did not recur: the longest was 1.2 s, and is unexplained.
 In the old record they build up over seconds and end at once, as one overloaded host would until it hands over, but that is a guess.
 
-**At full size**, with `GOMAXPROCS=2` and five nodes to a machine of five cores, p99 was 87 ms. From minute to minute it [followed the steal](../docs/scale.md#the-target-load):
+**At full size**, with `GOMAXPROCS=2` and five nodes to a machine of five cores, p99 was 87 ms. From minute to minute it [followed the steal](308-figures-of-earlier-engines.md#the-target-load):
 22 ms in the median second with 3% stolen, and 134 ms with 17%.

@@ -1,6 +1,6 @@
 # What a send waits for
 
-**Problem.** On 300 nodes p99 was 87 ms, and [followed the steal](../docs/scale.md#the-target-load). On the machine that lost most, a sync took 5.6 ms and a request 38, seven
+**Problem.** On 300 nodes p99 was 87 ms, and [followed the steal](308-figures-of-earlier-engines.md#the-target-load). On the machine that lost most, a sync took 5.6 ms and a request 38, seven
 times as long; on the one that lost least, 0.8 and 8.2. And with 30 ms added to every sync, p99 was 106 ms, where waiting for two syncs explains 60.
 Slow things were being waited for one after another. The work was done on one machine, and [tried on virtual ones](#on-virtual-machines) only afterwards.
 
@@ -59,7 +59,7 @@ Commits `fe11117` and `4554ac1`, run in turn, three times each, on ten cores. No
 An event costs a tenth more, probably from more entries and fewer rounds. An earlier series of the model, on slightly older code, gave 36, 37 and 39 ms before, and 28, 30 and **39** after.
 
 **Timer slack** slows Go's monitor thread. It took a quarter off the CPU and two fifths off the context switches in runs 2 and 3, and an eighth off the CPU above. A process
-cannot set it for that thread without privilege, so it is [the operator's](../docs/nodes.md), and is in the systemd unit.
+cannot set it for that thread without privilege, so it is [the operator's](../docs/operating.md), and is in the systemd unit.
 
 **The gauge** for rounds counted threads that waited for each other. It now leaves out as much as could be that. With one node to a core and `GOMAXPROCS=4`, rounds went from 159 a second
 to none (one run each). The simulator's clusters are too small to choose rounds, so half of its runs now force them.
@@ -75,7 +75,7 @@ No reply was wrong, but our script ended each run before it had checked the tota
 | p99 of the worst second | 38, 29, 49 | 26, 26, 36 |
 | Stolen from the worst machine, % | 10, 12, 28 | 14, 13, 34 |
 
-The worst seconds are better, and the usual one is no different. On 300 nodes p99 went [from 87 ms to 31](../docs/scale.md#the-target-load), but with half as much stolen.
+The worst seconds are better, and the usual one is no different. On 300 nodes p99 went [from 87 ms to 31](308-figures-of-earlier-engines.md#the-target-load), but with half as much stolen.
 
 **On an idle machine the tail seemed worse.** In `make bench` at 20,000 a second, three runs each in turn, p50 fell from 4.7-4.9 ms to 3.7-4.2. But p99 went from 14, 18 and 15 ms
 to 40, 13 and 29, and p99.9 from 39-45 to 99-116. Each new run had a longest wait of 116 to 133 ms, twice the old. Saturated, the rate was the same (128-137 and 127-145 thousand) and

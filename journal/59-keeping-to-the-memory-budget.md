@@ -1,6 +1,6 @@
 # Keeping to the memory budget
 
-With `--memory 1GiB`, nodes of the [cluster of 300](../docs/scale.md) reached 867 MiB under a light load, and one reached 1,035 in the faults.
+With `--memory 1GiB`, nodes of the [cluster of 300](308-figures-of-earlier-engines.md) reached 867 MiB under a light load, and one reached 1,035 in the faults.
 A container would have killed it. We suspected a queue without a limit: snapshots in flight, or the log kept for an absent follower.
 
 ## What fills it

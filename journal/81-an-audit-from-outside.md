@@ -78,7 +78,7 @@ wake actors now avoid the checked ones, which is coverage lost. Seven forgeries 
 
 That left out mixed versions, parked messages, collections, `recover`, S3, an interrupted restore, the client libraries and bad disks.
 So the audit was rewritten as `make audit`, with those added, keys on everywhere, and the earlier limits and faults kept.
-[Its page](../docs/audit.md) lists each promise with its check. The first records of its 18 plans, from several commits, had 257 faults and
+[Its page](../test/audit/README.md) lists each promise with its check. The first records of its 18 plans, from several commits, had 257 faults and
 563,087 successful sends, and all 62 forgeries of them were caught. Three of the new plans each found something.
 
 | Plan | What the record showed | Since then |
@@ -98,7 +98,7 @@ The audit was wrong four times itself.
 - It ended the old cluster of a backup with letters still parked, and then missed them.
 - It took what a recovery keeps for a start of what had been committed. But a survivor that was cut off as host keeps turns that it could
   not commit, at positions where clients had seen others. Their senders had been told "unknown", so no promise is broken,
-  and [the documents](../docs/cluster.md#when-most-of-a-shards-disks-are-lost) now say so. That took two runs to mend, since two checks had assumed it.
+  and [the documents](../docs/recovery.md#forced-recovery) now say so. That took two runs to mend, since two checks had assumed it.
 
 A second reader found the first three sound, and a hole in the fourth. We took that record and turned the cut-off host's 503 for such a turn
 into a 200, and the audit passed it. `recover` now checks that those turns were shown to nobody. It catches that lie, and holds on the
@@ -121,7 +121,7 @@ that another test was using. **All 18 plans held**, over 265 faults and 566,621 
 
 So `deadline` holds, unchanged, where there are processors to spare. On starved ones it did not, and nothing was mended for that.
 The 404 of `upgrade` was a race, so its test is better evidence of the fix than this pass. The same reader listed the promises
-afresh, and added six rows to [those that the audit leaves out](../docs/audit.md#what-is-not). Lossy links matter most, since the last change was made for them.
+afresh, and added six rows to [those that the audit leaves out](../test/audit/README.md#what-is-not). Lossy links matter most, since the last change was made for them.
 
 Two late changes had been seen only by their authors.
 

@@ -4,7 +4,7 @@
 
 A fresh cluster saturates at 140,000 events a second, so 80,000 looked safe. With 40 million actors stored
 and 2 million active it is not: p99 was 92 s, 436 ms and 791 ms in three runs of 4.5 minutes, against a target of 25 ms.
-[The figures](../docs/performance.md#the-whole-load-on-one-machine-missed) come from `bench/full.sh`.
+[The figures](308-figures-of-earlier-engines.md#the-whole-load-on-one-machine-missed) come from `bench/full.sh`.
 
 ## What the profiles say
 

@@ -10,7 +10,7 @@ After that only the tests were run again, and the audit, whose 30 plans held wit
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.3, 0.2 and 4.5 s. The smaller side stopped after 4.1 s, and all shards served 3.1 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. No wait was over 220 ms. |
 | `keelhaul drill split-directory --hold 5m --load 6000`, likewise, three times | Every limit met. All shards served 14.9, 12.4 and 10.9 s after the heal. |
-| `keelhaul drill split-long --nodes 100 --load 26700 --rate 340 --hold 140s --insecure`, three times on 24 cores | No wrong answer. **One run took 15.1 s after the heal, and [that is not fixed](../docs/scale.md#heals-on-a-full-machine).** |
+| `keelhaul drill split-long --nodes 100 --load 26700 --rate 340 --hold 140s --insecure`, three times on 24 cores | No wrong answer. **One run took 15.1 s after the heal, and [that is not fixed](308-figures-of-earlier-engines.md#heals-on-a-full-machine).** |
 | The [outside audit](81-an-audit-from-outside.md#the-fifth-full-run), `make audit SEED=5` | All 30 plans held, over 297 faults. |
 
 Nothing was repeated on separate machines. A first try, at `8d8564f`, ended when a drill [missed its 15 s](69-a-heal-that-fed-on-itself.md).
@@ -39,7 +39,7 @@ Runs marked *earlier* lack that commit, which only concerns clients whose quicke
 | `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. |
 | `keelhaul drill split-directory --hold 5m --load 6000`, likewise | No wrong answer. **Everything stalled at the heal, and the last shard served after 26 s.** That has [since been fixed](64-a-heal-with-no-time-to-spare.md). |
 | The [outside audit](81-an-audit-from-outside.md), `make audit SEED=2` | All 30 plans held, over 299 faults. |
-| [300 nodes on separate machines](../docs/scale.md): the target load, a pause and the long cut | No wrong answer, and no promise broken. |
+| [300 nodes on separate machines](308-figures-of-earlier-engines.md): the target load, a pause and the long cut | No wrong answer, and no promise broken. |
 | [Real loss of power](50-real-power-loss.md), one change earlier: five machines, three times one and five times all. For a minute one had a slow disk | None wrong of 42,313 recorded messages, or of 100,200 of the benchmark's. The longest wait was 6.0 s. |
 
 A first try, at `84129ed`, was ended after 5,000 seeds, since the audit and a drill had each found something to mend. One of those seeds had failed.
@@ -67,7 +67,7 @@ It ran one change earlier, at `09667a5`, and is the reason for that change.
 | Simulator, 9,868 seeds | **One failure**, seed 6266: a wait of 15.3 s under packet loss. The system was at fault, and [far more often](12-neither-dead-nor-well.md#a-leader-whose-words-come-late) than one run in 10,000 suggests. |
 | `keelhaul chaos`, keys on | 1,148 faults on 48 clusters: no violation. |
 | [Real loss of power](50-real-power-loss.md): twelve machines, five times one and five times all | None wrong of 57,801 recorded messages, or of the benchmark's beside them. The longest wait was 5.4 s. |
-| [300 and 1,000 nodes on separate machines](../docs/scale.md) | No wrong answer. One wait of 17.4 s, after a cut of five minutes at full load. It has [since been fixed](49-sharing-a-host-at-a-heal.md). |
+| [300 and 1,000 nodes on separate machines](308-figures-of-earlier-engines.md) | No wrong answer. One wait of 17.4 s, after a cut of five minutes at full load. It has [since been fixed](49-sharing-a-host-at-a-heal.md). |
 
 The rest of this entry is from a still earlier campaign, at `fd42aeb`.
 

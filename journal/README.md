@@ -305,16 +305,34 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [293](293-the-faster-engine-measured.md) The faster engine, measured.
 - [294](294-what-held-up-the-backlog.md) What held up the backlog.
 - [295](295-an-eviction-for-nobody.md) An eviction for nobody.
+- [296](296-the-full-size.md) The full size.
+- [297](297-a-module-of-ones-own.md) A module of one's own.
+- [298](298-a-release-without-a-registry.md) A release without a registry.
+- [299](299-a-chart-that-knows-zones.md) A chart that knows zones.
+- [300](300-fitting-the-platforms.md) Fitting the platforms.
+- [301](301-settings-as-people-type-them.md) Settings as people type and save them.
+- [302](302-the-console-in-a-strangers-hands.md) The console in a stranger's hands.
 - [303](303-stored-values-attacked.md) Stored values and the upgrade, attacked.
+- [304](304-hosting-at-the-peak.md) Hosting at the peak.
+- [305](305-what-writes-wait-for.md) What writes wait for.
+- [306](306-where-the-time-goes-with-a-zone-down.md) Where the time goes with a zone down.
+- [307](307-the-release-measured.md) The release, measured.
+- [308](308-figures-of-earlier-engines.md) Figures of earlier engines.
+- [309](309-a-manual-by-task.md) A manual by task: the pages on building.
+- [310](310-a-manual-for-whoever-is-on-call.md) A manual for whoever is on call.
+- [311](311-the-promises-checked-for-the-release.md) The promises, checked for the release.
+- [312](312-why-the-full-size-did-not-heal.md) Why the full size did not heal.
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
+- [314](314-the-releases-tests-reviewed.md) The release's changed tests, reviewed.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
 - [316](316-changed-fault-tests-reviewed.md) Changed fault tests, and four promises, as a reviewer sees them.
 - [317](317-the-last-checks-of-version-12.md) The last broad checks of version 12.
+- [348](348-the-release-brought-over.md) The release, brought over.
 
 ## Bugs
 
 The reviews and attacks come first, and then one entry for each bug that they found: how it showed, its cause, the fix, the test and the cost.
-Only the [known issues](../README.md#known-issues) say which are open, whatever an entry says.
+Only the [known issues](../docs/known-issues.md) say which are open, whatever an entry says.
 
 ### Reviews and attacks
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestBugEndOverrunsAfterANumberIsWidened`, in `internal/schema`, holds that against what each kind really reads of each other.
 
-**Cost.** None. After a change that may lose something, such as `int64` to `int32`, `End` must still read every item, as [Limits](../docs/limits.md#what-counts-towards-a-turns-8-mib) says.
+**Cost.** None. After a change that may lose something, such as `int64` to `int32`, `End` must still read every item, as [Limits](../docs/guarantees.md#size-limits) says.

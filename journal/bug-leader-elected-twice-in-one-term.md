@@ -47,7 +47,7 @@ One message does carry a term that may not be synced: the answer to a heartbeat,
 ## Why the simulator missed it
 
 Its syncs took 30 ms at most, and it judged only what clients saw. The seeds from 4,000,000 on have syncs of up to 3 s, kill nodes just after a message of any kind, and
-[check Raft's own invariants](../docs/chaos.md#the-hostile-workload). With the fix taken out, **the second seed finds it**: a replica comes back in an earlier term than it had spoken in. So did 57 of the first 100.
+[check Raft's own invariants](../test/chaos/README.md#the-hostile-workload). With the fix taken out, **the second seed finds it**: a replica comes back in an earlier term than it had spoken in. So did 57 of the first 100.
 In one of those a term was won twice, and in none did a client see anything. The seeds were written after the bug was known, but favour no kind of message or order of faults.
 The first seed also finds a vote that is not saved, and a vote or an acknowledgement that is sent too soon.
 
@@ -55,5 +55,5 @@ With the fix, seeds 4,000,001 to 4,005,000 keep every invariant: the first 750 j
 
 ## What is left
 
-A node has the bug until it is upgraded, and a fork from before then stays until the replicas' rows are compared. [The runbook](../docs/runbook.md#when-replicas-have-diverged) says how soon that is, and what to do.
+A node has the bug until it is upgraded, and a fork from before then stays until the replicas' rows are compared. [The runbook](../docs/recovery.md#when-replicas-have-diverged) says how soon that is, and what to do.
 `TestAuditFindsALogThatHasForked` shows it.

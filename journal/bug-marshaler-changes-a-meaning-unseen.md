@@ -28,7 +28,7 @@ That mends the case of the test, for about a tenth more time at each save and a 
 
 In the second, the stored bytes and the reader's fields are just those of a sound rename, and both readers leave the same fields zero. To refuse one refuses the other.
 
-In each case, then, a sound program and an unsound one differ only in what their authors mean, which is [the third rule](../docs/actors.md#changing-a-type).
+In each case, then, a sound program and an unsound one differ only in what their authors mean, which is [the third rule](../docs/stored-values.md#changing-a-type).
 
 **The way out.** Give the field a new name in JSON, or add a `Migrate`, whenever its methods change what stored bytes mean.
 

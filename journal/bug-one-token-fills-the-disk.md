@@ -6,7 +6,7 @@
 
 **Cause.** Nothing looked at free space before it took a turn.
 
-**Fix.** Each node measures its disk four times a second, and gossips one of four levels. A host [holds turns back](../docs/nodes.md#when-disks-are-nearly-full) by the level
+**Fix.** Each node measures its disk four times a second, and gossips one of four levels. A host [holds turns back](../docs/operating.md#when-disks-are-nearly-full) by the level
 that a majority of the shard's live replicas have. It judges a turn after its handler has run, since only the output says whether it grows or deletes, and after the
 look for its id, so a repeat still gets its answer. A client gets 429, which the router turns into 503 if an earlier try of the same request may have been applied.
 

@@ -70,4 +70,4 @@ towards one node where 4 are meant, and nothing in the planner bounds that. The 
 
 **A third review** found no fault in these mends. With no disk short of room, 2,000 clusters with deaths, drains and joins were planned step for step as at 4c12670.
 In seeds 7335 and 9287, two more of the five replicas came to share a machine, and every machine could still be lost. A swap stays within its machine or zone, so a move between safe sets keeps its majority wherever it stalls
-(`TestAMoveThatStallsAnywhereKeepsItsMajority`). That is what [the rules](../docs/cluster.md#where-replicas-go) promise of a move, so this is no open bug. The test did find [an older fault](bug-zone-lost-during-move.md#the-wrong-leaver-could-still-go-first).
+(`TestAMoveThatStallsAnywhereKeepsItsMajority`). That is what [the rules](../docs/deploying.md#zones) promise of a move, so this is no open bug. The test did find [an older fault](bug-zone-lost-during-move.md#the-wrong-leaver-could-still-go-first).

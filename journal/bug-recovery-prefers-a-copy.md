@@ -65,7 +65,7 @@ A removed node that is vouched for can now be recovered during a cut, with the s
 **A copy that was recovered by force, or vouched for, still removes the originals** (`make bugs BUGS=copy_hands_out_its_table`). No fix is possible at the originals.
 Let two of three machines hang, and the third be restored from a snapshot, vouched for and recovered. When the two wake they have what the originals have here, and hear the same: a table that gives them up, from a disk that skipped their marks.
 They are a majority of their own roster, so they must stop, or two clusters would serve for ever. Without the recovery, a vouch is likewise the only thing that lets a restored disk go on, and nothing says on which network it was given.
-What can be had is that they delete nothing, and [can be recovered](../docs/cluster.md#if-a-copy-has-removed-the-originals).
+What can be had is that they delete nothing, and [can be recovered](../docs/recovery.md#going-back-to-old-folders).
 
 **`recover` preferred a running copy of which neither a mark nor its log tells.** In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again. [It now refuses](#logs-that-do-not-overlap).
 A copy that [outran its original](bug-running-copy-diverges.md#what-is-left) is never accused at all. And where all disks were set aside as out of date, they are still ranked by their terms.

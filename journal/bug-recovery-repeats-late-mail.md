@@ -84,7 +84,7 @@ By someone who did not write it. **It broke once:** [every restore parked the ma
 **The retention no longer bounds the disk** of a cluster that has only `ForgetID` and timers, if they send mail. To let the beats' stubs expire gives wrong answers beyond [`restore_repeats_beats`](bug-restore-repeats-beats.md):
 a timer that mails three instalments would have those that were lost applied twice, where that bug only ever takes too few. The late-mail tests show as much for any mail whose stubs expire.
 A bound with no wrong answer looks possible: one row for each unbroken run of a timer's beats, with their numbers, and any late piece in a run parked. It needs a new mark on timers and mail, and was not built.
-The growth breaks no promise, and so is no open bug. The retention is promised for history and for ids with `ForgetID`, while mail has no horizon. [The runbook](../docs/runbook.md#sizing) counts these rows, and a disk that fills refuses sends and loses nothing.
+The growth breaks no promise, and so is no open bug. The retention is promised for history and for ids with `ForgetID`, while mail has no horizon. [The runbook](../docs/deploying.md#sizing) counts these rows, and a disk that fills refuses sends and loses nothing.
 
 **The changed tests are as strict.** The two cases that left the open test have the same mail and the same checks. With 70 s they still wait two retentions, and expiry goes by sevenths of the retention.
 With stubs made to expire, all three cases of `TestBugRecoveryRepeatsLateMail` in `internal/host` fail at 70 s, as do the two late ones in `test/memcluster`. The case that stays open is unchanged.

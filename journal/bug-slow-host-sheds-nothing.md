@@ -31,4 +31,4 @@ Nothing should move then, and nothing does, so the plan still fails on cores tha
 In a day that made 77 changes of host, where the old rule made none. The shard is returned and shed again after 90 s, 8 minutes, 32 minutes and then every two hours, and its stand-in sheds its own shards meanwhile.
 The old rule made as many once the host waited 2.3 times as long. So the fix widens the range in which this happens, and the growing probation still bounds it. We kept it.
 
-**That breaks no promise,** and so is no open bug. Each move is a planned hand-over, which loses nothing and is no failover, and [the documents](../docs/cluster.md) give these very rules and waits.
+**That breaks no promise,** and so is no open bug. Each move is a planned hand-over, which loses nothing and is no failover, and [the documents](../docs/operating.md) give these very rules and waits.

@@ -20,4 +20,4 @@ Three real nodes, saturated for 70 s on three cores, never called themselves beh
 
 **What is left.** The status is news, and so is late: by these 10 s and gossip's time for a replica that has just begun to lag.
 That breaks no promise. P48 speaks of the faults that there are when the check is made, and no check can see one that begins a moment later; a fault of the last 10 s costs just what that one would.
-The shard waits until the node or the link is back, and no turn is lost. [The documents](../docs/cluster.md) give the 10 s.
+The shard waits until the node or the link is back, and no turn is lost. [The documents](../docs/operating.md) give the 10 s.

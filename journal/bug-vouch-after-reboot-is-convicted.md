@@ -16,4 +16,4 @@ All its replicas are unsure in the new boot, so all leap their terms, even one t
 
 **Cost.** A vouch costs an election in each of the node's shards, even if none waited.
 
-**What is left.** An old disk that its peers have cleared, and that nobody vouches for, is still set aside by a node that returns. That is the check at work, so [vouch for each](../docs/nodes.md#a-node-that-waits), even if it is ready.
+**What is left.** An old disk that its peers have cleared, and that nobody vouches for, is still set aside by a node that returns. That is the check at work, so [vouch for each](../docs/operating.md#a-node-that-waits), even if it is ready.

@@ -13,7 +13,7 @@ Most pairs have a third release, which adds, drops or renames a field and keeps 
 A sealed type has none, since [the gate cannot see what its methods read](bug-changed-methods-misread-their-form.md). For a state, a Go client of each release outlives all three, by `Read` and by `Feed`.
 
 The oracle, in `test/pairs/play`, knows from a tag which field became which, and never asks the runtime.
-A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/actors.md#changing-a-type) promise to read. Any other refusal is allowed.
+A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/stored-values.md#changing-a-type) promise to read. Any other refusal is allowed.
 
 | Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) | Allowed refusals |
 | --- | --- | --- | --- | --- | --- |

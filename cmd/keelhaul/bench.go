@@ -28,7 +28,7 @@ func (c *cli) benchCommand() *cobra.Command {
 		Short: "Load a Parcelwise cluster, measure it, and check every answer",
 		Long: `Bench sends the Parcelwise mix to fresh actors, at a fixed --rate or as fast as
 the cluster answers. It checks each answer and then each actor's totals, and exits
-1 if any is wrong. See docs/benchmarking.md.`,
+1 if any is wrong. See bench/README.md.`,
 		Example: `  keelhaul bench --rate 20000
   keelhaul bench --via http --distribution uniform --duration 1m`,
 		Args: cobra.NoArgs,
@@ -179,7 +179,7 @@ func (c *cli) benchLocalCommand() *cobra.Command {
 		Short: "Run the standard benchmark on a fresh cluster of three local nodes",
 		Long: `Local starts three nodes, loads them first at 20,000 events a second with Zipf
 keys and then to saturation with uniform keys, and removes them again.
-Each other --form is harsher in one way: see docs/benchmarking.md.`,
+Each other --form is harsher in one way: see bench/README.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			const nodes = 3

@@ -28,7 +28,7 @@ it. Each has its history checked and its figures held against their limits, and
 leaves a chart. 300 nodes need about 16 cores. The splits need root on
 Linux, with iproute2 and nftables, and storm-slow-disks needs strace.
 split-narrow and split-starved have sizes of their own.
-See docs/scale.md.
+See bench/README.md.
 
 Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 		Example: "  keelhaul drill pause storm split\n  keelhaul drill grow --nodes 48",

@@ -17,7 +17,7 @@ func (c *cli) drillPeakCommand(config *drill.Config) *cobra.Command {
 		Long: `Peak starts nodes with TLS in three zones, each zone on cores of its own, and loads
 them through the Go client with random ids and uneven keys. The incident begins after
 10 s. Every answer is checked. Without --load, it takes 70% of saturation.
-It needs Linux with taskset. See docs/peak.md.
+It needs Linux with taskset. See bench/README.md.
 
 Incidents: ` + strings.Join(drill.Incidents(), ", ") + ".",
 		Example: "  keelhaul drill peak zone --load 100000    # on 32 idle cores\n  keelhaul drill peak zone --load 3000 --nodes 3 --cores 0,1,2,3",

@@ -10,7 +10,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// drawnBooks is a story in which each fee is to be charged once, by an operator who does as docs/recovered-mail.md says.
+// drawnBooks is a story in which each fee is to be charged once, by an operator who does as docs/recovery.md says.
 type drawnBooks struct {
 	*story
 	*rand.Rand

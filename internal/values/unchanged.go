@@ -104,5 +104,5 @@ func (u Unstated) Error() string {
 	slices.Sort(calls)
 	return "a value from before cluster version 11 does not say what its marshalers meant, and would be misread if they have changed. " +
 		"If neither they nor the types that they store have changed since the oldest such value was saved, call " + strings.Join(slices.Compact(calls), " and ") +
-		` in an init function. If they have, see "Values from before version 11" in docs/stored-values.md`
+		` in an init function. If they have, see "Old values" in docs/upgrading.md`
 }

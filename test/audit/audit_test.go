@@ -44,7 +44,7 @@ func TestEveryCheckAndPlanIsDocumented(t *testing.T) {
 	}
 	for _, name := range names {
 		if !strings.Contains(string(page), "`"+name+"`") {
-			t.Errorf("docs/audit.md does not mention %s", name)
+			t.Errorf("test/audit/README.md does not mention %s", name)
 		}
 	}
 }

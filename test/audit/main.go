@@ -4,7 +4,7 @@
 //
 // It is a second opinion. It was written from the documents, and shares no code
 // with the runtime's insides or the other tests, so that it does not share their
-// misreadings either. docs/audit.md says what it covers.
+// misreadings either. test/audit/README.md says what it covers.
 //
 //	make audit                          every plan
 //	make audit PLANS="upgrade recover"  some

@@ -76,8 +76,7 @@ func byKind(t *testing.T) (open, limits []bug) {
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	open, _ := byKind(t)
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	wantTold(t, "README.md", section, open)
+	wantTold(t, "docs/known-issues.md", read(t, "docs/known-issues.md"), open)
 }
 
 func TestTheFaultModelHasTheLimits(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package sizes_test takes whole clusters to the limits in docs/limits.md, and past them.
+// Package sizes_test takes whole clusters to the limits in docs/guarantees.md, and past them.
 package sizes_test
 
 import (

@@ -79,7 +79,7 @@ func checkBeyondThePage(sh shell) {
 			[]string{`{"position":1,"token":...,"duplicate":true,"reply":{"cents":350}}`}},
 		{"keelhaul history meter/elm-7", []string{
 			`1 ... id visit-1... park applied {"driver":"ada","seconds":3600}`,
-			`2 ... id visit-2... park refused {"driver":"bob","seconds":60} refused: taken by ada`}},
+			`2 ... id visit-2... park refused: taken by ada {"driver":"bob","seconds":60}`}},
 		{"go run ./visit", []string{"parked for 50 cents", "turn 1 was park", "turn 2 was expire"}},
 	} {
 		must.Do(sh.t, s.check(sh.run(s.command)))

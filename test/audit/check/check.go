@@ -3,7 +3,7 @@
 // The journals that are collected at the end of a run are taken as the claim of
 // what happened. Each is replayed on a model of its actor (model.go), and then
 // every answer that any client got must agree with the replay, and with every
-// answer that came before it. docs/audit.md says which check covers which promise.
+// answer that came before it. test/audit/README.md says which check covers which promise.
 //
 // A check that cannot fail is worth nothing, so each has forgeries (forge.go).
 package check

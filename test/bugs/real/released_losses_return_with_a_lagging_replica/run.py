@@ -36,7 +36,7 @@ def case(c):
     time.sleep(2)
     lose()
     assert (fees(), listed()) == (1, 3), (fees(), listed())
-    for id in "123":  # step 4 of docs/recovered-mail.md
+    for id in "123":  # step 4 of docs/recovery.md
         c.send("cell/r", "op", f"made-up/{id}", {"count": "fees"})
     time.sleep(2)
 
