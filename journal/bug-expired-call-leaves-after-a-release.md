@@ -11,4 +11,4 @@ The call stays in the list while calls are held, and ends at the release, with `
 
 **Cost.** One more field in the table's settings.
 
-**Test of what is open.** `hold_before_the_upgrade_revives_a_deadline`: `TestBugHoldBeforeTheUpgradeRevivesADeadline` shows that a hold from before version 12 still revives a deadline, and is expected to fail.
+**That has ended too.** It was `hold_before_the_upgrade_revives_a_deadline`. Such a call is now parked once its deadline may have passed: [decision 324](decisions/324-parking-calls-in-doubt.md), `TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator`.

@@ -1,6 +1,6 @@
 # An equal call gets another key if an actor with a made-up key leads to it
 
-`made_up_key_changes_a_calls_key`. Open.
+`made_up_key_changes_a_calls_key`.
 
 **Who found it.** A review.
 
@@ -8,11 +8,11 @@
 
 **The cause.** An unnamed call's key depends on its path from the client's message.
 
-**The fix.** None was built. [The review](316-changed-fault-tests-reviewed.md) weighs keys without the path, which would let two calls share one.
+**The fix.** The keys stay as they are. An unnamed call that mail or a timer makes under the hold is parked: [decision 324](decisions/324-parking-calls-in-doubt.md).
 
-**Test.** `TestBugMadeUpKeyChangesACallsKey`, which is expected to fail.
+**Test.** `TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator`.
 
-**Cost.** None.
+**Cost.** An operator's retry after a restore or a recovery.
 
 **What a fix cannot cover.** Take two histories under 79a1140c. In both, a message leads to one call, by way of an actor with a random key: A in the first, and B in the second. The service has two different keys in them, since that release hashes the path.
 Both are restored from one earlier backup, and the message now goes by way of B. The clusters are equal, and each needs another key. So no later release can give the same key to every call whose first turn 79a1140c took.
@@ -24,4 +24,4 @@ That proves nothing for a cluster that a later release has founded. There, keys 
 It also reaches further than it says. Any cluster that 79a1140c founded may be restored from a backup of that time, and [no recorded moment of change helps](bug-timer-name-pays-twice.md#what-is-left), so its keys can never change.
 
 No such argument was found for a new cluster. The conflict in [the earlier entry](bug-generated-key-pays-twice.md) is none today, since mail of a listed root is parked. Nor is there a small fix: a sender cannot number its receivers in place of their keys,
-since a turn that is taken again may mail them in another order, and fixed keys would then pay twice. So this stays a bug, and is no stated limit.
+since a turn that is taken again may mail them in another order, and fixed keys would then pay twice.

@@ -8,11 +8,11 @@
 
 **The cause.** The retry is an ordinary turn, which waits behind a gap. So `turn` in `internal/host/turn.go` parks the message anew, for the gap, and the next retry counts as news.
 
-**The fix.** None. The bug is **open**. A release in place of the retry takes the ordinary turn.
+**The fix.** The retry still gives new keys. But it must come under the hold, so its unnamed calls are parked: [decision 324](decisions/324-parking-calls-in-doubt.md).
 
-**Test.** `TestBugRevivedRetryBehindAGapGetsNewKeys`, which is expected to fail.
+**Test.** `TestCallOfRevivedMailDoesNotLeaveUnderAnotherKey`.
 
-**Cost.** None.
+**Cost.** An operator's retry after a restore or a recovery.
 
 **A failed attempt.** The retry of mail whose doubt has ended went on past the gap. This test then passed, but the bug had only moved. The first doubt may have ended without a release, and the operator then retried the message for the gap alone. That lost turn had new keys, and the change gave its repeat the ordinary ones.
 `TestRevivedMailThatWasNewsBehindAGapKeepsItsKeys` shows it. The two cases look the same, since [the sender notes no verdict on a gap](bug-release-overrules-a-lost-verdict-behind-a-gap.md).

@@ -1,25 +1,21 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // heldNotice follows every restore and recovery.
-const heldNotice = "Calls to services are held. Have the lost messages sent again, compare `keelhaul calls list` with each service's books, and then run `keelhaul calls release`."
+const heldNotice = "Calls to services are held. Have the lost messages sent again, compare `keelhaul calls list` with each service's books, " +
+	"and then run `keelhaul calls release --keys FILE`, with the keys that the services have had since."
 
 func (c *cli) callsCommand() *cobra.Command {
 	cmd := c.callsList()
@@ -29,8 +25,9 @@ pending calls are listed.
 
 After a restore or a recovery no call leaves, since the services may remember
 calls whose turns were lost. Have the lost messages sent again, compare the list
-with each service's books, answer or skip the repeats, and then release the rest.`
-	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsRelease())
+with each service's books, answer or skip the repeats, check the keys that the
+services have had against the cluster's, and then release the rest.`
+	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), c.callsRelease(), c.callsRetry())
 	return cmd
 }
 
@@ -110,7 +107,7 @@ func writeCalls(w io.Writer, list api.CallList, failing bool) {
 			stateOfCall(call), call.Attempts, printable(fmt.Sprintf("%.160s", call.LastError)))
 	}
 	if list.Held {
-		fmt.Fprintf(w, "\nCalls are held. A call's key is its id up to the ~. Once the repeats are answered or skipped: keelhaul calls release --hold %s\n", list.Hold)
+		fmt.Fprintf(w, "\nCalls are held. A call's key is its id up to the ~. Once the repeats are answered or skipped: keelhaul calls release --hold %s --keys FILE\n", list.Hold)
 	}
 }
 
@@ -182,86 +179,4 @@ func (c *cli) endCall(ctx context.Context, verb string, order api.EndCall) error
 	return c.print(order, func(w io.Writer) {
 		fmt.Fprintf(w, "No further attempt is made. The history of %s will show how the call has ended.\n", printable(order.Actor))
 	})
-}
-
-func (c *cli) callsRelease() *cobra.Command {
-	var (
-		yes  bool
-		hold string
-	)
-	cmd := &cobra.Command{
-		Use:   "release",
-		Short: "Let calls leave again, after a restore or a recovery",
-		Long: `Release ends the hold, for the calls that wait and for all later ones. It counts
-the calls first, and asks. A repeat that has no name, or whose key the service has
-forgotten, is then carried out a second time: so answer or skip those before.
-
-With --hold it releases only the hold that "calls list" showed under that id, and
-fails if another restore or recovery has followed.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if hold == "" && cmd.Flags().Changed("hold") { // as from an unset variable
-				return usagef("--hold is empty; give the id that `keelhaul calls list` has shown")
-			}
-			ctx, seen := cmd.Context(), ""
-			if !yes {
-				seen, err = c.askToRelease(ctx)
-			} else if hold == "" {
-				seen, err = c.currentHold(ctx)
-			}
-			if hold = cmp.Or(hold, seen); err == nil && hold != "" {
-				err = c.releaseCalls(ctx, hold)
-			}
-			if err != nil {
-				return err
-			}
-			return c.print(map[string]any{"held": false, "released": hold}, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
-		},
-	}
-	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
-	cmd.Flags().StringVar(&hold, "hold", "", "release only the hold that has this `id`")
-	return cmd
-}
-
-// askToRelease returns the hold that the operator has agreed to release, if there is one.
-func (c *cli) askToRelease(ctx context.Context) (hold string, _ error) {
-	list, _, err := c.listCalls(ctx, false, 0)
-	if err = cmp.Or(err, incomplete(list)); err != nil || !list.Held {
-		return "", err
-	}
-	unnamed, late := 0, 0
-	for _, call := range list.Calls {
-		if expired(call) {
-			late++
-		} else if call.KeyMayDiffer {
-			unnamed++
-		}
-	}
-	if late > 0 {
-		fmt.Fprintf(c.log, "%s expired before the hold, and would end unanswered. First `keelhaul calls answer` those that the service has carried out.\n", count(late, "call"))
-	}
-	fmt.Fprintf(c.log, "%s would leave, of which %d may repeat a call under another key.\nTo go ahead, type yes: ", count(len(list.Calls)-late, "call"), unnamed)
-	if !strings.EqualFold(c.readLine(ctx), "yes") {
-		return "", errors.New("not confirmed; calls are still held")
-	}
-	return list.Hold, nil
-}
-
-// currentHold takes the word only of a node that works, since another may have an old table.
-func (c *cli) currentHold(ctx context.Context) (string, error) {
-	var page api.CallList
-	err := c.get(ctx, "/v1/calls?failing=true", &page)
-	return page.Hold, err
-}
-
-// releaseCalls keeps trying while the hold stands, since a recovery takes a moment to restart its shards.
-func (c *cli) releaseCalls(ctx context.Context, hold string) error {
-	for deadline := time.Now().Add(c.timeout); ; {
-		err := c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: hold}, nil)
-		if err == nil || time.Now().After(deadline) {
-			return err
-		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != hold || !transient(err) && !api.HasCode(err, api.CodeConflict) || !wake.After(ctx, initPoll) {
-			return err
-		}
-	}
 }

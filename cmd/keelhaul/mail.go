@@ -57,22 +57,14 @@ func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 
 // countDoubts counts the parked mail that may be a repeat.
 func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
+	parked, err := c.doubtful(ctx)
 	counts := map[string]int{}
-	for after := ""; ; {
-		var page api.StuckList
-		err := c.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page)
-		if err == nil && len(page.Unreachable) > 0 {
-			return nil, api.Errorf(api.CodeUnavailable, "what is parked cannot be counted, since the shards %v did not answer", page.Unreachable)
-		}
-		for _, m := range page.Messages {
-			if m.Doubt != "" && m.Doubt != api.ErasedAnswer {
-				counts[m.Doubt]++
-			}
-		}
-		if after = page.Next; after == "" || err != nil {
-			return counts, err
+	for _, m := range parked {
+		if m.IsDoubtfulMail() {
+			counts[m.Doubt]++
 		}
 	}
+	return counts, err
 }
 
 // forgotten reads all pages, or with a release takes them off the list.

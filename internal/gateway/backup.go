@@ -102,7 +102,8 @@ func (g *Gateway) loadRows(x *exchange) error {
 	slice, badSlice := strconv.ParseUint(query.Get("slice"), 10, 14)
 	age, badAge := strconv.ParseUint(query.Get("age_ms"), 10, 42)
 	coming, badComing := strconv.ParseUint(cmp.Or(query.Get("coming"), "0"), 10, 31)
-	if errors.Join(badSlice, badAge, badComing) != nil {
+	marked, badMarked := strconv.ParseUint(cmp.Or(query.Get("erasures_marked_from"), "0"), 10, 64)
+	if errors.Join(badSlice, badAge, badComing, badMarked) != nil {
 		return invalid("%s takes ?backup=ID&slice=N&age_ms=N", x.r.URL.Path)
 	}
 	rows, bad := x.readBody(limits.Page)
@@ -111,7 +112,10 @@ func (g *Gateway) loadRows(x *exchange) error {
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	loaded, err := g.Backups.Load(ctx, api.Cargo{Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, Rows: rows, Alone: query.Get("alone") == "true", Coming: int(coming)})
+	loaded, err := g.Backups.Load(ctx, api.Cargo{
+		Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, Rows: rows,
+		Alone: query.Get("alone") == "true", Coming: int(coming), ErasuresMarkedFrom: ident.Token(marked),
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -10,6 +11,8 @@ import (
 // Calls reaches the cluster's pending calls to services. Its errors are [*api.Error].
 type Calls interface {
 	ListCalls(ctx context.Context, failing bool, after string) (api.CallList, error)
+	CallKeys(ctx context.Context, after string) (api.CallKeys, error)
+	Released(hold string) bool
 	EndCall(ctx context.Context, a ident.Actor, order api.EndCall) error
 }
 
@@ -24,6 +27,13 @@ func (g *Gateway) listCalls(x *exchange) error {
 	}
 	return respondWith(x, func(ctx context.Context) (api.CallList, error) {
 		return g.Calls.ListCalls(ctx, failing == "true", after)
+	})
+}
+
+// callKeys serves GET /v1/calls/keys.
+func (g *Gateway) callKeys(x *exchange) error {
+	return respondWith(x, func(ctx context.Context) (api.CallKeys, error) {
+		return g.Calls.CallKeys(ctx, x.r.URL.Query().Get("after"))
 	})
 }
 
@@ -60,8 +70,36 @@ func (g *Gateway) releaseCalls(x *exchange) error {
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
+	if err := refuseDoubtfulMail(ctx, g.Calls, g.Parking, order.Hold); err != nil {
+		return err
+	}
 	if err := g.Operator.ReleaseCalls(ctx, order.Hold); err != nil {
 		return err
 	}
 	return x.respond(struct{}{})
+}
+
+// refuseDoubtfulMail keeps a hold from ending while mail waits for a verdict. Its retry may make a lost call again
+// under another key, and only the calls that are made under the hold are parked for that.
+func refuseDoubtfulMail(ctx context.Context, calls Calls, parking Parking, hold string) error {
+	if calls.Released(hold) { // a release may be repeated
+		return nil
+	}
+	for after := ""; ; {
+		page, err := parking.ListStuck(ctx, false, after)
+		if err != nil {
+			return err
+		} else if len(page.Unreachable) > 0 {
+			const why = "nothing was released, since the shards %v did not say whether they have parked mail"
+			return api.Errorf(api.CodeUnavailable, why, page.Unreachable)
+		} else if i := slices.IndexFunc(page.Messages, api.Stuck.IsDoubtfulMail); i >= 0 {
+			const why = "nothing was released, since mail that may be a repeat is parked, such as %s of %s, " +
+				"and it may yet make calls; retry or skip it first: see `keelhaul parked` and `keelhaul mail`"
+			return api.Errorf(api.CodeConflict, why, page.Messages[i].ID, page.Messages[i].Actor)
+		}
+		after = page.Next
+		if after == "" {
+			return nil
+		}
+	}
 }

@@ -79,6 +79,7 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/parked/retry":      post("parked_retry", g.unpark(false)),
 			"/v1/parked/skip":       post("parked_skip", g.unpark(true)),
 			"/v1/calls":             get("calls", g.listCalls).to(readers),
+			"/v1/calls/keys":        get("calls_keys", g.callKeys),
 			"/v1/calls/answer":      post("calls_answer", g.endCall(true)),
 			"/v1/calls/skip":        post("calls_skip", g.endCall(false)),
 			"/v1/calls/release":     post("calls_release", g.releaseCalls),

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -41,6 +43,12 @@ func endingJob(due journal.Firing) *job {
 			return a.conclude(j, call)
 		case stopped, hold.Held:
 			return errLater
+		case hold.Undated(call):
+			doubts, err := doubtsOf(sh, a.actor, due.Name, call)
+			if err != nil || underWay || !slices.Contains(doubts, pb.Doubt_UNDATED_HOLD) {
+				return cmp.Or(err, errLater)
+			}
+			return parkCall(a, j, call, doubts)
 		case reached.UnixMilli() < hold.DeadlineMs(call):
 			hold.CountTime(call, reached.UnixMilli())
 		default:

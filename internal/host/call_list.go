@@ -27,6 +27,16 @@ func (h *Host) Calls(ctx context.Context, failing bool, from journal.Cursor) (ca
 	return calls, next, err
 }
 
+// CallKeys returns a page of [journal.KnownKeys].
+func (h *Host) CallKeys(ctx context.Context, from journal.Cursor) (keys []string, next journal.Cursor, err error) {
+	const keyBytes = 96 // as a string, and as JSON
+	keys, err = readFrom(ctx, h, from.Slice(), func(s *journal.Session) (keys []string, size int, err error) {
+		keys, next, err = journal.KnownKeys(ctx, s, from)
+		return keys, len(keys) * keyBytes, err
+	})
+	return keys, next, err
+}
+
 // showCall leaves out the request.
 func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 	hold := s.Hold()

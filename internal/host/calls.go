@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -94,10 +93,9 @@ type attempt struct {
 	unsent bool // it failed, and surely has not reached the service
 	// untried says that it failed before the provider was entered. That is the node's failure, and uses up none of the call's attempts.
 	untried bool
+	// doubts, if there are any, kept it from being made, and have the call parked.
+	doubts []pb.Doubt
 }
-
-// errDoubtful stands for the attempt at a call that only an operator may send, and has it parked.
-var errDoubtful = errors.New("the call is in doubt")
 
 func (c *calls) run() {
 	if c.session.FirstCalls(c.expect) == nil { // an error ends the session
@@ -179,10 +177,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			ended()
 			return
 		}
-		found := &attempt{dueMs: call.DueMs, err: errDoubtful, unsent: true}
-		if !call.Call.GetDoubtful() {
-			found = c.try(c.service, f.Actor, f.Name, call, false)
-		}
+		found := c.tryUnlessInDoubt(f, call)
 		if found == nil {
 			end(false)
 			ended()
@@ -190,7 +185,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			return
 		}
 		result, sequel := 0, 0
-		if found.err == nil { // both are kept whether or not they have room, so large ones make the allowances small
+		if found.err == nil && found.doubts == nil { // both are kept whether or not they have room, so large ones make the allowances small
 			result, sequel = len(found.result.Data), len(call.Body)
 		}
 		c.bulk.Store(max(2*int64(result), c.bulk.Load()*7/8))
@@ -200,6 +195,17 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			ended()
 		})
 	}()
+}
+
+// tryUnlessInDoubt is [shard.try] for a call that no operator has sent.
+func (c *caller) tryUnlessInDoubt(f journal.Firing, call *pb.Timer) *attempt {
+	doubts, err := doubtsOf(c.shard, f.Actor, f.Name, call)
+	if err != nil {
+		return nil
+	} else if len(doubts) > 0 {
+		return &attempt{dueMs: call.DueMs, doubts: doubts, unsent: true}
+	}
+	return c.try(c.service, f.Actor, f.Name, call, false)
 }
 
 // claimCall returns the call that is due, if an attempt may begin. It is then under way until end is called.
@@ -306,16 +312,14 @@ func (a *activation) screenAttempt(j *job) (owed bool, err error) {
 	case !awaits(call, found.dueMs):
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return false, nil
+	case len(found.doubts) > 0:
+		return false, parkCall(a, j, call, found.doubts)
 	case found.err == nil:
 		j.resume(call)
 		j.setAt, j.result = ident.Position(call.SetAt), &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}
 		return true, nil
-	case sandbox.Is(found.err, sandbox.Crashed), found.err == errDoubtful:
-		j.message, j.body, j.setAt = call.Message, call.Request, ident.Position(call.SetAt)
-		j.exchange, j.service = app.ExchangeOf(j.timer), call.Service
-		if found.err == errDoubtful {
-			return false, a.parkDoubtful(j, pb.Doubt_ERASED_ANSWER)
-		}
+	case sandbox.Is(found.err, sandbox.Crashed):
+		j.takeCall(call)
 		return false, j.providerFailed(found.err)
 	}
 	return false, a.reschedule(j, call, j.attempt)
@@ -353,7 +357,7 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 	journal.NoteFailure(call, asFailure(found.err).ForLog, now.UnixMilli(), !found.unsent)
 	switch {
 	case call.Call.Stop != nil:
-	case now.UnixMilli() >= hold.DeadlineMs(call):
+	case now.UnixMilli() >= hold.DeadlineMs(call) && !hold.Undated(call):
 		journal.StopCall(call, app.NoAnswer{Why: app.PastDeadline}.Result())
 	case retry.Spent(call.Attempts):
 		journal.StopCall(call, app.NoAnswer{Why: app.GaveUp}.Result())

@@ -135,7 +135,7 @@ func (j *job) piece() journal.Piece {
 	return journal.Piece{Number: j.number, Cause: j.cause, Scope: j.scope, Record: &pb.Record{From: j.from, Result: j.result}}
 }
 
-// doubts says why mail or a call is in doubt, as an operator is told.
+// doubts says why mail is in doubt, as an operator is told.
 var doubts = map[pb.Doubt]struct{ kind, reason string }{
 	pb.Doubt_LISTED_ROOT: {api.Traced, "a forced recovery has lost turns that came of the same client's message, and their mail has not all been sent again in the same form, so this may repeat some of it; " +
 		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news"},
@@ -149,11 +149,9 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 		"see what the services have been asked, and skip it if its calls were made, or else retry it, which also lets those behind it through"},
 	pb.Doubt_LOST_AT_BOTH: {api.Lost, "this actor has lost messages of that sender, which has since lost the turns that sent them, so this may be one of them again; " +
 		"skip it if you have made up for it, or will since `keelhaul mail` lists it, and retry it if it is news; `keelhaul mail release` lets all such mail through"},
-	pb.Doubt_ERASED_ANSWER: {api.ErasedAnswer, "this actor was erased after a restore or a recovery, so it cannot know whether a lost call has done what this one asks; " +
-		"compare it, in `keelhaul calls list`, with the service's books, and `keelhaul calls answer` it if that is done, or else retry it, which also lets the calls that the actor makes afterwards through"},
 }
 
-// parkDoubtful parks mail or a call that only a person can tell from a repeat.
+// parkDoubtful parks mail that only a person can tell from a repeat.
 func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
@@ -169,10 +167,5 @@ func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 		sh.Env.Log.Error("parking a message that may have come before a forced recovery; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	})
 	wake.Up(sh.parking.wake)
-	return a.park(j, p, func() {
-		sh.answer(j, api.Ack{}, errHeld)
-		if j.service != "" {
-			wake.Up(sh.calls.failing.wake)
-		}
-	})
+	return a.park(j, p, func() { sh.answer(j, api.Ack{}, errHeld) })
 }

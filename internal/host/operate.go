@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -55,7 +56,8 @@ func showStuck(l journal.List, a ident.Actor, p *pb.Stuck) api.Stuck {
 	t := showTurn(0, p.Record)
 	s := api.Stuck{
 		Actor: a.String(), Message: t.Message, From: t.From, Timer: t.Timer, Body: t.Body, Result: t.Result,
-		Reason: t.Reason, Node: t.Node, TimeMs: t.TimeMs, Tries: int(p.Tries), Crash: p.Crash, Doubt: doubts[p.Doubt].kind,
+		Reason: t.Reason, Node: t.Node, TimeMs: t.TimeMs, Tries: int(p.Tries), Crash: p.Crash,
+		Doubt: cmp.Or(doubts[p.Doubt].kind, callDoubts[p.Doubt].kind),
 	}
 	if l == journal.ParkedList {
 		s.ID = idOf(p)

@@ -47,7 +47,8 @@ func (sh *shard) retryCall(j *job) {
 		close(retry.over)
 		done(ack, err)
 	}
-	sh.resubmitAfter(j, func() (*attempt, error) { return sh.tryParked(waiting, j, &end) })
+	crashed := !j.parked.Doubtful || j.parked.Crash != ""
+	sh.resubmitAfter(j, func() (*attempt, error) { return sh.tryParked(waiting, j, crashed, &end) })
 }
 
 // awaitRetry reports whether the order's call is being retried, and if so puts the order off until that is over.
@@ -91,7 +92,7 @@ func (sh *shard) resubmitAfter(j *job, wait func() (*attempt, error)) {
 // tryParked makes the attempt once the service has a slot free. Parked calls wait for
 // slots one at a time, so that the service's other calls do not queue behind them all.
 // It sets end, as [calls.begin] returns it.
-func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*attempt, error) {
+func (sh *shard) tryParked(waiting context.Context, j *job, crashed bool, end *func(bool)) (*attempt, error) {
 	s := sh.service(j.service)
 	if !acquire(waiting, s.nextParked) {
 		return nil, errCalledOff
@@ -117,7 +118,7 @@ func (sh *shard) tryParked(waiting context.Context, j *job, end *func(bool)) (*a
 		return nil, errCallsHeld
 	} else if !journal.IsCall(call) || call.SetAt != j.number {
 		return nil, errCalledOff
-	} else if found := sh.try(s, j.to.actor, j.timer, call, !call.Call.GetDoubtful()); found != nil {
+	} else if found := sh.try(s, j.to.actor, j.timer, call, crashed); found != nil {
 		return found, nil
 	}
 	return nil, errCalledOff

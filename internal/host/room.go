@@ -126,11 +126,18 @@ func (c *caller) hasRoomFor(call *pb.Timer) bool {
 
 // park saves a message as parked, unless there is no room for that second copy of it.
 func (a *activation) park(j *job, p *pb.Stuck, saved func()) error {
-	room, size := a.shard.disks(), turnOverhead+p.SizeVT()
+	if err := spendOnParking(a.shard, j, p); err != nil {
+		return err
+	}
+	return a.aside(j, journal.Park(p), saved)
+}
+
+func spendOnParking(sh *shard, j *job, p *pb.Stuck) error {
+	room, size := sh.disks(), turnOverhead+p.SizeVT()
 	if allowed := room.Level == ident.RoomAmple || room.Level == ident.RoomLow && size <= smallGrowth; !allowed || !room.spend(size, true) {
 		return noRoomFor(j)
 	}
-	return a.aside(j, journal.Park(p), saved)
+	return nil
 }
 
 // change is what an output does to the space that its actor takes.

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -62,71 +61,9 @@ func StopCall(call *pb.Timer, ending app.Result) {
 	call.Parked = false
 }
 
-// CallHold is where the cluster stands with the hold that follows a restore or a recovery.
-type CallHold struct {
-	Held       bool
-	ReleasedMs int64 // the date of the last release, or 0
-	// HoldsMs has the dates at which holds began and ended, up to the beginning of the last. It is empty if that is not known.
-	HoldsMs []int64
-	// AfterLoss says that the cluster has had a restore or a recovery. A lost message may be sent again at any time.
-	AfterLoss bool
-}
-
-// Hold is the hold as it is now.
-func (s *Session) Hold() CallHold {
-	if s.CallHold == nil {
-		return CallHold{}
-	}
-	return s.CallHold()
-}
-
-// DeadlineMs is when a call ends unanswered, or [Never]. The time that it had left before a hold counts from the release.
-func (h CallHold) DeadlineMs(call *pb.Timer) int64 {
-	if h.Held || call.Call.GetDeadlineMs() == 0 {
-		return Never
-	}
-	deadline := call.Call.DeadlineMs
-	allowFor := func(fromMs, toMs int64) {
-		if fromMs = max(fromMs, call.Call.CountedMs); fromMs <= deadline {
-			deadline += max(toMs-fromMs, 0)
-		}
-	}
-	var lastFromMs int64
-	for dates := range slices.Chunk(h.HoldsMs, 2) {
-		if lastFromMs = dates[0]; len(dates) == 2 {
-			allowFor(dates[0], dates[1])
-		}
-	}
-	allowFor(lastFromMs, h.ReleasedMs)
-	return deadline
-}
-
-// ShownDeadlineMs is [CallHold.DeadlineMs], but under a hold it gives a deadline that had passed before that began. Such a call will not leave.
-func (h CallHold) ShownDeadlineMs(call *pb.Timer) int64 {
-	if h.Held && len(h.HoldsMs) > 0 {
-		beganMs := h.HoldsMs[len(h.HoldsMs)-1]
-		if deadline := (CallHold{HoldsMs: h.HoldsMs}).DeadlineMs(call); deadline < max(beganMs, call.Call.GetCountedMs()) {
-			return deadline
-		}
-	}
-	return h.DeadlineMs(call)
-}
-
 // MayHaveKeptTurns reports whether the shard has rows that went through a forced recovery, in this cluster or before its backup.
 func (s *Session) MayHaveKeptTurns() bool {
 	return s.desc.Epoch%api.RecoveriesPerRestore != 0 || s.scan().GetRootsAt() != 0
-}
-
-// CountTime brings a call's deadline up to date, as of a moment before it.
-func (h CallHold) CountTime(call *pb.Timer, nowMs int64) {
-	if deadline := h.DeadlineMs(call); deadline != Never {
-		call.Call.DeadlineMs, call.Call.CountedMs = deadline, max(nowMs, h.ReleasedMs)
-	}
-}
-
-// MayRepeat reports whether a call has been under a hold. Turns that were lost may then have made it, or seen it through.
-func (h CallHold) MayRepeat(call *pb.Timer) bool {
-	return h.Held || call.Call.GetMadeHeld() || call.Call.GetMadeMs() < h.ReleasedMs
 }
 
 // MayHaveActed reports whether a call may have reached its service, attempts under way aside.
@@ -165,8 +102,12 @@ func (c *turnCalls) noteEnding() {
 	var madeAt uint64
 	if use == app.NameInDoubt && r.Message == api.EraseMessage {
 		use = app.NameTaken
-	} else if use == app.NameInDoubt && c.d.actor.s.mayWrite(erasureVersion) {
-		madeAt = c.t.Fired.SetAt
+	} else if use == app.NameInDoubt {
+		var last pb.Count
+		_, _ = c.d.actor.search(kindSent, nameMark+r.Exchange, &last) // an error ends the session
+		if !isOldDoubt(&last) {                                       // which only an answer ends
+			madeAt = c.t.Fired.SetAt
+		}
 	}
 	c.named = map[string]*namedCall{r.Exchange: {use: use}}
 	if use != app.NameFree { // which it was, or the call would have been in doubt

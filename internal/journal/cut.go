@@ -104,7 +104,7 @@ func NewCuts(db *disk.Store, fail func(error)) *Cuts {
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
 	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, era: meta.Era, view: cs.db.NewSnapshot(), users: 1, Cut: api.Cut{
 		Start: d.Range.Start, End: d.Range.End, Token: ident.Token(meta.Token), Recoveries: d.Epoch,
-		AgeMs: max(meta.AgeMs, e.AgeMs),
+		AgeMs: max(meta.AgeMs, e.AgeMs), ErasuresMarkedFrom: ident.Token(meta.ErasuresMarkedFrom),
 	}}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -175,7 +175,10 @@ func (cs *Cuts) drop(match func(*cut) bool) {
 func (cs *Cuts) open(epoch uint64, want api.Cut) (_ *cut, done func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	i := slices.IndexFunc(cs.cuts, func(c *cut) bool { return c.Cut == want && c.serves(epoch) })
+	i := slices.IndexFunc(cs.cuts, func(c *cut) bool {
+		want.ErasuresMarkedFrom = c.ErasuresMarkedFrom // it follows from the rest, so a reader need not give it
+		return c.Cut == want && c.serves(epoch)
+	})
 	if i < 0 {
 		return nil, nil
 	}

@@ -144,6 +144,7 @@ func forgetIDs(a *Actor, rows []sweptRow, v *Visit) (Aside, error) {
 
 // idsToForget lists one visit's receipts, from an id on, and returns the id at which the next must go on, or nil.
 func (a *Actor) idsToForget(from string) (found []rowName, next []byte, err error) {
+	markedFrom := cmp.Or(a.s.meta.Load().ErasuresMarkedFrom, uint64(a.s.token))
 	walkErr := a.walkIDs(func(ids *idIterator) {
 		for ok, rows, size := ids.seek(from), 0, 0; ok && err == nil; ok, rows = ids.next(), rows+1 {
 			k, id := kind(ids.at.Key()[0]), string(ids.id())
@@ -153,7 +154,7 @@ func (a *Actor) idsToForget(from string) (found []rowName, next []byte, err erro
 			}
 			var r pb.Receipt
 			err = current(ids.at, &r)
-			if size += len(r.Reply); !receiptRing.has(k) && !outlastsEnd(id, &r) { // that ring expires by itself
+			if size += len(r.Reply); !receiptRing.has(k) && !outlastsEnd(id, &r, markedFrom) { // that ring expires by itself
 				found = append(found, rowName{k, id})
 			}
 		}
@@ -161,8 +162,19 @@ func (a *Actor) idsToForget(from string) (found []rowName, next []byte, err erro
 	return found, next, cmp.Or(walkErr, err)
 }
 
-// outlastsEnd reports whether a receipt must stay. An erasure's does, since its repeat would erase
-// later turns. So does a bar: it is no turn, and may have been promised a moment ago.
-func outlastsEnd(id string, r *pb.Receipt) bool {
-	return r.Erases || givenFor(r, api.EraseMessage, []byte("{}")) || strings.HasPrefix(id, barMark)
+// outlastsEnd reports whether a receipt must stay. An erasure's does, since its repeat would erase later turns. Under
+// a token below markedFrom, that may be any which has no reply. A bar stays too: it may have been promised a moment ago.
+func outlastsEnd(id string, r *pb.Receipt, markedFrom uint64) bool {
+	mayHaveErased := r.Token < markedFrom && len(r.Reply) == 0 && !r.Refused
+	return r.Erases || mayHaveErased || givenFor(r, api.EraseMessage, []byte("{}")) || strings.HasPrefix(id, barMark)
+}
+
+// markedErasuresVersion brought the note of the token from which receipts say if their turns erased.
+const markedErasuresVersion = 13
+
+// noteMarkedErasures applies an entry's part in that note, once the entry's token is the shard's.
+func noteMarkedErasures(meta *pb.Meta, e *pb.Entry) {
+	if e.MarksErasures && meta.ErasuresMarkedFrom == 0 {
+		meta.ErasuresMarkedFrom = meta.Token
+	}
 }

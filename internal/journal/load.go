@@ -26,7 +26,9 @@ var (
 //
 // The shard takes the age of the backup's oldest shard, so no pending call is due later than it was.
 func Load(ctx context.Context, log Log, l api.Cargo) error {
-	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Scan: inheritedScan(log.Descriptor().Epoch)}}))
+	rows := &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, ErasuresMarkedFrom: uint64(l.ErasuresMarkedFrom)}
+	rows.Scan = inheritedScan(log.Descriptor().Epoch)
+	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: rows}))
 	if err != nil {
 		return err
 	}
@@ -78,6 +80,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		tx.Write.Set(row.Key, row.Value)
 	}
 	meta.AgeMs, meta.Restored = l.AgeMs, &pb.Restored{AgeMs: l.AgeMs}
+	meta.ErasuresMarkedFrom = l.ErasuresMarkedFrom
 	meta.Scan = cmp.Or(meta.Scan, proto.CloneOf(l.Scan))
 	meta.OldestEra, meta.Era = restoredEra-erasBack, restoredEra
 	return rejection

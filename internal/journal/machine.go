@@ -71,6 +71,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
 		v.Meta.Headless = 0
+		noteMarkedErasures(v.Meta, &e)
 		recordFeeds(v.Meta, e.Fence)
 		v.Meta.KeepsIds = v.Meta.KeepsIds || e.Fence.KeepsIds
 	case e.Load != nil:
@@ -133,6 +134,7 @@ func (a *appender) finish() {
 
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	applyWaivers(v.Meta, e)
+	noteMarkedErasures(v.Meta, e)
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)
 	v.Meta.Padding = max(v.Meta.Padding, e.Padding)

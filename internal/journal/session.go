@@ -129,6 +129,7 @@ func (b *batch) weight() int { return max(b.turns, 1) }
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
 	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.TokenFloor), KeepsIds: true, Sweeps: true, Epoch: &desc.Epoch, Feeds: c.Feeds}}
+	fence.MarksErasures = c.ClusterVersion == nil || c.ClusterVersion() >= markedErasuresVersion
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err
@@ -295,6 +296,7 @@ func (s *Session) proposeFirst() {
 	e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
 	e.Serial, e.OldestEra, e.Era = s.serial, eras.oldest, eras.current
 	s.stampWaivers(e)
+	e.MarksErasures = s.meta.Load().ErasuresMarkedFrom == 0 && s.mayWrite(markedErasuresVersion)
 	if e.Headless = s.headless; b.headless {
 		s.headless++
 	}

@@ -110,9 +110,8 @@ func (d *Draft) parkTimer(p *pb.Stuck) error {
 		return err
 	}
 	timer := proto.CloneOf(old)
-	if timer.Parked = true; IsCall(timer) && p.Doubtful {
-		NoteFailure(timer, "parked: it may repeat a part of a lost call, which its erased actor cannot know; see `keelhaul parked`", p.Record.TimeMs, true)
-	} else if IsCall(timer) {
+	timer.Parked = true
+	if IsCall(timer) && !p.Doubtful { // see [ParkCall] for one in doubt
 		NoteFailure(timer, "parked: its provider has crashed a process", p.Record.TimeMs, true)
 	}
 	return d.replaceTimer(string(p.Timer), old, timer)

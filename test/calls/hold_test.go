@@ -42,6 +42,8 @@ func TestNoCallLeavesAfterLostTurnsUntilItIsReleased(t *testing.T) {
 			}
 		}
 		s.release()
+		s.wantTaken(11)
+		s.retry(s.onlyDoubt(api.KeyMayDiffer))
 		if s.wantTaken(111); s.Nodes[0].Calls().Held || s.finding("calls_held") != "" {
 			s.t.Error("calls are still said to be held")
 		}

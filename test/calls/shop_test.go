@@ -42,6 +42,7 @@ type order struct {
 	Name       string
 	Global     bool
 	Cents      int
+	Times      int  // that it is called for, if not once
 	Stamped    bool // the request has the time in it, and so differs when the turn is taken again
 	Excusable  bool
 	Deadline   *time.Duration
@@ -93,7 +94,9 @@ func (o order) Apply(t *actor.Turn[till]) error {
 		if o.Deadline != nil {
 			options = append(options, actor.Deadline(*o.Deadline))
 		}
-		actor.Call(t, payments, request, ended{next}, options...)
+		for range max(o.Times, 1) {
+			actor.Call(t, payments, request, ended{next}, options...)
+		}
 	}
 	for _, also := range o.Also {
 		_ = also.Apply(t)
@@ -352,15 +355,24 @@ type loss func(*shop) (lose func())
 var losses = map[string]loss{"restore": byRestore, "recovery": byRecovery}
 
 func byRestore(s *shop) (lose func()) {
+	store := s.backUp()
+	return func() {
+		s.powerOff()
+		s.RestoreHeld(store)
+	}
+}
+
+func (s *shop) backUp() backup.Store {
 	store, err := backup.OpenStore(s.t.TempDir())
 	s.Must(err)
 	_, err = backup.Take(s.t.Context(), &backup.Cluster{URLs: []string{s.Nodes[0].URL}, HTTP: s.HTTP}, store, backup.Options{})
 	s.Must(err)
-	return func() {
-		for _, n := range s.Nodes {
-			n.PowerOff()
-		}
-		s.RestoreHeld(store)
+	return store
+}
+
+func (s *shop) powerOff() {
+	for _, n := range s.Nodes {
+		n.PowerOff()
 	}
 }
 

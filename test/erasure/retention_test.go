@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -202,6 +203,70 @@ func TestHandlersErasureCountsOnceWhenOtherIDsAreForgotten(t *testing.T) {
 			}, parts...)
 		})
 	}
+}
+
+func TestErasureOfVersion11CountsOnceWhenOtherIDsAreForgotten(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.want(http.StatusOK, http.MethodPost, ann+"/farewell", "gdpr", farewell{})
+		r.tell("with a reply", tell{End: true})
+		store := r.backUpAndStop()
+		r.RestoreAsVersion11(store)
+		for range 2 { // the next backup must still say which receipts are old
+			r.tell(fmt.Sprint(time.Now()), tell{End: true})
+			time.Sleep(2 * shortRetention)
+			r.tell(fmt.Sprint(time.Now()), tell{Name: "Ann"})
+			r.want(http.StatusOK, http.MethodPost, ann+"/farewell", "gdpr", farewell{})
+			if read := r.want(http.StatusOK, http.MethodGet, ann, "", nil); !strings.Contains(read, "Ann") {
+				t.Fatalf("the repeat has erased a later turn: %s", read)
+			}
+			r.Restore(r.backUpAndStop())
+		}
+		r.wantRepeat("with a reply", false)
+	}, actor.On[farewell]("farewell"), actor.KeepIDsAfterEnd[person](time.Second))
+}
+
+// note has no reply.
+type note struct{}
+
+func (note) Apply(*actor.Turn[person]) error { return nil }
+
+func TestIDWithoutAReplyIsForgottenIfItsReceiptWouldShowAnErasure(t *testing.T) {
+	restart := func(r *registry) { r.restartAll() }
+	for name, c := range map[string]struct {
+		version       uint32
+		before, after func(*registry)
+	}{
+		"through a failover": {journal.Version, restart, restart},
+		"through a restore":  {journal.Version, restart, func(r *registry) { r.Restore(r.backUpAndStop()) }},
+		"since an upgrade": {12, func(r *registry) {
+			for _, n := range r.Nodes {
+				n.Config.ClusterVersion = journal.Version
+			}
+			r.restartAll()
+			time.Sleep(time.Minute)
+		}, restart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegistryAt(t, c.version, func(r *registry) {
+				c.before(r)
+				first := r.want(http.StatusOK, http.MethodPost, ann+"/note", "1", note{})
+				c.after(r)
+				r.tell("end", tell{End: true})
+				time.Sleep(2 * shortRetention)
+				again := r.want(http.StatusOK, http.MethodPost, ann+"/note", "1", note{})
+				if !strings.Contains(again, `"position":3`) {
+					t.Errorf("the id is kept: it got %s, and then %s", first, again)
+				}
+			}, actor.On[note]("note"), actor.KeepIDsAfterEnd[person](time.Second))
+		})
+	}
+}
+
+func (r *registry) backUpAndStop() backup.Store {
+	store, err := backup.OpenStore(r.t.TempDir())
+	r.Must(err)
+	r.BackUpAndStop(store)
+	return store
 }
 
 func TestSettledCopyStaysBarredWhenIDsAreForgotten(t *testing.T) {

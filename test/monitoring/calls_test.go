@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -110,7 +112,10 @@ func TestOperatorSeesFailingCallsAndReconcilesAfterARestore(t *testing.T) {
 	if len(list.Calls) != 1 || !list.Calls[0].Held || list.Calls[0].Attempts != 0 || !strings.Contains(string(list.Calls[0].Request), "800") {
 		t.Fatalf("the list is %+v", list)
 	}
-	must.Do(t, says(run("no\n", "calls", "release"), "1 call would leave", "still held", "exit 1"))
+	keys := filepath.Join(t.TempDir(), "keys.txt")
+	must.Do(t, os.WriteFile(keys, []byte(list.Calls[0].Key), 0o600))
+	must.Do(t, says(run("yes\n", "calls", "release"), "give the keys", "still held", "exit 2"))
+	must.Do(t, says(run("no\n", "calls", "release", "--keys", keys), "None is unknown", "1 call would leave", "still held", "exit 1"))
 	must.Do(t, says(run("", "calls", "release", "--yes", "--hold", "1234"), "nothing was released", "exit 1"))
 	must.Do(t, says(run("", "calls", "answer", "account/acme", list.Calls[0].ID, "--reply", `{"cent": 500}`), "cent", "exit 1"))
 	must.Do(t, says(run("", "calls", "answer", "account/acme", list.Calls[0].ID, "--reply", `{"cents": 500}`), "exit 0"))

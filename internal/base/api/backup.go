@@ -57,6 +57,8 @@ type Cut struct {
 	Token      ident.Token `json:"token"`
 	Recoveries uint32      `json:"recoveries"`
 	AgeMs      uint64      `json:"age_ms"`
+	// ErasuresMarkedFrom is the token from which receipts say if their turns erased, or 0 if that is not known.
+	ErasuresMarkedFrom ident.Token `json:"erasures_marked_from,omitempty"`
 }
 
 // CutPage asks for the rows of a cut that follow a key. The last page is empty.
@@ -116,6 +118,8 @@ type Cargo struct {
 	Rows   Rows
 	Alone  bool // no node is sent other rows meanwhile, or was in the last second
 	Coming int  // unless zero, nothing is loaded: any node says whether its own disk has room for so many bytes
+
+	ErasuresMarkedFrom ident.Token // the greatest of the backup's cuts, or 0 if any lacks it
 }
 
 // Loaded answers a [Cargo].

@@ -49,6 +49,14 @@ type CallList struct {
 	Unreachable []ident.Shard `json:"unreachable,omitempty"`
 }
 
+// CallKeys is a page of GET /v1/calls/keys: the keys of the calls that the cluster knows, pending or ended.
+// It may be empty without being the last, and a key may be listed twice.
+type CallKeys struct {
+	Keys []string `json:"keys"`
+	// Next is the "after" of the next page. It is empty on the last.
+	Next string `json:"next,omitempty"`
+}
+
 // EndCall is the body of POST /v1/calls/answer, which takes a Reply or a Refusal, and of POST /v1/calls/skip, which takes neither.
 type EndCall struct {
 	Actor   string          `json:"actor"`

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
@@ -20,7 +21,7 @@ type Stuck struct {
 	TimeMs   int64          `json:"time_ms"` // when it was parked or refused
 	Tries    int            `json:"tries,omitempty"`
 	// Doubt is set for mail that has not failed, but may be a repeat. It is the kind of [Forgotten] mail that it is parked for.
-	// For a call it is [ErasedAnswer].
+	// For a call it is [ErasedAnswer] or one of those beside it.
 	Doubt string `json:"doubt,omitempty"`
 	// Lists leave these out.
 	Body   json.RawMessage `json:"body,omitempty"`
@@ -52,5 +53,20 @@ type Unparked struct {
 	Token    ident.Token    `json:"token,omitempty"`
 }
 
-// ErasedAnswer is the doubt of a call that may repeat a part of a lost one.
-const ErasedAnswer = "erased_answer"
+// The doubts for which a call is parked. One that has several shows the first.
+const (
+	// ErasedAnswer may repeat a part of a lost call, which its erased actor cannot know.
+	ErasedAnswer = "erased_answer"
+	// UndatedHold has a deadline that has passed, unless it paused under a hold of unknown length.
+	UndatedHold = "undated_hold"
+	// OldName has the key of a call that an earlier release left in doubt, perhaps for another request.
+	OldName = "old_name"
+	// KeyMayDiffer may repeat a lost call under another key.
+	KeyMayDiffer = "key_may_differ"
+)
+
+// CallDoubts lists them.
+var CallDoubts = []string{ErasedAnswer, UndatedHold, OldName, KeyMayDiffer}
+
+// IsDoubtfulMail reports whether a parked message is mail that waits for an operator's verdict.
+func (s Stuck) IsDoubtfulMail() bool { return s.Doubt != "" && !slices.Contains(CallDoubts, s.Doubt) }

@@ -77,6 +77,9 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
+		if mayHaveHeldUndated(r) {
+			charter.HoldDates = []int64{0}
+		}
 		charter.Schemas = gate.Restored(charter.Schemas, r.ClusterVersion)
 		if err := d.canRestore(r); err != nil {
 			return err

@@ -34,3 +34,9 @@ func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placem
 	rows.Settings.CallsReleased, rows.Settings.CallsReleasedMs = t.History, now.UnixMilli()
 	return rows, nil
 }
+
+// mayHaveHeldUndated reports whether a backup's cluster had had a restore or a recovery, before the dates of holds
+// were kept. Its calls may then have been held, since a date that nobody knows.
+func mayHaveHeldUndated(r *api.Restore) bool {
+	return r.ClusterVersion < placement.HoldDatesVersion && r.Recoveries > api.RecoveriesPerRestore
+}

@@ -28,8 +28,8 @@ func (c Charter) firstRelease() ident.History {
 }
 
 const (
-	// holdDatesVersion is the first cluster version whose table says when a hold began.
-	holdDatesVersion = 12
+	// HoldDatesVersion is the first cluster version whose table says when a hold began.
+	HoldDatesVersion = 12
 	// keptHolds is how many the table remembers.
 	keptHolds = 16
 )
@@ -37,7 +37,7 @@ const (
 // HoldDates has the dates at which holds began and ended, in turn. Their count is odd while calls are held.
 func (s Settings) HoldDates() []int64 {
 	dates := slices.Clone(s.CallHoldsMs)
-	if s.ClusterVersion < holdDatesVersion || !s.CallsHeld() && s.CallsReleasedMs == 0 {
+	if s.ClusterVersion < HoldDatesVersion || !s.CallsHeld() && s.CallsReleasedMs == 0 {
 		return nil
 	} else if len(dates) == 0 { // an earlier version did not note when that hold began
 		dates = []int64{0}
@@ -63,7 +63,7 @@ func (s Settings) WithHoldFrom(now time.Time) []int64 { return s.WithHoldAfter(s
 
 // WithHoldAfter is CallHoldsMs for a history that is founded now, and follows one with those [Settings.HoldDates].
 func (s Settings) WithHoldAfter(dates []int64, now time.Time) []int64 {
-	if s.ClusterVersion < holdDatesVersion {
+	if s.ClusterVersion < HoldDatesVersion {
 		return nil
 	} else if len(dates)%2 == 0 {
 		dates = append(slices.Clip(dates), now.UnixMilli())

@@ -21,6 +21,38 @@ func (r *Router) ListCalls(ctx context.Context, failing bool, after string) (lis
 	return list, err
 }
 
+// Released reports whether this node knows that a hold has ended.
+func (r *Router) Released(hold string) bool {
+	t := r.Table()
+	return t != nil && t.CallsReleased.String() == hold
+}
+
+// callKeysVersion brought [Router.CallKeys].
+const callKeysVersion = 13
+
+// CallKeys returns a page of the keys of the cluster's calls. It fails if a shard does not answer.
+func (r *Router) CallKeys(ctx context.Context, after string) (api.CallKeys, error) {
+	page := api.CallKeys{Keys: []string{}}
+	if err := r.Ready(); err != nil {
+		return page, err
+	} else if !r.speaks(callKeysVersion) {
+		return page, api.Errorf(api.CodeUnavailable, "the keys of calls can be listed once every node is upgraded")
+	}
+	from, err := parseCursor(after)
+	if err != nil || from.Slice() >= ident.Slices {
+		return page, err
+	}
+	request := atSlice(from.Slice())
+	request.Work = &pb.Request_ListCalls{ListCalls: &pb.ListCalls{Keys: true, From: from}}
+	var keys []string
+	answer, err := r.fetch(ctx, request, &keys)
+	if err != nil {
+		return page, err
+	}
+	page.Keys, page.Next = append(page.Keys, keys...), formatCursor(answer.Next)
+	return page, nil
+}
+
 // EndCall answers or skips one of an actor's calls.
 func (r *Router) EndCall(ctx context.Context, a ident.Actor, order api.EndCall) error {
 	work := &pb.EndCall{Id: order.ID, Reply: order.Reply, Refusal: order.Refusal}
@@ -31,8 +63,15 @@ func (r *Router) EndCall(ctx context.Context, a ident.Actor, order api.EndCall) 
 func (r *Router) serveCalls(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	work := request.GetListCalls()
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-		calls, next, err := r.Host.Calls(ctx, work.Failing, work.From)
-		answer := document(calls, err)
+		var page any
+		var next journal.Cursor
+		var err error
+		if work.Keys {
+			page, next, err = r.Host.CallKeys(ctx, work.From)
+		} else {
+			page, next, err = r.Host.Calls(ctx, work.Failing, work.From)
+		}
+		answer := document(page, err)
 		answer.Next = next
 		return answer
 	})

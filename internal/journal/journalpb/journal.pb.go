@@ -132,29 +132,39 @@ const (
 	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
 	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail of another root is like it; from cluster version 12
 	Doubt_LOST_AT_BOTH  Doubt = 7 // both ends have forgotten mail of its route; likewise
+	// Of calls, from cluster version 13: see call_doubts.go.
+	Doubt_KEY_MAY_DIFFER Doubt = 20
+	Doubt_OLD_NAME       Doubt = 21
+	Doubt_UNDATED_HOLD   Doubt = 22
 )
 
 // Enum value maps for Doubt.
 var (
 	Doubt_name = map[int32]string{
-		0: "NO_DOUBT",
-		1: "LISTED_ROOT",
-		2: "UNTRACED",
-		3: "BEHIND_GAP",
-		4: "LISTED_SUM",
-		5: "ERASED_ANSWER",
-		6: "LISTED_ALIKE",
-		7: "LOST_AT_BOTH",
+		0:  "NO_DOUBT",
+		1:  "LISTED_ROOT",
+		2:  "UNTRACED",
+		3:  "BEHIND_GAP",
+		4:  "LISTED_SUM",
+		5:  "ERASED_ANSWER",
+		6:  "LISTED_ALIKE",
+		7:  "LOST_AT_BOTH",
+		20: "KEY_MAY_DIFFER",
+		21: "OLD_NAME",
+		22: "UNDATED_HOLD",
 	}
 	Doubt_value = map[string]int32{
-		"NO_DOUBT":      0,
-		"LISTED_ROOT":   1,
-		"UNTRACED":      2,
-		"BEHIND_GAP":    3,
-		"LISTED_SUM":    4,
-		"ERASED_ANSWER": 5,
-		"LISTED_ALIKE":  6,
-		"LOST_AT_BOTH":  7,
+		"NO_DOUBT":       0,
+		"LISTED_ROOT":    1,
+		"UNTRACED":       2,
+		"BEHIND_GAP":     3,
+		"LISTED_SUM":     4,
+		"ERASED_ANSWER":  5,
+		"LISTED_ALIKE":   6,
+		"LOST_AT_BOTH":   7,
+		"KEY_MAY_DIFFER": 20,
+		"OLD_NAME":       21,
+		"UNDATED_HOLD":   22,
 	}
 )
 
@@ -427,10 +437,11 @@ type Entry struct {
 	OldestEra     uint32      `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
 	Redaction     *Redaction  `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
 	SliceRows     []*SliceRow `protobuf:"bytes,65,rep,name=slice_rows,json=sliceRows,proto3" json:"slice_rows,omitempty"`
-	Padding       Padding     `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
-	Headless      uint64      `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                             // what that of Meta must be before this entry
-	Waivers       []uint64    `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                       // join those of Meta
-	NotesWaivers  bool        `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"` // this and all later entries have theirs
+	Padding       Padding     `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`    // sets that of Meta
+	Headless      uint64      `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                                // what that of Meta must be before this entry
+	Waivers       []uint64    `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                          // join those of Meta
+	NotesWaivers  bool        `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"`    // this and all later entries have theirs
+	MarksErasures bool        `protobuf:"varint,21,opt,name=marks_erasures,json=marksErasures,proto3" json:"marks_erasures,omitempty"` // sets Meta.erasures_marked_from, unless it is set; from cluster version 13
 	Load          *Load       `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -578,6 +589,13 @@ func (x *Entry) GetNotesWaivers() bool {
 	return false
 }
 
+func (x *Entry) GetMarksErasures() bool {
+	if x != nil {
+		return x.MarksErasures
+	}
+	return false
+}
+
 func (x *Entry) GetLoad() *Load {
 	if x != nil {
 		return x.Load
@@ -587,12 +605,13 @@ func (x *Entry) GetLoad() *Load {
 
 // Load puts rows from a backup into a shard that has never been fenced.
 type Load struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`   // an api.Rows
-	Scan          *Scan                  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"` // sets that of Meta, unless it has one
-	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Rows               []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`   // an api.Rows
+	Scan               *Scan                  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"` // sets that of Meta, unless it has one
+	AgeMs              uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	ErasuresMarkedFrom uint64                 `protobuf:"varint,3,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"` // sets that of Meta; from cluster version 13
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -642,6 +661,13 @@ func (x *Load) GetScan() *Scan {
 func (x *Load) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Load) GetErasuresMarkedFrom() uint64 {
+	if x != nil {
+		return x.ErasuresMarkedFrom
 	}
 	return 0
 }
@@ -1288,8 +1314,10 @@ type Meta struct {
 	Waivers       []uint64  `protobuf:"fixed64,11,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`
 	WaiversFromMs uint64    `protobuf:"varint,12,opt,name=waivers_from_ms,json=waiversFromMs,proto3" json:"waivers_from_ms,omitempty"`
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Receipts of this token and later ones say if their turns erased. It is 0 until a host has noted it, from cluster version 13.
+	ErasuresMarkedFrom uint64 `protobuf:"varint,21,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -1439,6 +1467,13 @@ func (x *Meta) GetRestored() *Restored {
 		return x.Restored
 	}
 	return nil
+}
+
+func (x *Meta) GetErasuresMarkedFrom() uint64 {
+	if x != nil {
+		return x.ErasuresMarkedFrom
+	}
+	return 0
 }
 
 // FeedEra says where in the feed an era's turns begin.
@@ -4256,7 +4291,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x99\x05\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc0\x05\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x17\n" +
@@ -4277,12 +4312,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
 	"\bheadless\x18\v \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\f \x03(\x06R\awaivers\x12#\n" +
-	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12*\n" +
-	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"]\n" +
+	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12%\n" +
+	"\x0emarks_erasures\x18\x15 \x01(\bR\rmarksErasures\x12*\n" +
+	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"\x8f\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12*\n" +
 	"\x04scan\x18i \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"`\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x120\n" +
+	"\x14erasures_marked_from\x18\x03 \x01(\x04R\x12erasuresMarkedFrom\"`\n" +
 	"\bSliceRow\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06slices\x18\x02 \x03(\rR\x06slices\x12\x12\n" +
@@ -4341,7 +4378,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdb\x04\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x8d\x05\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -4362,7 +4399,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	" \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\v \x03(\x06R\awaivers\x12&\n" +
 	"\x0fwaivers_from_ms\x18\f \x01(\x04R\rwaiversFromMs\x126\n" +
-	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
+	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\x120\n" +
+	"\x14erasures_marked_from\x18\x15 \x01(\x04R\x12erasuresMarkedFrom\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\"!\n" +
@@ -4660,7 +4698,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*\x8b\x01\n" +
+	"\aSKIPPED\x10\x02*\xbf\x01\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -4671,7 +4709,10 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"LISTED_SUM\x10\x04\x12\x11\n" +
 	"\rERASED_ANSWER\x10\x05\x12\x10\n" +
 	"\fLISTED_ALIKE\x10\x06\x12\x10\n" +
-	"\fLOST_AT_BOTH\x10\aB9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\fLOST_AT_BOTH\x10\a\x12\x12\n" +
+	"\x0eKEY_MAY_DIFFER\x10\x14\x12\f\n" +
+	"\bOLD_NAME\x10\x15\x12\x10\n" +
+	"\fUNDATED_HOLD\x10\x16B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once

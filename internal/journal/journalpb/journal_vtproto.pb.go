@@ -84,6 +84,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if m.MarksErasures {
+		i--
+		if m.MarksErasures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -238,6 +250,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xca
+	}
+	if m.ErasuresMarkedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasuresMarkedFrom))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.AgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
@@ -925,6 +942,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x88
+	}
+	if m.ErasuresMarkedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasuresMarkedFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Restored != nil {
 		size, err := m.Restored.MarshalToSizedBufferVT(dAtA[:i])
@@ -3631,6 +3655,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MarksErasures {
+		n += 3
+	}
 	if len(m.SliceRows) > 0 {
 		for _, e := range m.SliceRows {
 			l = e.SizeVT()
@@ -3662,6 +3689,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.AgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
+	}
+	if m.ErasuresMarkedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasuresMarkedFrom))
 	}
 	if m.Scan != nil {
 		l = m.Scan.SizeVT()
@@ -3953,6 +3983,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Restored != nil {
 		l = m.Restored.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ErasuresMarkedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasuresMarkedFrom))
 	}
 	if m.BornSwept {
 		n += 3
@@ -5433,6 +5466,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksErasures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksErasures = bool(v != 0)
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SliceRows", wireType)
@@ -5620,6 +5673,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasuresMarkedFrom", wireType)
+			}
+			m.ErasuresMarkedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasuresMarkedFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7569,6 +7641,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasuresMarkedFrom", wireType)
+			}
+			m.ErasuresMarkedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasuresMarkedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 65:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BornSwept", wireType)

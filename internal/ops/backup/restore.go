@@ -91,7 +91,7 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 		return nil, err
 	}
 
-	l := loader{Cluster: t.Cluster, backup: name, lanes: semaphore.NewWeighted(allLanes)}
+	l := loader{Cluster: t.Cluster, backup: name, marked: erasuresMarkedFrom(m), lanes: semaphore.NewWeighted(allLanes)}
 	for _, s := range m.Shards {
 		l.ageMs = max(l.ageMs, s.AgeMs)
 	}
@@ -117,6 +117,17 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 		return m, fmt.Errorf("the cluster is restored, but its calls may still be held; run `keelhaul calls release`: %w", err)
 	}
 	return m, nil
+}
+
+// erasuresMarkedFrom is the token from which all of a backup's receipts say if their turns erased, or 0 if none is known.
+func erasuresMarkedFrom(m *Manifest) (from ident.Token) {
+	for _, s := range m.Shards {
+		if s.ErasuresMarkedFrom == 0 {
+			return 0
+		}
+		from = max(from, s.ErasuresMarkedFrom)
+	}
+	return from
 }
 
 // recoveriesAfter is the count that a restored cluster starts from, given the highest count in its backup, and a token from elsewhere.
@@ -199,6 +210,7 @@ type loader struct {
 	*Cluster
 	backup string
 	ageMs  uint64
+	marked ident.Token         // see [api.Cargo]
 	lanes  *semaphore.Weighted // a run takes one, or all if it is sent alone
 }
 
@@ -269,7 +281,8 @@ func (l loader) askForRoom(ctx context.Context, route api.Route, bytes int) erro
 }
 
 func (l loader) rowsURL(node string, at ident.Slice) string {
-	return fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", node, l.backup, at, l.ageMs)
+	const form = "%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d&erasures_marked_from=%d"
+	return fmt.Sprintf(form, node, l.backup, at, l.ageMs, l.marked)
 }
 
 // leading returns up to a page of the first rows, as far as they are in r.

@@ -11,7 +11,8 @@ import (
 func (d *diagnosis) calls() {
 	if hold := d.Cluster.CallsHeld; hold != "" {
 		d.add("calls_held", api.Warning, nil, "Calls to services are held, since a restore or a recovery may have lost turns that made some.",
-			"Have the lost messages sent again, compare `keelhaul calls list` with each service's books, answer or skip the repeats, and run `keelhaul calls release --hold "+hold+"`.")
+			"Have the lost messages sent again, compare `keelhaul calls list` with each service's books, answer or skip the repeats, "+
+				"and run `keelhaul calls release --hold "+hold+" --keys FILE`, with the keys that the services have had since.")
 	}
 	var failing *api.FailingCalls
 	nodes := d.reporting(func(r *api.Report) bool { return r.FailingCalls != nil })

@@ -15,7 +15,7 @@ export function callsView(_, signal) {
     update({now}) {
       const hold = now.cluster.calls_held;
       refill(notice, hold && h('p.empty.bad', 'Calls are held since a restore or a recovery. Compare them with each service’s books, and then run ',
-        h('code', `keelhaul calls release --hold ${hold}`)));
+        h('code', `keelhaul calls release --hold ${hold} --keys FILE`)));
     },
   };
 }

@@ -1297,7 +1297,8 @@ func (x *Parked) GetAction() Parked_Action {
 type ListCalls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Failing       bool                   `protobuf:"varint,1,opt,name=failing,proto3" json:"failing,omitempty"`
-	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a journal.Cursor
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`  // a journal.Cursor
+	Keys          bool                   `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"` // list the keys of all calls instead, ended ones too; from cluster version 13
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1345,13 @@ func (x *ListCalls) GetFrom() []byte {
 		return x.From
 	}
 	return nil
+}
+
+func (x *ListCalls) GetKeys() bool {
+	if x != nil {
+		return x.Keys
+	}
+	return false
 }
 
 // EndCall is an api.EndCall for one of the actor's calls.
@@ -2537,10 +2545,11 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Action\x12\b\n" +
 	"\x04SHOW\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
-	"\x04SKIP\x10\x02\"9\n" +
+	"\x04SKIP\x10\x02\"M\n" +
 	"\tListCalls\x12\x18\n" +
 	"\afailing\x18\x01 \x01(\bR\afailing\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"I\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\bR\x04keys\"I\n" +
 	"\aEndCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+)
+
+func (c *cli) callsRelease() *cobra.Command {
+	var (
+		yes   bool
+		hold  string
+		files []string
+	)
+	cmd := &cobra.Command{
+		Use:   "release (--keys FILE | --yes)",
+		Short: "Let calls leave again, after a restore or a recovery",
+		Long: `Release ends the hold, for the calls that wait and for all later ones. It is your
+word that all lost messages have been sent again. A repeat that has no name, or whose
+key the service has forgotten, may then be carried out a second time: so answer or skip
+those before. It is refused while mail that may be a repeat is parked.
+
+With --keys it lists those that the cluster no longer knows, as "calls check" does,
+counts the calls, and asks. With --yes too, it releases only if it knows them all.
+With --yes alone it releases unchecked, and a payment may stay unaccounted for.
+
+With --hold it releases only the hold that "calls list" showed under that id, and
+fails if another restore or recovery has followed.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if hold == "" && cmd.Flags().Changed("hold") { // as from an unset variable
+				return usagef("--hold is empty; give the id that `keelhaul calls list` has shown")
+			}
+			ctx := cmd.Context()
+			seen, err := c.currentHold(ctx) // first, so that nothing is checked under an earlier one
+			if err == nil && seen != "" {
+				err = c.agreeToRelease(ctx, files, yes)
+			}
+			hold = cmp.Or(hold, seen)
+			if err == nil && hold != "" {
+				err = c.releaseCalls(ctx, hold)
+			}
+			if err != nil {
+				return err
+			}
+			released := map[string]any{"held": false, "released": hold}
+			return c.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
+		},
+	}
+	cmd.Flags().StringArrayVar(&files, "keys", nil, "a `file` of the keys that a service has had since the backup; may be repeated")
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask, and without --keys do not check the services' keys")
+	cmd.Flags().StringVar(&hold, "hold", "", "release only the hold that has this `id`")
+	return cmd
+}
+
+// agreeToRelease fails unless the operator has seen what the services' keys show, or has chosen not to.
+func (c *cli) agreeToRelease(ctx context.Context, files []string, yes bool) error {
+	if len(files) == 0 && yes {
+		return nil
+	} else if len(files) == 0 {
+		return usagef("calls are still held: give the keys that each service has had since the backup, with --keys FILE " +
+			"(see `keelhaul calls check --help`), or --yes to release without them")
+	}
+	check, err := c.checkKeys(ctx, files)
+	if err != nil {
+		return err
+	}
+	check.write(c.log)
+	if !yes {
+		return c.askToRelease(ctx, len(check.Unknown))
+	} else if err := check.failure(); err != nil {
+		return fmt.Errorf("%w; calls are still held", err)
+	}
+	return nil
+}
+
+func (c *cli) askToRelease(ctx context.Context, unknownKeys int) error {
+	list, _, err := c.listCalls(ctx, false, 0)
+	if err := cmp.Or(err, incomplete(list)); err != nil {
+		return err
+	}
+	unnamed, late := 0, 0
+	for _, call := range list.Calls {
+		if expired(call) {
+			late++
+		} else if call.KeyMayDiffer {
+			unnamed++
+		}
+	}
+	if late > 0 {
+		fmt.Fprintf(c.log, "%s expired before the hold, and would end unanswered. "+
+			"First `keelhaul calls answer` those that the service has carried out.\n", count(late, "call"))
+	}
+	fmt.Fprintf(c.log, "%s would leave, of which %d may repeat a call under another key.\n", count(len(list.Calls)-late, "call"), unnamed)
+	if unnamed > 0 {
+		fmt.Fprintln(c.log, "Those of them that mail or a timer made under the hold are parked instead: see `keelhaul calls retry --help`.")
+	}
+	if unknownKeys > 0 {
+		fmt.Fprintf(c.log, "%s would stay unknown, and no other command will remind you.\n", count(unknownKeys, "key"))
+	}
+	fmt.Fprint(c.log, "To go ahead, type yes: ")
+	if !strings.EqualFold(c.readLine(ctx), "yes") {
+		return errors.New("not confirmed; calls are still held")
+	}
+	return nil
+}
+
+// currentHold takes the word only of a node that works, since another may have an old table.
+func (c *cli) currentHold(ctx context.Context) (string, error) {
+	var page api.CallList
+	err := c.get(ctx, "/v1/calls?failing=true", &page)
+	return page.Hold, err
+}
+
+// releaseCalls keeps trying while the hold stands, since a recovery takes a moment to restart its shards,
+// and mail that was just released takes one to have its turns.
+func (c *cli) releaseCalls(ctx context.Context, hold string) error {
+	deadline := time.Now().Add(c.timeout)
+	for first := true; ; first = false {
+		err := c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: hold}, nil)
+		if !transient(err) && !api.HasCode(err, api.CodeConflict) || time.Now().After(deadline) {
+			return err
+		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != hold {
+			return err
+		} else if first {
+			fmt.Fprintf(c.log, "Trying for up to %v: %v\n", c.timeout, err)
+		}
+		if !wake.After(ctx, initPoll) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+const (
+	firstKey = "7b0c9d52-1a2b-4c3d-8e4f-00000000000a"
+	laterKey = "7b0c9d52-1a2b-4c3d-8e4f-00000000000b"
+	lostKey  = "7b0c9d52-1a2b-4c3d-8e4f-00000000000c"
+)
+
+// heldCluster knows firstKey and laterKey, on pages of their own.
+func heldCluster(t *testing.T) (url string, releases *atomic.Int64) {
+	releases = new(atomic.Int64)
+	node := http.NewServeMux()
+	node.Handle("GET /v1/calls", saying(200, `{"held": true, "hold": "1f", "calls": []}`))
+	node.HandleFunc("GET /v1/calls/keys", func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, map[string]string{
+			"":  `{"keys": ["` + firstKey + `"], "next": "1"}`,
+			"1": `{"keys": [], "next": "2"}`,
+			"2": `{"keys": ["` + laterKey + `"]}`,
+		}[r.URL.Query().Get("after")])
+	})
+	node.HandleFunc("POST /v1/calls/release", func(w http.ResponseWriter, _ *http.Request) {
+		releases.Add(1)
+		_, _ = io.WriteString(w, "{}")
+	})
+	return scripted(t, node.ServeHTTP), releases
+}
+
+func keysFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "keys.txt")
+	must.Do(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
+	known, lost := keysFile(t, firstKey+"\n"+laterKey), keysFile(t, lostKey)
+	for _, c := range []struct {
+		flags, typed string
+		code         int
+		says         string
+	}{
+		{"", "yes", exitUsage, "give the keys"},
+		{"--yes", "", exitOK, "not held any more"},
+		{"--yes --keys " + known, "", exitOK, "Checked 2 keys"},
+		{"--yes --keys " + known + " --keys " + lost, "", 1, "does not know 1 of 3 keys"},
+		{"--yes --keys " + lost + ".missing", "", exitUsage, "cannot read the keys"},
+		{"--keys " + lost, "no", 1, lostKey},
+		{"--keys " + lost, "yes", exitOK, "1 key would stay unknown"},
+	} {
+		url, releases := heldCluster(t)
+		var said bytes.Buffer
+		command := &cli{in: strings.NewReader(c.typed), out: &said, log: &said}
+		code := command.run(t.Context(), strings.Fields("calls release --url "+url+" "+c.flags))
+		if code != c.code || !strings.Contains(said.String(), c.says) || (releases.Load() > 0) != (c.code == exitOK) {
+			t.Errorf("%s exited %d after %d releases, want %d and %q:\n%s", c.flags, code, releases.Load(), c.code, c.says, &said)
+		}
+	}
+}
+
+func TestKeysAreReadAsPeopleSaveThem(t *testing.T) {
+	url, _ := heldCluster(t)
+	plain := firstKey + "\n" + lostKey + "\n" + laterKey + "\n"
+	around := func(before, after string) string {
+		return before + strings.ReplaceAll(strings.TrimSpace(plain), "\n", after+"\n"+before) + after
+	}
+	utf16 := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
+	for name, text := range map[string]string{
+		"plain":                 plain,
+		"a byte-order mark":     "\ufeff" + plain,
+		"UTF-16":                must.Get(utf16.String(plain)),
+		"CRLF":                  around("", "\r"),
+		"CR":                    strings.ReplaceAll(plain, "\n", "\r"),
+		"blank lines":           around("\n \t\n,,\n", ""),
+		"quotes":                around(` "`, `" `),
+		"empty columns":         around(";", ";;"),
+		"capitals":              strings.ToUpper(plain),
+		"a heading":             "\"Idempotency-Key\"\n" + plain,
+		"a JSON array":          "[\n" + around(`  "`, `",`) + "\n]",
+		"joined, and with each": "\ufeff" + plain + "\ufeff" + plain,
+	} {
+		t.Run(name, func(t *testing.T) {
+			expect(t, "calls check --url "+url+" "+keysFile(t, text), 1, "does not know 1 of 3 keys")
+		})
+	}
+}
+
+func TestLineThatMayHoldAKeyIsNeverPassedOver(t *testing.T) {
+	url, _ := heldCluster(t)
+	for text, line := range map[string]int{
+		lostKey[1:] + "\n" + firstKey:      1,
+		"ch_3MmlLrLkdIwHu7ix\n":            1,
+		firstKey + "\r\n\r\nkey\r\n":       3,
+		"key\n" + firstKey + "," + lostKey: 2,
+		"key,cents\n" + lostKey + ",500":   1,
+	} {
+		expect(t, "calls check --url "+url+" "+keysFile(t, text), exitUsage, fmt.Sprintf("keys.txt, line %d: .* is not the key", line))
+	}
+}
+
+func TestEmptyFileIsNoListOfKeys(t *testing.T) {
+	url, _ := heldCluster(t)
+	expect(t, "calls release --yes --url "+url+" --keys "+keysFile(t, "\r\n"), exitUsage, "is empty")
+	expect(t, "calls release --yes --url "+url+" --keys "+keysFile(t, "key\r\n"), exitOK, "not held any more")
+}
+
+func TestKeysAreNotCheckedWithoutEveryShard(t *testing.T) {
+	url := scripted(t, failing(api.CodeUnavailable))
+	expect(t, "calls check --timeout 200ms --url "+url+" "+keysFile(t, lostKey), exitUnavailable, "scripted")
+}
+
+func TestRetrySendsOnlyTheCallsOfOneDoubt(t *testing.T) {
+	node := http.NewServeMux()
+	node.Handle("GET /v1/parked", saying(200, `{"messages": [{"id": "other", "doubt": "old_name"}, {"id": "failing"},
+		{"id": "mine", "doubt": "key_may_differ"}, {"id": "mail", "doubt": "lost"}]}`))
+	node.HandleFunc("POST /v1/parked/retry", func(w http.ResponseWriter, r *http.Request) {
+		if order, _ := io.ReadAll(r.Body); !strings.Contains(string(order), `"mine"`) {
+			t.Errorf("%s was retried", order)
+		}
+		_, _ = io.WriteString(w, "{}")
+	})
+	url := scripted(t, node.ServeHTTP)
+	expect(t, "calls retry --doubt key_may_differ --url "+url, exitOK, "answered 1 of 1 parked call")
+	expect(t, "calls retry --doubt lost --url "+url, exitUsage, "must be one of")
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
+)
+
+// listedKey is a key that a service has had, and where the operator's files first have it.
+type listedKey struct {
+	Key  string `json:"key"`
+	File string `json:"file"`
+	Line int    `json:"line"`
+}
+
+// keyList is the keys in some files, each once, in their order.
+type keyList struct {
+	keys   []listedKey
+	wanted map[string]bool // those of them that the cluster has not been seen to know
+	notes  []string        // of what was passed over
+}
+
+var (
+	keyForm = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+	// headingForm has no digit, so it cannot be a damaged key, or another id of the service's.
+	headingForm = regexp.MustCompile(`^[\pL _-]+$`)
+	lineEnds    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+)
+
+func readKeyList(paths []string) (*keyList, error) {
+	list := &keyList{wanted: map[string]bool{}}
+	for _, path := range paths {
+		text, err := setting.ReadFile(path)
+		if err != nil {
+			return nil, usagef("cannot read the keys: %v", err)
+		} else if err := list.add(path, string(text)); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+// add takes a file that has a key on each line, perhaps below a heading. It never passes over anything that may be a key.
+func (l *keyList) add(file, text string) error {
+	number, first := 0, true
+	for line := range strings.Lines(lineEnds.Replace(text)) {
+		number++
+		cell := strings.TrimFunc(line, surroundsKey)
+		key := strings.ToLower(cell)
+		switch {
+		case cell == "":
+			continue
+		case l.wanted[key]:
+		case keyForm.MatchString(key):
+			l.keys, l.wanted[key] = append(l.keys, listedKey{key, file, number}), true
+		case first && headingForm.MatchString(cell):
+			l.notes = append(l.notes, fmt.Sprintf("%s, line %d: %.60q is taken for a heading.", file, number, cell))
+		default:
+			const why = "%s, line %d: %.80q is not the key of a call; " +
+				"give one key on each line, in the form of a UUID, and no other column"
+			return usagef(why, file, number, cell)
+		}
+		first = false
+	}
+	if first {
+		return usagef("%s is empty, as a failed export leaves it; if the service has had no key, give it a heading such as \"key\"", file)
+	}
+	return nil
+}
+
+// surroundsKey is true of what editors, spreadsheets and jq put around a value. Joined files have byte-order marks there.
+func surroundsKey(r rune) bool {
+	return unicode.IsSpace(r) || strings.ContainsRune("\"'“”‘’,;[]\ufeff", r)
+}

@@ -1,0 +1,82 @@
+package journal
+
+import (
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// CallHold is where the cluster stands with the hold that follows a restore or a recovery.
+type CallHold struct {
+	Held       bool
+	ReleasedMs int64 // the date of the last release, or 0
+	// HoldsMs has the dates at which holds began and ended, up to the beginning of the last. Nobody noted when
+	// a hold began before cluster version 12. The first date is then 0, or if that hold is the last, there is none.
+	HoldsMs []int64
+	// AfterLoss says that the cluster has had a restore or a recovery. A lost message may be sent again at any time.
+	AfterLoss bool
+}
+
+// Hold is the hold as it is now.
+func (s *Session) Hold() CallHold {
+	if s.CallHold == nil {
+		return CallHold{}
+	}
+	return s.CallHold()
+}
+
+// DeadlineMs is the date from which a call must not leave by itself, or [Never]. The time that it had left
+// before a hold counts from the release. The call then ends unanswered, unless it is [CallHold.Undated].
+func (h CallHold) DeadlineMs(call *pb.Timer) int64 {
+	if h.Held || call.Call.GetDeadlineMs() == 0 {
+		return Never
+	}
+	deadline := call.Call.DeadlineMs
+	for dates := range slices.Chunk(h.HoldsMs, 2) {
+		fromMs, toMs := max(dates[0], call.Call.CountedMs), h.ReleasedMs
+		if len(dates) == 2 {
+			toMs = dates[1]
+		}
+		if dates[0] != 0 && fromMs <= deadline {
+			deadline += max(toMs-fromMs, 0)
+		}
+	}
+	return deadline
+}
+
+// Undated reports whether a call's deadline may have paused under a hold whose beginning is not known.
+// Once [CallHold.DeadlineMs] has passed, nothing says whether such a call has time left.
+func (h CallHold) Undated(call *pb.Timer) bool {
+	switch {
+	case call.Call.GetDeadlineMs() == 0, len(h.HoldsMs) > 0 && h.HoldsMs[0] != 0:
+		return false
+	case len(h.HoldsMs) > 1:
+		return call.Call.CountedMs < h.HoldsMs[1]
+	}
+	return h.Held || call.Call.CountedMs < h.ReleasedMs
+}
+
+// ShownDeadlineMs is [CallHold.DeadlineMs], but under a hold it gives a deadline that had surely passed before
+// that began. Such a call will not leave.
+func (h CallHold) ShownDeadlineMs(call *pb.Timer) int64 {
+	if h.Held && len(h.HoldsMs) > 0 && !h.Undated(call) {
+		beganMs := h.HoldsMs[len(h.HoldsMs)-1]
+		deadline := CallHold{HoldsMs: h.HoldsMs}.DeadlineMs(call)
+		if deadline < max(beganMs, call.Call.GetCountedMs()) {
+			return deadline
+		}
+	}
+	return h.DeadlineMs(call)
+}
+
+// CountTime brings a call's deadline up to date, as of a moment before it. It cannot for an undated one.
+func (h CallHold) CountTime(call *pb.Timer, nowMs int64) {
+	if deadline := h.DeadlineMs(call); deadline != Never && !h.Undated(call) {
+		call.Call.DeadlineMs, call.Call.CountedMs = deadline, max(nowMs, h.ReleasedMs)
+	}
+}
+
+// MayRepeat reports whether a call has been under a hold. Turns that were lost may then have made it, or seen it through.
+func (h CallHold) MayRepeat(call *pb.Timer) bool {
+	return h.Held || call.Call.GetMadeHeld() || call.Call.GetMadeMs() < h.ReleasedMs
+}

@@ -1,0 +1,214 @@
+package calls_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// onlyDoubt waits until one call is parked for a doubt, and checks that neither time nor a failover sends it.
+func (s *shop) onlyDoubt(doubt string) api.Stuck {
+	s.t.Helper()
+	_, before := s.books()
+	time.Sleep(10 * time.Minute)
+	s.restartAll(time.Second)
+	if _, after := s.books(); len(after) != len(before) {
+		s.t.Fatalf("the bank has had %d more requests", len(after)-len(before))
+	}
+	parked := get[api.StuckList](s, "/v1/parked").Messages
+	if len(parked) != 1 || parked[0].Doubt != doubt || s.finding("calls") == "" {
+		s.t.Fatalf("want one call parked for %s, got %+v, and doctor says %q", doubt, parked, s.finding("calls"))
+	}
+	return parked[0]
+}
+
+func (s *shop) retry(parked api.Stuck) {
+	s.t.Helper()
+	s.want(http.StatusOK, "/v1/parked/retry", "", api.Unpark{Actor: parked.Actor, ID: parked.ID})
+}
+
+func (s *shop) endOnlyCall(verb, reply string) {
+	s.t.Helper()
+	call := s.onlyCall()
+	s.want(http.StatusOK, "/v1/calls/"+verb, "", api.EndCall{Actor: call.Actor, ID: call.ID, Reply: json.RawMessage(reply)})
+}
+
+// byVersion11 is byRestore with a backup of that cluster version.
+func byVersion11(s *shop) (lose func()) {
+	store := s.backUp()
+	return func() {
+		s.powerOff()
+		s.RestoreAsVersion11(store)
+	}
+}
+
+func TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator(t *testing.T) {
+	for name, o := range map[string]order{
+		"mail":  {Cents: 900, ByStranger: true},
+		"timer": {Cents: 900, After: time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterEachLoss(t, func(s *shop, mark loss) {
+				lose := mark(s)
+				s.order("1", o)
+				lose()
+				s.order("1", o)
+				s.release()
+				s.wantTaken(900)
+				s.onlyDoubt(api.KeyMayDiffer)
+				s.endOnlyCall("answer", "900")
+				s.order("2", o) // no later call waits
+				s.wantTaken(1800)
+			})
+		})
+	}
+}
+
+func TestClientsOwnAndNamedCallsLeaveAtTheRelease(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		mark(s)()
+		s.order("1", order{Cents: 1})
+		s.order("2", order{Cents: 10, Name: "a", Global: true, ByStranger: true})
+		s.order("3", order{Cents: 100, Name: "b", After: time.Millisecond})
+		s.release()
+		s.wantTaken(111)
+	})
+}
+
+func TestRetryOfAnotherDoubtVouchesForNoErasure(t *testing.T) {
+	inShop(t, func(s *shop) {
+		byRestore(s)()
+		s.order("1", order{Erase: true})
+		s.order("2", order{Cents: 1, Alone: true, After: time.Millisecond})
+		s.release()
+		s.retry(s.onlyDoubt(api.KeyMayDiffer))
+		s.order("3", order{Cents: 10})
+		s.onlyDoubt(api.ErasedAnswer)
+		s.wantTaken(1)
+	})
+}
+
+func TestCallWithTwoDoubtsTellsOfBoth(t *testing.T) {
+	inShop(t, func(s *shop) {
+		byRestore(s)()
+		s.order("1", order{Erase: true})
+		s.order("2", order{Cents: 1, After: time.Millisecond})
+		s.release()
+		if reason := s.onlyDoubt(api.ErasedAnswer).Reason; !strings.Contains(reason, "under another key") {
+			t.Errorf("the reason is %q", reason)
+		}
+	})
+}
+
+func TestNameThatVersion11LeftInDoubtWaitsForAnOperator(t *testing.T) {
+	for name, erased := range map[string]bool{"erased": true, "not erased": false} {
+		t.Run(name, func(t *testing.T) {
+			inShop(t, func(s *shop) {
+				s.be(forgetful)
+				s.order("old", order{Name: "a", Cents: 300})
+				s.endOnlyCall("skip", "")
+				if erased {
+					s.send("till/a/"+api.EraseMessage, "erase", struct{}{})
+				}
+				byVersion11(s)()
+				s.release()
+				s.be(sound)
+				_, before := s.books()
+				s.order("new", order{Name: "a", Cents: 900})
+				s.onlyDoubt(api.OldName)
+				s.endOnlyCall("skip", "") // which settles nothing
+				s.order("newer", order{Name: "a", Cents: 300})
+				parked := s.onlyDoubt(api.OldName)
+				if _, after := s.books(); len(after) != len(before) {
+					t.Fatal("a call has left under the old key")
+				}
+				s.retry(parked)
+				endings := get[struct{ State till }](s, "/v1/actors/till/a").State.Endings
+				if s.wantTaken(300); endings[len(endings)-1] != "paid 300" {
+					t.Errorf("the calls have ended as %q", endings)
+				}
+			})
+		})
+	}
+}
+
+// The two pasts leave the same backup: calls were held since before the deadline, or only since after it.
+func TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator(t *testing.T) {
+	for name, heldFrom := range map[string]time.Duration{"paused": 0, "passed": 6 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inShop(t, func(s *shop) {
+				s.be(unreachable)
+				s.order("1", order{Cents: 1, Deadline: new(5 * time.Minute)})
+				lose := byRestore(s)
+				time.Sleep(heldFrom)
+				lose()
+				time.Sleep(6*time.Minute - heldFrom)
+				byVersion11(s)()
+				if call := s.onlyCall(); call.DeadlineMs != 0 {
+					t.Errorf("the held call is said to have expired: %+v", call)
+				}
+				s.be(sound)
+				s.release()
+				parked := s.onlyDoubt(api.UndatedHold)
+				s.wantTaken(0)
+				s.wantEndings()
+				s.retry(parked)
+				s.wantEndings("paid 1")
+			})
+		})
+	}
+}
+
+func TestDeadlinesNeedNoOperatorWhereAnUndatedHoldCannotMatter(t *testing.T) {
+	t.Run("the backup's cluster had no loss", func(t *testing.T) {
+		inShop(t, func(s *shop) {
+			s.be(unreachable)
+			s.order("1", order{Cents: 1, Deadline: new(time.Minute)})
+			lose := byVersion11(s)
+			time.Sleep(2 * time.Minute)
+			lose()
+			s.release()
+			s.wantEndings("deadline, in doubt")
+		})
+	})
+	t.Run("it has not passed, or was set later", func(t *testing.T) {
+		inShop(t, func(s *shop) {
+			byRestore(s)()
+			s.order("1", order{Cents: 1, Deadline: new(time.Hour)})
+			byVersion11(s)()
+			s.release()
+			s.be(unreachable)
+			s.order("2", order{Cents: 10, Deadline: new(time.Minute)})
+			time.Sleep(2 * time.Minute)
+			s.wantEndings("paid 1", "deadline, in doubt")
+		})
+	})
+}
+
+func TestUndatedHoldNeverMovesADeadline(t *testing.T) {
+	const made, deadline = 1000, 1100
+	for _, c := range []struct {
+		hold    journal.CallHold
+		want    int64
+		undated bool
+	}{
+		{journal.CallHold{}, deadline, false},
+		{journal.CallHold{ReleasedMs: 900}, deadline, false},
+		{journal.CallHold{ReleasedMs: 2000}, deadline, true},
+		{journal.CallHold{HoldsMs: []int64{0, 1010, 1050}, ReleasedMs: 2000}, deadline + 950, true},
+		{journal.CallHold{HoldsMs: []int64{0, 900, 1050}, ReleasedMs: 2000}, deadline + 950, false},
+		{journal.CallHold{HoldsMs: []int64{0, 1500, 1500}, ReleasedMs: 2000}, deadline, true},
+	} {
+		call := &pb.Timer{Call: &pb.Call{CountedMs: made, DeadlineMs: deadline}}
+		c.hold.CountTime(call, 2001)
+		if got := c.hold.DeadlineMs(call); got != c.want || c.hold.Undated(call) != c.undated {
+			t.Errorf("after %+v the deadline is %d, and undated is %t", c.hold, got, !c.undated)
+		}
+	}
+}
