@@ -12,4 +12,4 @@
 
 **What is left.** If both the call's end and the erasure came before version 12, no row shows it, and the name stays in doubt.
 
-**That has ended too.** It was `name_erased_before_the_upgrade_is_used_again`. A call under such a name is now parked for an operator: [decision 324](decisions/324-parking-calls-in-doubt.md), `TestNameThatVersion11LeftInDoubtWaitsForAnOperator`.
+**That has ended too.** It was `name_erased_before_the_upgrade_is_used_again`. A call under such a name is now parked for an operator: [decision 324](324-parking-calls-in-doubt.md), `TestNameThatVersion11LeftInDoubtWaitsForAnOperator`.

@@ -11,4 +11,4 @@ The call stays in the list while calls are held, and ends at the release, with `
 
 **Cost.** One more field in the table's settings.
 
-**That has ended too.** It was `hold_before_the_upgrade_revives_a_deadline`. Such a call is now parked once its deadline may have passed: [decision 324](decisions/324-parking-calls-in-doubt.md), `TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator`.
+**That has ended too.** It was `hold_before_the_upgrade_revives_a_deadline`. Such a call is now parked once its deadline may have passed: [decision 324](324-parking-calls-in-doubt.md), `TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator`.

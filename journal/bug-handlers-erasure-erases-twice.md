@@ -12,4 +12,4 @@
 
 **What is left.** A receipt from before version 12 has no such mark, and its turn has left the history by the time that it comes due. It is forgotten as before.
 
-**That has ended too.** It was `erasure_before_the_upgrade_repeats`. Old receipts without a reply now stay: [decision 324](decisions/324-parking-calls-in-doubt.md), `TestErasureOfVersion11CountsOnceWhenOtherIDsAreForgotten`.
+**That has ended too.** It was `erasure_before_the_upgrade_repeats`. Old receipts without a reply now stay: [decision 324](324-parking-calls-in-doubt.md), `TestErasureOfVersion11CountsOnceWhenOtherIDsAreForgotten`.

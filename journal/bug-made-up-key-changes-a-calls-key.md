@@ -8,7 +8,7 @@
 
 **The cause.** An unnamed call's key depends on its path from the client's message.
 
-**The fix.** The keys stay as they are. An unnamed call that mail or a timer makes under the hold is parked: [decision 324](decisions/324-parking-calls-in-doubt.md).
+**The fix.** The keys stay as they are. An unnamed call that mail or a timer makes under the hold is parked: [decision 324](324-parking-calls-in-doubt.md).
 
 **Test.** `TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator`.
 

@@ -14,4 +14,4 @@
 
 **What is left.** A backup from before version 12, or one that an older command takes or restores, does not say that calls were held. That time counts, so a call may time out early. To take it for held would send calls whose deadlines have really passed, which is worse.
 
-**That has ended too.** It was `hold_before_the_upgrade_uses_up_a_deadline`. Such a call is now parked, and does not time out: [decision 324](decisions/324-parking-calls-in-doubt.md), `TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator`.
+**That has ended too.** It was `hold_before_the_upgrade_uses_up_a_deadline`. Such a call is now parked, and does not time out: [decision 324](324-parking-calls-in-doubt.md), `TestDeadlineThatAnUndatedHoldMayHavePausedWaitsForAnOperator`.

@@ -8,7 +8,7 @@
 
 **The cause.** The retry is an ordinary turn, which waits behind a gap. So `turn` in `internal/host/turn.go` parks the message anew, for the gap, and the next retry counts as news.
 
-**The fix.** The retry still gives new keys. But it must come under the hold, so its unnamed calls are parked: [decision 324](decisions/324-parking-calls-in-doubt.md).
+**The fix.** The retry still gives new keys. But it must come under the hold, so its unnamed calls are parked: [decision 324](324-parking-calls-in-doubt.md).
 
 **Test.** `TestCallOfRevivedMailDoesNotLeaveUnderAnotherKey`.
 
