@@ -327,6 +327,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
 - [316](316-changed-fault-tests-reviewed.md) Changed fault tests, and four promises, as a reviewer sees them.
 - [317](317-the-last-checks-of-version-12.md) The last broad checks of version 12.
+- [320](320-mail-waits-for-a-release.md) After a forced recovery, mail waits for a release.
 - [324](324-parking-calls-in-doubt.md) A call that may be wrong either way is parked.
 - [325](325-checking-the-books-against-the-calls.md) The services' keys are checked against the cluster's.
 - [348](348-the-release-brought-over.md) The release, brought over.

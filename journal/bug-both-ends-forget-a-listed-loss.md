@@ -11,10 +11,10 @@
 **The fix.** That row now says among which numbers each loss lies. A recovered sender copies those that it has forgotten, and a recovered receiver counts the copies that lie among the numbers that it lacks.
 A copy of the sum alone would not do: a receiver that went back only part of the way would count some twice.
 
-A gap that the receiver had gone past before cluster version 12 left a count and no numbers, so it is not copied. The README lists that with the other losses from before that version.
+A gap that the receiver had gone past before cluster version 12 left a count and no numbers.
 
 **Test.** `TestBugBothEndsForgetAListedLoss`. `TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades` now draws this order of recoveries too: 12 of 200 series failed without the fix, and none of 1,000 with it.
 
 **Cost.** New fields and a new row in cluster version 12: some tens of bytes for each loss, which are kept for good.
 
-**Test of what is open.** `both_ends_forget_a_loss_from_before_the_upgrade`: `TestBugBothEndsForgetALossFromBeforeTheUpgrade` shows the gap from before version 12, and is expected to fail.
+**Fixed later.** `both_ends_forget_a_loss_from_before_the_upgrade`: a sender copies such a loss too, and it is listed with an unknown count. See [journal 320](320-mail-waits-for-a-release.md) and `TestLossWithoutNumbersIsListedAgainAsUnknown`.

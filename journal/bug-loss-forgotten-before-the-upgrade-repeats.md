@@ -1,6 +1,6 @@
 # A loss that its sender forgot before the upgrade is applied, and stays listed
 
-`loss_forgotten_before_the_upgrade_repeats`. It is **open**.
+`loss_forgotten_before_the_upgrade_repeats`.
 
 **Who found it.** A review, and then a test.
 
@@ -8,7 +8,6 @@
 
 **The cause.** A sender learns of such losses only in a scan at version 12. The upgrade begins none, and numbers the loss by what the sender now remembers.
 
-**What a fix needs.** None was built; [a recovery after the upgrade](bug-unnumbered-loss-is-applied-and-stays-listed.md) is covered. The receiver would have to mark the losses that it numbers, and each recovered sender ask every shard for those before mail leaves at version 12.
-So one shard that is down would stop that mail in the middle of an upgrade. A repeat that came at version 11 would still be applied.
+**The fix.** A shard that version 11 recovered, and that nobody released, parks all its mail until a release: see [journal 320](320-mail-waits-for-a-release.md). A repeat that came before this release stays applied.
 
-**Test.** `TestBugLossForgottenBeforeTheUpgradeRepeats`, which is expected to fail.
+**Test.** `TestShardThatVersion11RecoveredParksItsMailUntilARelease`.

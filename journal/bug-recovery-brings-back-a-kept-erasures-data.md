@@ -14,4 +14,4 @@
 
 **Cost.** Such a skip shows no body, even of news. Erasures from before cluster version 12 are not known.
 
-**Test of what is open.** `skip_shows_mail_erased_before_the_upgrade`: `TestBugSkipShowsMailErasedBeforeTheUpgrade` shows the skip after an erasure from before version 12, and is expected to fail.
+**Fixed later.** `skip_shows_mail_erased_before_the_upgrade`: while any mail is untraced, a skip keeps no body. See [journal 320](320-mail-waits-for-a-release.md) and `TestSkipKeepsNoBodyOfMailThatVersion11Erased`.

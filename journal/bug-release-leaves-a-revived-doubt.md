@@ -15,3 +15,5 @@ as do those of which the sender may lack the note: they were parked before clust
 **Test.** `TestBugReleaseLeavesARevivedDoubt`, `TestRevivedMailIsAppliedByAReleaseUnlessItWasJudged` and `TestRevivedMailStaysParkedIfItsSenderHasNoNotes`.
 
 **Cost.** Cluster version 12: a flag in a parked message, a question, and a row for each piece that is revived. A retry that gives new keys waits for a commit on the sender's shard, and is refused while either end scans.
+
+**Later.** That fix is gone: no release applies such mail. See [journal 320](320-mail-waits-for-a-release.md) and `TestMailThatARecoveryFindsParkedNeedsANewVerdict`.

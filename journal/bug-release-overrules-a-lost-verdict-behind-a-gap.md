@@ -7,10 +7,10 @@
 **How it showed.** A receiver had lost mail, and its sender had forgotten other mail. A message was parked for being like that. The listed mail was struck off, and the message was parked anew, for the gap. The operator skipped or retried it.
 A third recovery took the receiver back to the first parking, and a release applied the message. The skipped one made its call, and the retried one made it again under another key.
 
-**The cause.** A sender notes no verdict on mail that is parked for a gap (`Watches` in `internal/journal/revived.go`). So the receiver's scan concludes that the lost turn was an ordinary one.
+**The cause.** A sender notes no verdict on mail that is parked for a gap. So the receiver's scan concludes that the lost turn was an ordinary one.
 
-**The fix.** None. The bug is **open**. The related entry has an attempt to note the retry. None was made for the skip.
+**The fix.** No release applies mail that a recovery finds parked, and the code that inferred the lost turn is gone: see [journal 320](320-mail-waits-for-a-release.md).
 
-**Test.** `TestBugReleaseOverrulesALostVerdictBehindAGap`, which is expected to fail.
+**Test.** `TestReleaseOverrulesNoLostVerdictBehindAGap`.
 
-**Cost.** None.
+**Cost.** One more verdict for each such message.

@@ -12,4 +12,4 @@
 
 **Test.** `TestBugRetriedNewsPaysALostCallAgain`, which failed before.
 
-**Cost.** `shared_work_with_another_body_repeats` is open again.
+**Later.** That mail is parked again, with another answer to this harm: see [journal 320](320-mail-waits-for-a-release.md).

@@ -8,11 +8,11 @@
 
 **The cause.** The repeat shares neither root nor body with the listed piece.
 
-**The fix.** None. The bug is **open**.
+**The fix.** All mail of recovered shards is parked until a release, but for exact repeats. That is the second attempt below, with an answer to each harm: see [journal 320](320-mail-waits-for-a-release.md).
 
-**Test.** `TestBugSharedWorkWithAnotherBodyRepeats`, which is expected to fail.
+**Test.** `TestSharedWorkThatComesAgainInAnotherFormIsParked`.
 
-**Cost.** None.
+**Cost.** That mail waits for an operator.
 
 **A failed attempt.** All mail with a listed route and name was parked until the release, which is `alikeRows` without the body. This test then passed. But plain news is parked too, after every recovery that loses mail: the audit's plan `recover` had mail wait for 19 s, and failed `mail`, `asks` and `parked`. Five tests also require news to pass. A repeat that goes to another actor would still be applied. The change was undone.
 
@@ -27,4 +27,3 @@ Also, `status` said "healthy" during the hold, the release's preview did not cou
 Five tests and the audit's plan `recover` had needed a release added. Those harms take less than this bug does, so the change was undone, and the tests and the audit are as they were.
 
 **Not tried.** The mail could wait at its sender, which avoids those three. But an operator can neither see nor skip it there, so the release would apply the repeat.
-A fix needs a way to judge mail in an outbox, and it must accept that news waits for an operator.

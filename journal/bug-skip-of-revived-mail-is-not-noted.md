@@ -13,3 +13,5 @@
 **Test.** `TestBugSkipOfRevivedMailIsNotNoted`.
 
 **Cost.** A small row for good for each such skip.
+
+**Later.** That fix is gone: no release applies such mail. See [journal 320](320-mail-waits-for-a-release.md) and `TestMailThatARecoveryFindsParkedNeedsANewVerdict`.

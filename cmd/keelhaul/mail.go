@@ -19,9 +19,11 @@ type forgottenMail struct {
 	Untraced uint64 `json:"untraced"`
 	Lost     uint64 `json:"lost"`
 	// Uncounted says that there is more untraced mail, and nobody knows how much.
-	Uncounted bool            `json:"uncounted"`
-	Mail      []api.Forgotten `json:"mail"`
-	More      bool            `json:"more"` // than Mail has
+	Uncounted bool `json:"uncounted"`
+	// LostUncounted says that of lost mail.
+	LostUncounted bool            `json:"lost_uncounted"`
+	Mail          []api.Forgotten `json:"mail"`
+	More          bool            `json:"more"` // than Mail has
 	// Parked counts the messages that are parked for each kind.
 	Parked map[string]int `json:"parked"`
 	// History is the first page's, so a release that names it fails if a recovery came while the rest were read.
@@ -29,30 +31,42 @@ type forgottenMail struct {
 }
 
 func (m *forgottenMail) add(f api.Forgotten, limit int) {
-	switch m.Uncounted = m.Uncounted || f.Count == 0; f.Kind {
+	switch f.Kind {
 	case api.Traced:
 		m.Traced += f.Count
 	case api.Untraced:
 		m.Untraced += f.Count
+		m.Uncounted = m.Uncounted || f.Count == 0
 	case api.Lost:
 		m.Lost += f.Count
+		m.LostUncounted = m.LostUncounted || f.Count == 0
 	}
 	if m.More = len(m.Mail) == limit; !m.More {
 		m.Mail = append(m.Mail, f)
 	}
 }
 
-func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
-	untraced := fmt.Sprint(m.Untraced)
-	if m.Uncounted {
-		untraced = "unknown"
+func countOrUnknown(n uint64, unknown bool) string {
+	if unknown {
+		return "unknown"
 	}
+	return fmt.Sprint(n)
+}
+
+func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 	row(w, "KIND", "FORGOTTEN", "PARKED FOR IT", "MEANING")
 	if traced {
-		row(w, api.Traced, m.Traced, m.Parked[api.Traced], "applied, and forgotten by its sender; an equal repeat is dropped, and a possible one parked")
+		row(w, api.Traced, m.Traced, m.Parked[api.Traced], "applied, and forgotten by its sender; an equal repeat is dropped, and other mail of its client's message parked")
 	}
-	row(w, api.Untraced, untraced, m.Parked[api.Untraced], "applied, but a repeat would not be known; all mail of recovered shards is parked")
-	row(w, api.Lost, m.Lost, m.Parked[api.Lost], "forgotten by its receiver, and not sent again")
+	row(w, api.Untraced, countOrUnknown(m.Untraced, m.Uncounted), m.Parked[api.Untraced],
+		"applied, but a repeat would not be known; all mail of recovered shards is parked")
+	row(w, api.Lost, countOrUnknown(m.Lost, m.LostUncounted), m.Parked[api.Lost], "forgotten by its receiver, and not sent again")
+	if n := m.Parked[api.Unreleased]; n > 0 {
+		row(w, api.Unreleased, "-", n, "may repeat traced mail in another form; all mail of recovered shards is parked until a release")
+	}
+	if n := m.Parked[api.NeedsVerdict]; n > 0 {
+		row(w, api.NeedsVerdict, "-", n, "was parked before its receiver's recovery or restore; no release applies it, so skip or retry it")
+	}
 }
 
 // countDoubts counts the parked mail that may be a repeat.
@@ -114,10 +128,7 @@ func (c *cli) mailCommand() *cobra.Command {
 				fmt.Fprintln(w)
 				row(w, "KIND", "FROM", "TO", "MESSAGE", "COUNT")
 				for _, f := range all.Mail {
-					n := "unknown"
-					if f.Count > 0 {
-						n = fmt.Sprint(f.Count)
-					}
+					n := countOrUnknown(f.Count, f.Count == 0)
 					if f.Judged > 0 {
 						n += fmt.Sprintf(" (less those that you skipped, of %d that had been parked as possible repeats)", f.Judged)
 					}
@@ -142,11 +153,13 @@ func (c *cli) mailRelease() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "release",
-		Short: "Let through the mail that is parked because of untraced or lost mail",
-		Long: `Takes untraced and lost mail off the list. What is parked because of it is applied within
-seconds, repeats too: skip those first, with "keelhaul parked skip". Traced mail stays on the
-list, so its repeats are still dropped or parked. But what is parked only for being like traced
-mail of another client's message is applied too. Without --yes, this only counts.
+		Short: "Let through the mail that is parked since a forced recovery",
+		Long: `Says that no more lost work will be done again in another form, and takes untraced and lost mail
+off the list. The recovered shards' parked mail is applied within seconds, repeats too: skip those
+first, with "keelhaul parked skip". Without --yes, this only counts.
+
+Traced mail stays on the list, so mail of the same client's message is still dropped or parked.
+Mail that was parked before its receiver's recovery or restore stays parked until you skip or retry it.
 
 With --history it releases only the list that "keelhaul mail" showed under that id, and fails
 if another recovery or restore has followed. Without, it releases the list as it is now.`,
@@ -167,9 +180,13 @@ if another recovery or restore has followed. Without, it releases the list as it
 			if !order.Traced {
 				all.Traced = 0
 				if n := all.Parked[api.Traced]; n > 0 {
-					fmt.Fprintf(c.log, "Parked for traced mail: %d. A release applies those of them whose reason, in `keelhaul parked`, says so.\n", n)
+					fmt.Fprintf(c.log, "Parked for traced mail of the same client's message: %d. Skip or retry those; see `keelhaul parked`.\n", n)
 				}
 				delete(all.Parked, api.Traced)
+			}
+			if n := all.Parked[api.NeedsVerdict]; n > 0 {
+				fmt.Fprintf(c.log, "Parked before a recovery or a restore: %d. No release applies those: skip or retry them.\n", n)
+				delete(all.Parked, api.NeedsVerdict)
 			}
 			if err := c.print(all, func(w io.Writer) {
 				fmt.Fprintln(w, map[bool]string{true: "Released. What was parked for this is applied within seconds:", false: "A release applies what is parked for this:"}[yes])

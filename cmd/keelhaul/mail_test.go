@@ -65,3 +65,13 @@ func TestAnEmptyIDReleasesNothing(t *testing.T) {
 	expect(t, "mail release --history= --yes --url "+url, exitUsage, "--history is empty")
 	expect(t, "calls release --hold= --yes --url "+url, exitUsage, "--hold is empty")
 }
+
+func TestMailShowsUnknownCountsAndWhatAReleaseApplies(t *testing.T) {
+	node := http.NewServeMux()
+	node.Handle("GET /v1/parked", saying(200, `{"messages": [{"doubt": "unreleased"}, {"doubt": "unreleased"}, {"doubt": "needs_verdict"}]}`))
+	node.Handle("/", saying(200, `{"mail": [{"kind": "lost", "count": 5}, {"kind": "lost", "count": 0}], "history": "1f"}`))
+	url := scripted(t, node.ServeHTTP)
+	expect(t, "mail --url "+url, exitOK, `untraced +0 +0 .*lost +unknown +0 .*unreleased +- +2 .*needs_verdict +- +1 `)
+	expect(t, "mail release --yes --url "+url, exitOK, `Released.*unreleased +- +2 [^_]*$`)
+	expect(t, "mail release --url "+url, exitUsage, `a restore: 1\. No release applies`)
+}

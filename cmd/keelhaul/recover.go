@@ -67,7 +67,8 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 
 func writeRecovered(w io.Writer, plan api.Recovery) {
 	fmt.Fprintf(w, "Recovery has begun, as history %s with tokens from %d. `keelhaul status` shows the shards regaining their replicas.\n", plan.History, plan.TokenFloor)
-	fmt.Fprintln(w, "Then see `keelhaul mail` for mail that they have forgotten, and `keelhaul parked`.\n"+heldNotice)
+	fmt.Fprintln(w, "Then see `keelhaul mail` for mail that they have forgotten, and `keelhaul parked`.\n"+
+		"If they have forgotten any that they sent, all their mail is parked until `keelhaul mail release`.\n"+heldNotice)
 }
 
 // recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.

@@ -11,7 +11,7 @@ import (
 
 // forgetBeforeTheUpgrade has two shards lose their turns for the task a, and then takes some steps.
 func (s *story) forgetBeforeTheUpgrade(steps string) {
-	s.version.Store(journal.Baseline)
+	s.atVersion11.Store(true)
 	survivors := []replica{s.copyOf(shop), s.copyOf(away)}
 	s.play("a")
 	s.recover(survivors...)
@@ -19,7 +19,7 @@ func (s *story) forgetBeforeTheUpgrade(steps string) {
 	for step := range strings.FieldsSeq(steps) {
 		switch step {
 		case "upgrade":
-			s.version.Store(journal.Version)
+			s.upgrade()
 		case "release":
 			s.forgotten(pb.ScanQuestion_RELEASE)
 		case "failover":
@@ -55,10 +55,10 @@ func TestBugMailListedBeforeTheUpgradeRepeats(t *testing.T) {
 	}
 }
 
-func TestNewsPassesOnceAListFromBeforeTheUpgradeIsReleasedOrStruckOff(t *testing.T) {
+func TestNewsPassesOnceAListFromBeforeTheUpgradeIsReleased(t *testing.T) {
 	for _, steps := range []string{
 		"release upgrade", "release upgrade failover", "release split upgrade", "release upgrade restore", "release upgrade wait recover",
-		"upgrade release", "upgrade release restore", "upgrade release recover", "a upgrade", "upgrade a", "upgrade wait a failover",
+		"upgrade release", "upgrade release restore", "upgrade release recover", "a upgrade release", "upgrade a release", "upgrade wait a failover release",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			inStory(t, func(s *story) {
@@ -95,7 +95,7 @@ func TestRetryOfMailThatIsOnlyLikeListedMailKeepsItsKeys(t *testing.T) {
 				s.play("b")
 				s.recover(sender, receiver)
 				s.forgotten(pb.ScanQuestion_LIST)
-				s.version.Store(journal.Version)
+				s.upgrade()
 				s.play("b")
 				s.judge(func(string) bool { return false })
 				if s.want("after the retry", "x y"); s.payments() != 1 {

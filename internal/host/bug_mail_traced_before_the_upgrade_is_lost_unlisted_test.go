@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -18,7 +17,7 @@ func TestBugMailTracedBeforeTheUpgradeIsLostUnlisted(t *testing.T) {
 		for kept, name := range []string{"none", "one", "two", "all"} {
 			t.Run(steps+", keeps "+name, func(t *testing.T) {
 				inStory(t, func(s *story) {
-					s.version.Store(journal.Baseline)
+					s.atVersion11.Store(true)
 					s.set("a: x; b: y; c: z")
 					sender, receivers := s.copyOf(shop), []replica{s.copyOf(ledger)}
 					for _, task := range []string{"a", "b", "c"} {
@@ -30,7 +29,7 @@ func TestBugMailTracedBeforeTheUpgradeIsLostUnlisted(t *testing.T) {
 					for step := range strings.FieldsSeq(steps) {
 						switch step {
 						case "upgrade":
-							s.version.Store(journal.Version)
+							s.upgrade()
 						case "wait":
 							time.Sleep(5 * time.Second)
 						case "failover":
@@ -48,7 +47,12 @@ func TestBugMailTracedBeforeTheUpgradeIsLostUnlisted(t *testing.T) {
 					s.recover(receivers[kept])
 					s.forgotten(pb.ScanQuestion_LIST)
 					s.play("a b c")
-					s.wantForgotten("after the repeats", 0, 0, 3-kept)
+					if lost, known := s.losses(); known != !strings.HasPrefix(steps, "a ") || known && lost != 3-kept {
+						s.t.Errorf("%d pieces are listed as lost, and that is known: %v", lost, known)
+					}
+					if listed := s.forgotten(pb.ScanQuestion_LIST); listed[pb.Forgotten_TRACED] > 0 {
+						s.t.Errorf("the repeats have left %v", listed)
+					}
 					s.want("after the repeats", strings.Join([]string{"x", "y", "z"}[:kept], " "))
 				})
 			})

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -17,7 +16,7 @@ func TestBugOldBackupLacksItsReleases(t *testing.T) {
 		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.wantForgotten("once it is released", 0, 0, 0)
 		s.restore()
-		s.version.Store(journal.Version)
+		s.upgrade()
 		time.Sleep(5 * time.Second)
 		s.wantForgotten("after the restore", 0, 0, 0)
 	})

@@ -25,7 +25,7 @@ func TestBugRetryBehindAGapParksMailAnew(t *testing.T) {
 	inStory(t, func(s *story) {
 		s.parkAlikeBehindAGap("pay")
 		parked := s.wantParked(1)[0]
-		if !strings.Contains(parked.Reason, "it is like mail") || !strings.Contains(parked.Reason, "see what the services have been asked") {
+		if !strings.Contains(parked.Reason, "the same work in another form") || !strings.Contains(parked.Reason, "see what the services have been asked") {
 			s.t.Errorf("the operator is not told of both doubts: %q", parked.Reason)
 		}
 		receiver := s.copyOf(ledger)

@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // loseBeforeTheUpgrade has the ledger list x as lost, and returns a copy of the shop from before it sent that.
 func (s *story) loseBeforeTheUpgrade() (sender replica) {
-	s.version.Store(journal.Baseline)
+	s.atVersion11.Store(true)
 	s.set("a: x; b: y")
 	sender, receiver := s.copyOf(shop), s.copyOf(ledger)
 	s.play("a")
@@ -25,13 +24,13 @@ func TestBugUnnumberedLossIsAppliedAndStaysListed(t *testing.T) {
 	inStory(t, func(s *story) {
 		sender := s.loseBeforeTheUpgrade()
 		s.askHook.Store(new(func(*pb.ScanQuestion) error { return errors.New("no answer") }))
-		s.version.Store(journal.Version)
+		s.upgrade()
 		time.Sleep(time.Second)
 		s.recover(sender)
 		s.askHook.Store(nil)
 		s.play("a")
 		s.want("after the repeat", "")
-		s.wantForgotten("after the repeat", 0, 0, 1)
+		s.wantForgotten("after the repeat", 0, 1, 1)
 		s.skipParked()
 		s.play("b")
 		s.forgotten(pb.ScanQuestion_RELEASE)

@@ -141,8 +141,9 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news"},
 	pb.Doubt_LISTED_SUM: {api.Traced, "it comes of several beats of a timer, of which a forced recovery may have lost some whose mail was applied; " +
 		"leave it parked, and it is applied once later beats have been dropped in place of those; see `keelhaul mail`"},
-	pb.Doubt_LISTED_ALIKE: {api.Traced, "it is like mail that a forced recovery has made its sender forget, though it comes of another client's message, so it may be the same work done again; " +
-		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news; `keelhaul mail release` lets all such mail through"},
+	journal.DoubtUnreleased: {api.Unreleased, "a forced recovery has forgotten mail that has not been sent again, and this may do the same work in another form; " +
+		"see `keelhaul mail` and this actor's history, and skip it if it repeats mail that is still listed, or retry it if it is news; " +
+		"`keelhaul mail release` lets it through, unless a further recovery has made its sender forget it"},
 	pb.Doubt_UNTRACED: {api.Untraced, "its sender was recovered by force, and some of the mail that the recovery forgot cannot be traced, so any may be a repeat; " +
 		"see `keelhaul mail`, skip what is a repeat, and then run `keelhaul mail release`"},
 	pb.Doubt_BEHIND_GAP: {api.Lost, "this actor was recovered by force, and has lost the turns of the messages before this one, and perhaps of this one, whose calls would now get new keys; " +
@@ -155,8 +156,8 @@ var doubts = map[pb.Doubt]struct{ kind, reason string }{
 func (a *activation) parkDoubtful(j *job, doubt pb.Doubt) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope, Doubtful: true, Doubt: doubt}
-	p.Record.Node, p.Record.Reason, p.Watched = sh.Name, doubts[doubt].reason, sh.session.Watches(doubt)
-	if doubt == pb.Doubt_LISTED_ALIKE { // its retry answers for a gap too
+	p.Record.Node, p.Record.Reason = sh.Name, doubts[doubt].reason
+	if doubt == journal.DoubtUnreleased { // its retry answers for a gap too
 		if _, behindGap, err := a.journal.ScopeOf(j.piece()); err != nil {
 			return err
 		} else if behindGap {

@@ -32,11 +32,11 @@ func TestBooksBalanceThroughDrawnSkipsRestoresAndUpgrades(t *testing.T) {
 			inStory(t, func(s *story) {
 				b := &drawnBooks{story: s, Rand: rand.New(rand.NewPCG(seed, 4))}
 				if b.draws("an earlier version", 2) {
-					s.version.Store(journal.Baseline)
+					s.atVersion11.Store(true)
 					b.charge()
 					b.recoverLedger()
 					b.settle()
-					s.version.Store(journal.Version)
+					s.upgrade()
 				}
 				for range 4 {
 					if b.draws("a restore", 3) {

@@ -33,6 +33,7 @@ func TestLostMailIsCountedAcrossItsSendersRecovery(t *testing.T) {
 					s.play("a b")
 					receivers = append(receivers, s.copyOf(ledger))
 					s.recover(sender)
+					s.forgotten(pb.ScanQuestion_RELEASE)
 					s.play(c.since)
 					s.recover(receivers[back])
 					s.wantForgotten("after both", 2-strings.Count(c.since, "a")-strings.Count(c.since, "b"), 0, lost)
@@ -49,6 +50,7 @@ func TestLostMailThatWasJudgedIsToldApart(t *testing.T) {
 		s.play("a")
 		receiver := s.copyOf(ledger)
 		s.recover(sender)
+		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.set("a: changed")
 		s.play("a b")
 		s.judge(func(string) bool { return true })
@@ -85,6 +87,7 @@ func TestListWaitsUntilAllLossesAreFound(t *testing.T) {
 		s.play("a")
 		receiver := s.copyOf(ledger)
 		s.recover(sender)
+		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.play("b")
 		s.askHook.Store(new(func(q *pb.ScanQuestion) error {
 			if q.For == pb.ScanQuestion_SENT {
@@ -382,7 +385,7 @@ func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
 			inStory(t, func(s *story) {
 				s.set("a: x; b: y")
 				if strings.Contains(steps, "upgrade") {
-					s.version.Store(journal.Baseline)
+					s.atVersion11.Store(true)
 				}
 				sender, next := s.copyOf(shop), "a"
 				for step := range strings.FieldsSeq("lose " + steps) {
@@ -393,7 +396,7 @@ func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
 						s.recover(receiver)
 						next = "b"
 					case "upgrade":
-						s.version.Store(journal.Version)
+						s.upgrade()
 						if !strings.Contains(steps, "upgrade release") {
 							time.Sleep(time.Second)
 						}
@@ -411,7 +414,11 @@ func TestLossesHoldWhenTheirSenderForgetsThem(t *testing.T) {
 					s.forgotten(pb.ScanQuestion_LIST) // which waits for the scans
 				}
 				s.want("in the end", "")
-				s.wantForgotten("in the end", 0, 0, want.lost)
+				untraced := 0
+				if strings.Contains(steps, "upgrade") && !strings.Contains(steps, "release") {
+					untraced = 1
+				}
+				s.wantForgotten("in the end", 0, untraced, want.lost)
 				s.wantParked(want.parked)
 			})
 		})

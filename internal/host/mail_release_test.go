@@ -53,7 +53,7 @@ func TestLossesThatWereReleasedBeforeTheUpgradeStayReleased(t *testing.T) {
 	} {
 		t.Run(steps, func(t *testing.T) {
 			inStory(t, func(s *story) {
-				s.version.Store(journal.Baseline)
+				s.atVersion11.Store(true)
 				for i, step := range strings.Fields("lose " + steps) {
 					switch step {
 					case "lose":
@@ -65,7 +65,7 @@ func TestLossesThatWereReleasedBeforeTheUpgradeStayReleased(t *testing.T) {
 						s.forgotten(pb.ScanQuestion_RELEASE)
 					case "upgrade":
 						s.forgotten(pb.ScanQuestion_LIST) // which waits for the scans
-						s.version.Store(journal.Version)
+						s.upgrade()
 					case "restore":
 						s.restore()
 					case "recover":
@@ -78,7 +78,11 @@ func TestLossesThatWereReleasedBeforeTheUpgradeStayReleased(t *testing.T) {
 						time.Sleep(5 * time.Second)
 					}
 				}
-				s.wantForgotten("in the end", 0, 0, lost)
+				untraced := 0
+				if !strings.Contains(steps, "release") {
+					untraced = 1
+				}
+				s.wantForgotten("in the end", 0, untraced, lost)
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,14 +38,21 @@ func TestBugErasureDropsNewsThatAwaitsARelease(t *testing.T) {
 		s.set("b: 2>onward; onward: news")
 		s.forgetOldMail("")
 		s.play("b")
-		s.Must(<-s.post(s.at("2"), api.EraseMessage, "erasure", struct{}{}))
+		erase := func() error { return <-s.post(s.at("2"), api.EraseMessage, "erasure", struct{}{}) }
+		if err := erase(); !api.HasCode(err, api.CodeUnavailable) || !strings.Contains(err.Error(), "keelhaul parked") {
+			s.t.Errorf("the erasure gave %v", err)
+		}
 		s.forgotten(pb.ScanQuestion_RELEASE)
 		time.Sleep(time.Minute)
 		s.want("after the release", "old news")
+		if s.Must(erase()); len(s.done("2")) > 0 {
+			s.t.Errorf("the erasure has left %q", s.done("2"))
+		}
 	})
 }
 
-func TestBugReleaseLeavesRevivedNewsParked(t *testing.T) {
+// The retry frees the route, though its sender no longer has the message.
+func TestRevivedNewsHoldsUpItsRouteOnlyUntilAVerdict(t *testing.T) {
 	inStory(t, func(s *story) {
 		s.set("b: news; c: next")
 		s.forgetOldMail("")
@@ -55,7 +63,8 @@ func TestBugReleaseLeavesRevivedNewsParked(t *testing.T) {
 		s.recover(survivor)
 		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.play("c")
+		s.Must(s.unpark(s.wantVerdictAsked(), false).err)
 		time.Sleep(time.Minute)
-		s.want("after the second release", "old news next")
+		s.want("after the retry", "old news next")
 	})
 }

@@ -173,23 +173,30 @@ type order struct {
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
 
-	// A verdict on mail that may repeat forgotten mail needs its sender's leave: see sums.go.
-	piece   *pb.Pair
-	allowed bool
+	// A skip of mail that may repeat forgotten mail needs its sender's leave: see sums.go.
+	piece *pb.Pair
+	leave *pb.ScanAnswer
 
 	// ordinary is for a retry whose turn is as if the mail were delivered anew. So its calls have the keys
 	// that a lost turn's had. The mail keeps its doubt, in case that turn fails.
 	ordinary bool
-	alike    bool // and that is because it is only like listed mail; behind a gap it is news after all
 }
 
 // news reports whether an operator has called the job's message news, which gives its calls new keys.
 func (j *job) news() bool { return j.parked.GetDoubtful() && !j.order.ordinary }
 
 // returnForLeave answers an order undone: see [shard.unpark].
-func (a *activation) returnForLeave(j *job, p *pb.Stuck) {
+func (a *activation) returnForLeave(j *job, p *pb.Stuck) error {
+	needsVerdict, err := a.shard.session.NeedsVerdict(a.actor, p)
+	if err != nil {
+		return err
+	}
 	j.order.piece = &pb.Pair{From: p.Record.From, To: a.actor.String(), Number: p.Number}
+	if needsVerdict {
+		j.order.piece.Parked = new(pb.Forgotten)
+	}
 	a.answerWhenSaved(j, api.Ack{}, nil)
+	return nil
 }
 
 // screenOrder turns an order into the job of the message that it names.
@@ -202,20 +209,14 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		a.answerWhenConfirmed(j, errNotParked(a.actor, j.order.id))
 		return false, nil
 	}
-	ended, err := a.shard.session.DoubtEnded(a.actor, p)
-	if err != nil {
-		return false, err
+	if a.shard.released(a.actor, p) { // the doubt is over, whatever comes of the turn
+		p.Doubtful, p.Doubt = false, pb.Doubt_NO_DOUBT
 	}
-	if a.shard.gapReleased(p) || !j.order.skip && ended && a.shard.session.Released() { // the doubt is over, whatever comes of the turn
-		p.Doubtful, p.Doubt, p.Watched = false, pb.Doubt_NO_DOUBT, false
+	j.order.ordinary = !j.order.skip && p.Doubt == journal.DoubtUnreleased
+	if j.order.skip && j.order.leave == nil && journal.SkipNeedsLeave(p) {
+		return false, a.returnForLeave(j, p)
 	}
-	j.order.alike = !ended && p.Doubt == pb.Doubt_LISTED_ALIKE && !j.order.allowed
-	j.order.ordinary = !j.order.skip && (ended || j.order.alike)
 	r := p.Record
-	if (p.Watched && !j.order.ordinary || j.order.skip && (p.Doubt == pb.Doubt_LOST_AT_BOTH || a.shard.session.SkipNeedsLeave(p.Doubt))) && !j.order.allowed {
-		a.returnForLeave(j, p)
-		return false, nil
-	}
 	j.parked, j.message, j.body, j.trace, j.cause, j.scope = p, r.Message, r.Body, r.Trace, p.Cause, p.Scope
 	j.from, j.number, j.timer = r.From, p.Number, string(p.Timer)
 	j.exchange, j.service, j.result = r.Exchange, r.Service, r.Result
@@ -244,25 +245,20 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	if skipped.Erased, err = a.journal.MayRepeatErased(p); err != nil {
+	if skipped.Erased, err = a.journal.MayRepeatErased(p, len(j.order.leave.GetRoots()) > 0); err != nil {
 		return false, err
 	}
 	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Scope: j.scope, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: true})
 }
 
-// gapReleased reports whether mail is parked behind a gap that an operator has released. That doubt is the
+// released reports whether mail is parked behind a gap that an operator has released. That doubt is the
 // receiver's own, so the receiver ends it: a sender that was recovered since may no longer ask about the piece.
-func (sh *shard) gapReleased(p *pb.Stuck) bool {
-	return p.Doubt == pb.Doubt_BEHIND_GAP && sh.session.Released()
-}
-
-// released reports whether a release has let parked mail through, though its sender may never ask about it.
 func (sh *shard) released(a ident.Actor, p *pb.Stuck) bool {
-	if !sh.session.Released() {
+	if p.Doubt != pb.Doubt_BEHIND_GAP || !sh.session.Released() {
 		return false
 	}
-	ended, _ := sh.session.DoubtEnded(a, p) // an error ends the session
-	return ended || sh.gapReleased(p)
+	needsVerdict, err := sh.session.NeedsVerdict(a, p) // an error ends the session
+	return !needsVerdict && err == nil
 }
 
 func errNotParked(a ident.Actor, id string) error {

@@ -506,6 +506,7 @@ func TestUseOfAnIDThatExpiresIsNeverDropped(t *testing.T) {
 		survivor := s.copyOf(shop)
 		s.play("~a")
 		s.recover(survivor)
+		s.forgotten(pb.ScanQuestion_RELEASE)
 		s.play("~b ~a")
 		asked := s.judge(func(string) bool { return true })
 		time.Sleep(5 * time.Minute)

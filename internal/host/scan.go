@@ -42,10 +42,9 @@ func (s *scan) run() {
 	var losses sync.WaitGroup
 	defer losses.Wait()
 	losses.Go(func() {
-		if scanner.ListLosses(forgotten) == nil { // or the next host goes on with it
+		if scanner.ListLosses() == nil { // or the next host goes on with it
 			s.hold.Store(nil)
 			s.complete.Store(true)
-			scanner.AwaitUpgrade(forgotten)
 		}
 	})
 	s.relay.serve(s.outbox, forgotten)
@@ -67,7 +66,7 @@ func (s *scan) withdraw(r journal.Route, series, number uint64) bool {
 	}})
 	select {
 	case receipt := <-answered:
-		return receipt.Heard && !receipt.Held
+		return receipt.Heard
 	case <-s.session.Context().Done():
 		return false
 	}
@@ -86,7 +85,7 @@ func (h *Host) MailHolds() (holds []api.MailHold) {
 	for _, sh := range *h.shards.Load() {
 		if hold := sh.scan.hold.Load(); hold != nil {
 			holds = append(holds, *hold)
-		} else if sh.scan.forgotten.Load().Untraced() {
+		} else if sh.scan.forgotten.Load().AwaitsRelease() {
 			holds = append(holds, api.MailHold{Shard: sh.session.Shard(), Reason: api.HeldForRelease})
 		}
 	}
@@ -125,8 +124,6 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 	readsNotes := q.For == pb.ScanQuestion_SENT || q.For == pb.ScanQuestion_ABANDONED
 	if sh.session.Epoch() > 0 && (reviews && !sh.scan.complete.Load() || readsNotes && !sh.scan.listed.Load()) {
 		return nil, journal.ErrScanning
-	} else if (reviews || readsNotes) && sh.scan.forgotten.Load().Upgrade() != nil {
-		return nil, ErrNotHost
 	}
 	answer, err := sh.session.Answer(ctx, q)
 	if err == journal.ErrEnded {

@@ -37,6 +37,8 @@ type shards struct {
 	arrives atomic.Uint64
 	// version, unless 0, is the cluster's.
 	version atomic.Uint32
+	// atVersion11 has the shards store what that version did, until [shards.upgrade].
+	atVersion11 atomic.Bool
 
 	mu      sync.Mutex
 	all     []*shardLog // by number
@@ -227,6 +229,7 @@ func (s *shards) apply(log *shardLog, command []byte) any {
 }
 
 func (s *shards) lead(log *shardLog) {
+	s.feignUpgrade(log, true)
 	l := &memoryLead{desc: log.desc, proposals: make(chan proposal, 1024)}
 	l.ctx, l.end = context.WithCancel(context.Background())
 	s.mu.Lock()
@@ -238,7 +241,7 @@ func (s *shards) lead(log *shardLog) {
 			select {
 			case p := <-l.proposals:
 				time.Sleep(time.Millisecond)
-				p.done(s.apply(log, p.command), nil)
+				p.done(s.apply(log, s.asWritten(p.command)), nil)
 			case <-l.ctx.Done():
 			}
 		}
@@ -252,6 +255,7 @@ func (s *shards) stop(log *shardLog) {
 	for len(l.proposals) > 0 {
 		(<-l.proposals).done(nil, replication.ErrLeadOver)
 	}
+	s.feignUpgrade(log, false)
 }
 
 // rebuild gives a shard whose lead has ended the rows of some entries, and a host.

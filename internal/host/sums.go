@@ -12,8 +12,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// unpark carries out an operator's order. One for mail that may repeat forgotten mail comes back undone,
-// and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip] and [journal.Forgotten.NoteRetry].
+// unpark carries out an operator's order. A skip of mail that may repeat forgotten mail comes back
+// undone, and is given again once its sender has agreed: see [journal.Forgotten.AllowSkip].
 func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 	sh.accept(a, admission.Promised, &job{kind: orderJob, order: o, done: func(ack api.Ack, err error) {
 		if err != nil || o.piece == nil {
@@ -21,30 +21,24 @@ func (sh *shard) unpark(a ident.Actor, o *order, done func(api.Ack, error)) {
 			return
 		}
 		go func() {
-			if err := sh.scan.askLeave(o); err != nil {
+			if leave, err := sh.scan.askLeave(o.piece); err != nil {
 				done(api.Ack{}, err)
 			} else {
-				sh.unpark(a, &order{id: o.id, skip: o.skip, allowed: true}, done)
+				sh.unpark(a, &order{id: o.id, skip: true, leave: leave}, done)
 			}
 		}()
 	}})
 }
 
 // askLeave asks again if an answer is lost on its way.
-func (s *scan) askLeave(o *order) error {
-	piece, question := o.piece, pb.ScanQuestion_RETRY
-	if o.skip {
-		question = pb.ScanQuestion_SKIP
-	} else if s.session.Epoch() > 0 && !s.complete.Load() { // the scan says which keys the retry must have
-		return journal.ErrScanning
-	}
+func (s *scan) askLeave(piece *pb.Pair) (*pb.ScanAnswer, error) {
 	ctx, cancel := context.WithTimeout(s.session.Context(), api.DefaultTimeout)
 	defer cancel()
 	from, _ := ident.ParseActor(piece.From)
 	for {
-		_, err := s.peers()(ctx, &pb.ScanQuestion{For: question, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{piece}})
+		leave, err := s.peers()(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_SKIP, Cursor: journal.CursorAt(from.Slice()), Pairs: []*pb.Pair{piece}})
 		if _, answered := errors.AsType[*api.Error](err); answered || err == nil || !wake.After(ctx, firstRetry) {
-			return err
+			return leave, err
 		}
 	}
 }
@@ -59,9 +53,9 @@ func (s *scan) giveLeave(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
 	if q.For == pb.ScanQuestion_RETRY {
 		give = forgotten.NoteRetry
 	}
-	err := give(q.Pairs[0])
+	answer, err := give(q.Pairs[0])
 	if err == journal.ErrEnded {
 		err = ErrNotHost
 	}
-	return new(pb.ScanAnswer), err
+	return answer, err
 }

@@ -93,11 +93,14 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
 	}
-	if behindGap, err := a.setScope(j, t); err != nil {
+	behindGap, err := a.setScope(j, t)
+	if behindGap && j.parked != nil && j.order.ordinary { // the operator was told of the gap too, so it is news after all
+		j.order.ordinary = false
+		t.News, t.Cause = true, a.causeOf(j, handler, &out)
+		behindGap, err = a.setScope(j, t)
+	}
+	if err != nil {
 		return err
-	} else if behindGap && j.parked != nil && j.order.alike {
-		a.returnForLeave(j, j.parked)
-		return nil
 	} else if behindGap {
 		return a.parkDoubtful(j, pb.Doubt_BEHIND_GAP)
 	}

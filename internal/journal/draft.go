@@ -129,7 +129,9 @@ func (d *Draft) show(w *pb.Write) {
 
 // finish measures a draft that has all its rows, unless reading for them failed.
 func (d *Draft) finish(readErr error) (*Draft, error) {
-	if readErr != nil {
+	if errors.Is(readErr, errErasureWaits) {
+		return nil, errErasureWaits
+	} else if readErr != nil {
 		return nil, ErrEnded
 	}
 	d.turn.Names = d.actor.names.hashes

@@ -42,7 +42,7 @@ func (d *Draft) erase(t *Turn) error {
 	case t.Output.Erases:
 		d.noteErasure(upTo)
 		var all bool
-		if all, err = d.dropPending(t.timerName()); !all {
+		if all, err = d.dropPending(t.timerName(), t.Record.From); !all {
 			d.size += limits.Change // for the rest, so that the turn is too large
 		}
 	case t.Record.Message == api.EraseMessage, t.Record.Erased: // a call has ended or mail is skipped, and the turns since its actor's erasure stay
@@ -80,19 +80,20 @@ func (s *Session) afterErasure(done func(error)) func(error) {
 
 // DropSomePending makes way for the erasure of an actor that has more timers, calls and parked mail than one turn can change.
 func DropSomePending(d *Draft) error {
-	_, err := d.dropPending("")
+	_, err := d.dropPending("", "")
 	return err
 }
 
 // dropPending deletes timers and parked mail, and the sequels of calls. It writes about as much as a handler may, and reports whether that was all.
-// It leaves the timer that has fired for this turn, which deletes that itself.
-func (d *Draft) dropPending(fired string) (all bool, err error) {
+// It leaves the timer that has fired for this turn, which deletes that itself. If the turn is of mail, from is its sender.
+func (d *Draft) dropPending(fired, from string) (all bool, err error) {
 	const rowBytes = 64
 	budget := limits.Output
+	dropParked := func(name string) (int, error) { return d.dropParked(name, from) }
 	for _, rows := range []struct {
 		kind kind
 		drop func(name string) (wrote int, err error)
-	}{{kindParked, d.dropParked}, {kindTimer, d.dropTimer}} {
+	}{{kindParked, dropParked}, {kindTimer, d.dropTimer}} {
 		for name, err := range d.actor.namesOf(rows.kind) {
 			if err != nil {
 				return false, err
@@ -145,13 +146,15 @@ func (a *Actor) namesOf(k kind) iter.Seq2[string, error] {
 }
 
 // dropParked consumes parked mail, so that its sender does not deliver it again. Of a timer it empties only the copy.
-func (d *Draft) dropParked(name string) (wrote int, err error) {
+func (d *Draft) dropParked(name, from string) (wrote int, err error) {
 	p := new(pb.Stuck)
 	if found, err := d.actor.readParked(name, p); !found || err != nil || p.Record.GetErased() {
 		return 0, err
 	}
 	r := p.Record
-	if r.From != "" {
+	if barsErasure(p) && r.From != from { // the turn's own sender can have parked only the turn's own message
+		return 0, errErasureWaits
+	} else if r.From != "" {
 		return len(name) + len(r.From), d.receive(Piece{Number: p.Number, Cause: p.Cause, Record: r, Scope: p.Scope}, 0, true)
 	}
 	if redactRecord(r); p.Crash != "" {

@@ -26,8 +26,7 @@ import (
 //   - A piece that equals one on the list is a repeat. It strikes that one off, and only its number is delivered.
 //   - Any other piece with the root of one on a list may be a repeat that has taken another course. Its receiver
 //     parks it, until an operator decides or all of that root's pieces are struck off.
-//   - Work that two clients' messages share has the root of whichever came last, so it may come again under the other. Until
-//     a release, a piece is therefore parked if it equals a listed one of any root, or is a timer's and has the route and name of one.
+//   - Until a release, every other piece is parked too: see unreleased.go.
 //   - While a list has mail whose root is not known, every piece is parked.
 //
 // Every repeat begins with a turn on a recovered shard, so no other shard looks at a list. But it need not begin on
@@ -36,17 +35,17 @@ import (
 // The rows are of kindForgotten. After the slice comes one of these.
 const (
 	// In the sender's slice.
-	tagSeries  = 's' // → Count, whose Last is added to the numbers of the slice's mail
-	tagPiece   = 'p' // root, likeness, number → Forgotten
-	tagDecided = 'd' // root: an operator has judged a piece with that root, or skipped one like its, which may stand for any on the list
-	tagAlike   = 'a' // a digest of route and name, one of the body, number → the root of a traced piece, until a release
-	tagBlind   = 'b' // a digest of the route: see losses_at_both.go; until a release
-	tagNumbers = 'n' // a digest of the route, and a note: see losses.go
+	tagSeries     = 's' // → Count, whose Last is added to the numbers of the slice's mail
+	tagPiece      = 'p' // root, likeness, number → Forgotten
+	tagDecided    = 'd' // root: an operator has judged a piece with that root, or skipped one of its route, which may stand for any on the list
+	tagUnreleased = 'a' // a digest of route and name, one of the body, number → the root of a traced piece, until a release
+	tagBlind      = 'b' // a digest of the route: see losses_at_both.go; until a release
+	tagNumbers    = 'n' // a digest of the route, and a note: see losses.go
 	// In the receiver's.
 	tagSettled = 'm' // a digest of the route → Forgotten, with all the losses that have been released
-	tagRecords = 'c' // the slice has such a row for every release, also those from before cluster version 12
+	tagRecords = 'c' // the slice's rows have all that cluster version 12 records: see losses_inherited.go
 	tagLost    = 'l' // a digest of the route → Forgotten
-	tagEnded   = 'e' // a digest of the route, and the number of a parked piece: see revived.go
+	// 'e' is taken: cluster version 12 wrote rows with it that nothing reads.
 	// In the first slice of a recovered shard.
 	tagRoot = 'r' // root, and a slice that had a piece with it
 )
@@ -71,12 +70,6 @@ func likenessOf(r Route, m *pb.Mail) []byte {
 	return likeness(r.From.String(), r.To.String(), m.Message, wayOf(m.Scope, m.Cause), m.Body)
 }
 
-func contentOf(body []byte) []byte { return likeness("", "", "", 0, body) }
-
-func alikeKey(from owner, to, message string) []byte {
-	return forgottenKey(from.slice, tagAlike, likeness(from.address, to, message, 0, nil))
-}
-
 // Peers puts a question to the host of the slice where its cursor is.
 type Peers func(context.Context, *pb.ScanQuestion) (*pb.ScanAnswer, error)
 
@@ -88,7 +81,7 @@ type Forgotten struct {
 	blind  bool        // it had rows of tagBlind when the session began
 	empty  atomic.Bool // and so it stays
 
-	upgraded atomic.Bool // see [Forgotten.Upgrade]
+	unreleased unreleased
 
 	striking *semaphore.Weighted // of which a strike takes one, and whoever keeps them out allStrikes
 }
@@ -108,9 +101,6 @@ func (f *Forgotten) Empty() bool { return f == nil || f.empty.Load() }
 
 // Check returns a run of a route's mail as it must be delivered. It waits for the disk, and perhaps for other shards.
 func (f *Forgotten) Check(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
-	if err := f.Upgrade(); err != nil {
-		return nil, err
-	}
 	run, err := f.strike(r, run)
 	if err != nil {
 		return nil, err
@@ -124,9 +114,6 @@ const runBytes = 32 << 10
 // Clears is for a route whose oldest piece is parked, and reports whether that is free of doubt. The
 // repeats that would clear it may wait behind it, so it first checks the mail from one number up to another.
 func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
-	if err := f.Upgrade(); err != nil {
-		return false, err
-	}
 	for first < end {
 		run, _, err := f.s.Outbox(r, first, MaxMails, runBytes)
 		if err != nil || len(run) == 0 {
@@ -147,7 +134,7 @@ func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
 
 // doubt marks the pieces that may be repeats.
 func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
-	untraced, err := f.listed(anyRoot)
+	others, err := f.doubtOfAll(r)
 	listed := map[string]bool{"": false} // the original of a piece with no root had none either
 	for _, m := range run {
 		if m.Ending != 0 || m.Repeat || err != nil {
@@ -157,52 +144,30 @@ func (f *Forgotten) doubt(r Route, run []*pb.Mail) error {
 		if _, known := listed[string(root)]; !known {
 			listed[string(root)], err = f.listed(root)
 		}
-		if listed[string(root)] {
-			if m.Doubt = pb.Doubt_LISTED_ROOT; m.Summed {
-				m.Doubt = pb.Doubt_LISTED_SUM
-			}
-		} else if untraced {
-			m.Doubt = pb.Doubt_UNTRACED
-		} else if err == nil {
-			err = f.doubtAlike(r, m)
+		switch {
+		case !listed[string(root)]:
+			m.Doubt = others
+		case m.Summed:
+			m.Doubt = pb.Doubt_LISTED_SUM
+		default:
+			m.Doubt = pb.Doubt_LISTED_ROOT
 		}
 	}
 	return err
 }
 
-// alikeRows has the listed pieces, of any root, that one is like.
-func alikeRows(r Route, m *pb.Mail) []replication.Span {
-	alike := alikeKey(ownerOf(r.From), r.To.String(), m.Message)
-	if m.Timed {
-		return []replication.Span{prefixed(alike)}
+// doubtOfAll is the doubt that a route's mail is in whatever its root.
+func (f *Forgotten) doubtOfAll(r Route) (pb.Doubt, error) {
+	if untraced, err := f.listed(anyRoot); untraced || err != nil {
+		return pb.Doubt_UNTRACED, err
 	}
-	return []replication.Span{prefixed(slices.Concat(alike, contentOf(m.Body))), prefixed(slices.Concat(alike, unknownContent))}
-}
-
-func (f *Forgotten) doubtAlike(r Route, m *pb.Mail) error {
-	if f.blind { // first, since only that doubt has a retry give new keys
-		if err := f.doubtBlind(r, m); err != nil || m.Doubt != pb.Doubt_NO_DOUBT {
-			return err
-		}
+	if blind, err := f.isBlind(r); blind || err != nil { // before the next, since a retry then gives new keys
+		return pb.Doubt_LOST_AT_BOTH, err
 	}
-	for _, rows := range alikeRows(r, m) {
-		if key, err := f.s.firstKey(rows); err != nil {
-			return err
-		} else if key != nil {
-			m.Doubt = pb.Doubt_LISTED_ALIKE
-			return nil
-		}
+	if !f.s.Released() && f.unreleased.remains(f.s.ctx, f.peers) {
+		return DoubtUnreleased, nil
 	}
-	return nil
-}
-
-// Untraced reports whether all mail is in doubt, as far as this shard knows.
-func (f *Forgotten) Untraced() bool {
-	if f.Empty() {
-		return false
-	}
-	key, _ := f.s.firstKey(prefixed(forgottenKey(f.s.desc.Range.Start, tagRoot, anyRoot)))
-	return key != nil
+	return pb.Doubt_NO_DOUBT, nil
 }
 
 func listedRoot(m *pb.Mail) []byte {
@@ -218,7 +183,7 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 	}
 	defer f.striking.Release(1)
 	run = slices.Clone(run)
-	from, to, slice := ownerOf(r.From), r.To.String(), r.From.Slice()
+	slice := r.From.Slice()
 	step, struck := new(pb.ScanStep), map[string][]byte{} // the last key of each likeness
 	err := f.s.walk(sliceSpan(kindForgotten, slice), func(it *disk.Iterator) error {
 		has := func(prefix, from []byte) bool { return it.SeekGE(from) && bytes.HasPrefix(it.Key(), prefix) }
@@ -229,11 +194,9 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 				alike := append(pieces, likenessOf(r, m)...)
 				if has(alike, slices.Concat(alike, struck[string(alike)])) {
 					struck[string(alike)] = slices.Concat(it.Key()[len(alike):], []byte{0})
-					run[i] = f.s.drop(r, m, step)
+					run[i] = drop(r, m, step)
 					step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(it.Key())})
-					for _, content := range [][]byte{contentOf(m.Body), unknownContent} {
-						step.Rows = append(step.Rows, &pb.Row{Key: slices.Concat(alikeKey(from, to, m.Message), content, it.Key()[len(alike):])})
-					}
+					step.Rows = append(step.Rows, strikeUnreleased(r, m, it.Key()[len(alike):])...)
 				}
 			}
 			if it.Error() != nil {
@@ -249,16 +212,27 @@ func (f *Forgotten) strike(r Route, run []*pb.Mail) ([]*pb.Mail, error) {
 }
 
 // drop has a step leave only the number of a piece in the outbox, and returns that.
-func (s *Session) drop(r Route, m *pb.Mail, step *pb.ScanStep) *pb.Mail {
+func drop(r Route, m *pb.Mail, step *pb.ScanStep) *pb.Mail {
 	from, to := ownerOf(r.From), r.To.String()
 	left := &pb.Mail{Number: m.Number, Repeat: true, Emptied: rootAndName(m)}
 	step.Rows = append(step.Rows, &pb.Row{Key: from.key(kindOutbox, r.Topic.order(), mailName(to, m.Number)), Value: codec.Encode(left)})
-	step.Rows = append(step.Rows, s.note(from, to, noteDropped, m.Number)...)
+	step.Rows = append(step.Rows, note(from, to, noteDropped, m.Number))
 	return left
 }
 
 // askTimeout is short, since a root whose shard does not answer only stays listed.
 const askTimeout = 2 * time.Second
+
+// askRoot puts the question ROOT. It returns nil if there is no answer.
+func askRoot(ctx context.Context, peers Peers, sliceAndRoot []byte) *pb.ScanAnswer {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answer, err := peers(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_ROOT, Cursor: sliceAndRoot})
+	if err != nil {
+		return nil
+	}
+	return answer
+}
 
 // listed reports whether any shard's list still has a piece with a root. It deletes the copies of which that is no longer true.
 func (f *Forgotten) listed(root []byte) (bool, error) {
@@ -271,9 +245,7 @@ func (f *Forgotten) listed(root []byte) (bool, error) {
 			}
 			return false, err
 		}
-		ctx, cancel := context.WithTimeout(f.s.ctx, askTimeout)
-		answer, err := f.peers(ctx, &pb.ScanQuestion{For: pb.ScanQuestion_ROOT, Cursor: slices.Concat(key[len(key)-2:], root)})
-		if cancel(); err != nil || len(answer.Roots) > 0 {
+		if answer := askRoot(f.s.ctx, f.peers, slices.Concat(key[len(key)-2:], root)); answer == nil || len(answer.Roots) > 0 {
 			return true, nil
 		} else if err := f.s.commitScan(&pb.ScanStep{Rows: []*pb.Row{{Key: key}}}); err != nil {
 			return false, err
@@ -287,7 +259,7 @@ func (f *Forgotten) NoteDecided(r Route, saved []*pb.Mail) error {
 	step := new(pb.ScanStep)
 	for _, m := range saved {
 		if m.Doubt != pb.Doubt_NO_DOUBT {
-			step.Rows = append(step.Rows, f.s.note(ownerOf(r.From), r.To.String(), noteJudged, m.Number)...)
+			step.Rows = append(step.Rows, note(ownerOf(r.From), r.To.String(), noteJudged, m.Number))
 		}
 		if m.Doubt == pb.Doubt_LISTED_ROOT || m.Doubt == pb.Doubt_LISTED_SUM {
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(r.From.Slice(), tagDecided, listedRoot(m)), Value: []byte{}})

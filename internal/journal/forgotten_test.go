@@ -28,7 +28,7 @@ func (w world) scanned(s *journal.Session) *journal.Session {
 	scanner := journal.Scanner{Session: s, Peers: s.Answer, Waits: func(ident.Slice, error) {}}
 	_, err := scanner.List()
 	w.Must(err)
-	w.Must(scanner.ListLosses(nil))
+	w.Must(scanner.ListLosses())
 	return s
 }
 

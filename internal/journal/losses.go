@@ -22,18 +22,11 @@ import (
 
 // What a row of tagNumbers says, after the pair's digest.
 const (
-	noteAbandoned = 'a' // the number before the first, and the last → Pair
-	noteDropped   = 'd' // a number
-	noteJudged    = 'j' // a number
-	noteLost      = 'l' // the number before the first, and the last → Loss
+	noteHad     = 'a' // the number before the first, and the last → Pair
+	noteDropped = 'd' // a number
+	noteJudged  = 'j' // a number
+	noteLost    = 'l' // the number before the first, and the last → Loss
 )
-
-// numbersVersion is the cluster version from which those facts are recorded, and mail is doubted across roots.
-const numbersVersion = 12
-
-func (s *Session) notesNumbers() bool {
-	return s.ClusterVersion == nil || s.ClusterVersion() >= numbersVersion
-}
 
 func pairDigest(from, to string) []byte { return likeness(from, to, "", 0, nil) }
 
@@ -45,32 +38,29 @@ func noteKey(from owner, to string, what byte, numbers ...uint64) []byte {
 	return key
 }
 
-// note gives the row, if any, that records a fact about a pair's numbers.
-func (s *Session) note(from owner, to string, what byte, numbers ...uint64) []*pb.Row {
-	if !s.notesNumbers() {
-		return nil
-	}
+// note gives the row that records a fact about a pair's numbers.
+func note(from owner, to string, what byte, numbers ...uint64) *pb.Row {
 	value := []byte{}
-	if what == noteAbandoned {
+	if what == noteHad {
 		value = codec.Encode(&pb.Pair{From: from.address, To: to})
 	}
-	return []*pb.Row{{Key: noteKey(from, to, what, numbers...), Value: value}}
+	return &pb.Row{Key: noteKey(from, to, what, numbers...), Value: value}
 }
 
 // noteAbandoned records that the receiver has had a piece under each number after one, and up to another.
-func (s *Session) noteAbandoned(from, to string, after, last uint64) []*pb.Row {
+func noteAbandoned(from, to string, after, last uint64) []*pb.Row {
 	if after >= last {
 		return nil
 	}
 	sender, _ := ident.ParseActor(from)
-	return s.note(ownerOf(sender), to, noteAbandoned, after, last)
+	return []*pb.Row{note(ownerOf(sender), to, noteHad, after, last)}
 }
 
 // noteReturn records that of all the numbers up to had, the sender remembers only so many. Its run is empty, since
 // it begins in a later series. The numbers cannot say how many pieces came: they may span recoveries that are themselves lost.
-func (s *Session) noteReturn(pair *pb.Pair, remembered, had uint64) []*pb.Row {
+func noteReturn(pair *pb.Pair, remembered, had uint64) []*pb.Row {
 	sender, _ := ident.ParseActor(pair.From)
-	return s.note(ownerOf(sender), pair.To, noteAbandoned, inSeriesOf(had+seriesNumbers, remembered), had)
+	return []*pb.Row{note(ownerOf(sender), pair.To, noteHad, inSeriesOf(had+seriesNumbers, remembered), had)}
 }
 
 func inSeriesOf(other, number uint64) uint64 {
@@ -78,7 +68,7 @@ func inSeriesOf(other, number uint64) uint64 {
 }
 
 // noteTraces records the pieces that some pairs' receivers have had, but for those that were skipped, which nobody need make up for.
-func (s *Session) noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*pb.Row) {
+func noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*pb.Row) {
 	for _, f := range found {
 		after := f.Number - 1
 		if f.Message == "" { // it stands for all the rest
@@ -86,7 +76,7 @@ func (s *Session) noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*p
 			after = inSeriesOf(f.Number, pair.Above)
 		}
 		if f.Judged == 0 {
-			rows = append(rows, s.noteAbandoned(f.From, f.To, after, f.Number)...)
+			rows = append(rows, noteAbandoned(f.From, f.To, after, f.Number)...)
 		}
 	}
 	return rows
@@ -100,7 +90,7 @@ func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		key, pair := slices.Clone(it.Key()), new(pb.Pair)
 		if len(key) <= noteAt {
 			return nil, malformed(key)
-		} else if key[noteAt] == noteAbandoned {
+		} else if key[noteAt] == noteHad {
 			err = current(it, pair)
 		}
 		if to, ok := ident.ParseActor(pair.To); ok && err == nil && asker.Contains(to.Slice()) {
@@ -120,7 +110,7 @@ func (s *Session) readNotes(from owner, pair *pb.Pair) error {
 	return s.checked(s.walk(prefixed(prefix), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
 			switch note := it.Key()[len(prefix):]; {
-			case len(note) == 17 && note[0] == noteAbandoned:
+			case len(note) == 17 && note[0] == noteHad:
 				pair.Abandoned = addRun(pair.Abandoned, lastNumber(note[:9]), lastNumber(note))
 			case len(note) == 9 && note[0] == noteDropped:
 				pair.Dropped = extend(pair.Dropped, lastNumber(note)%seriesNumbers)
@@ -193,7 +183,11 @@ func lostOf(pair *pb.Pair, count *pb.Count, above uint64) *pb.Forgotten {
 
 // lossesBetween counts the pieces among some numbers that a receiver lacks. Where the sender has copied an earlier count, that stands.
 func lossesBetween(pair *pb.Pair, after, last uint64) (losses []*pb.Loss) {
+	var unknown []*pb.Loss
 	for _, copied := range pair.Losses {
+		if upTo := min(last, copied.Last); isUncounted(copied) && after < upTo {
+			unknown = []*pb.Loss{uncounted(upTo)}
+		}
 		loss := piecesBetween(pair, max(after, copied.After), min(last, copied.Last))
 		if loss.After >= loss.Last {
 			continue
@@ -205,8 +199,12 @@ func lossesBetween(pair *pb.Pair, after, last uint64) (losses []*pb.Loss) {
 		}
 		losses, after = append(losses, piecesBetween(pair, after, loss.After), loss), loss.Last
 	}
-	return slices.DeleteFunc(append(losses, piecesBetween(pair, after, last)), func(l *pb.Loss) bool { return l.Pieces == 0 || l.After >= l.Last })
+	losses = append(losses, piecesBetween(pair, after, last))
+	return append(slices.DeleteFunc(losses, func(l *pb.Loss) bool { return l.Pieces == 0 || l.After >= l.Last }), unknown...)
 }
+
+// anyLost reports whether a row has a loss, counted or not.
+func anyLost(lost *pb.Forgotten) bool { return lost.Pieces > 0 || len(lost.Losses) > 0 }
 
 func piecesBetween(pair *pb.Pair, after, last uint64) *pb.Loss {
 	before, judgedBefore := piecesUpTo(pair, after)
@@ -223,7 +221,7 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		if _, err := s.get(ownerOf(to).key(kindReceived, nil, []byte(pair.From)), &count); err != nil {
 			return s.checked(err)
 		}
-		if step.Rows = append(step.Rows, s.noteEndedDoubt(pair, to, &count)...); lostOf(pair, &count, 0).Pieces == 0 {
+		if !anyLost(lostOf(pair, &count, 0)) {
 			continue
 		}
 		digest, listed, settled := pairDigest(pair.From, pair.To), new(pb.Forgotten), new(pb.Forgotten)
@@ -231,12 +229,8 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 		_, noSum := s.get(forgottenKey(to.Slice(), tagSettled, digest), settled)
 		if err := s.checked(cmp.Or(noList, noSum)); err != nil {
 			return err
-		} else if row := unsettled(pair, &count, listed, settled); row.Pieces > 0 {
-			if s.notesNumbers() {
-				row.Number = max(pair.Number, listed.Number, settled.Number)
-			} else {
-				row.Losses = nil
-			}
+		} else if row := unsettled(pair, &count, listed, settled); anyLost(row) {
+			row.Number = max(pair.Number, listed.Number, settled.Number)
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(row)})
 		}
 	}
@@ -250,16 +244,16 @@ func unsettled(pair *pb.Pair, count *pb.Count, listed, settled *pb.Forgotten) *p
 		row.Pieces, row.Judged, row.Losses = row.Pieces+listed.Pieces, row.Judged+listed.Judged, append(listed.Losses, row.Losses...)
 	} else if settled.Number == 0 {
 		row.Pieces, row.Judged = excess(row.Pieces, settled.Pieces), excess(row.Judged, settled.Judged)
+		if row.Pieces == 0 {
+			row.Losses = slices.DeleteFunc(row.Losses, func(l *pb.Loss) bool { return !isUncounted(l) })
+		}
 	}
 	return row
 }
 
-// settleLoss gives the row, if any, that records the release of a listed loss. It reads by the iterator
+// settleLoss gives the row that records the release of a listed loss. It reads by the iterator
 // that has found that, so two releases at once write the same sum. The iterator stays where it is.
-func (s *Session) settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, error) {
-	if !s.notesNumbers() {
-		return nil, nil
-	}
+func settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, error) {
 	at := slices.Clone(it.Key())
 	key, sum := forgottenKey(sliceOf(at), tagSettled, pairDigest(lost.From, lost.To)), new(pb.Forgotten)
 	if it.SeekGE(key) && slices.Equal(it.Key(), key) {

@@ -21,17 +21,29 @@ func (s *Session) countedLosses(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error
 		var lost pb.Forgotten
 		err := current(it, &lost)
 		if from, ok := ident.ParseActor(lost.From); ok && asker.Contains(from.Slice()) {
-			a.Pairs = append(a.Pairs, &pb.Pair{From: lost.From, To: lost.To, Above: lost.Number, Losses: lost.Losses})
+			a.Pairs = append(a.Pairs, &pb.Pair{From: lost.From, To: lost.To, Above: lost.Number, Losses: withUnnumbered(&lost)})
 		}
 		return nil, err
 	})
 	return err
 }
 
+// withUnnumbered is a row's losses, and one more for those of which cluster version 11 kept only a count.
+func withUnnumbered(lost *pb.Forgotten) []*pb.Loss {
+	var numbered uint64
+	for _, loss := range lost.Losses {
+		numbered += loss.Pieces
+	}
+	if numbered < lost.Pieces {
+		return append(lost.Losses, uncounted(lost.Number))
+	}
+	return lost.Losses
+}
+
 // learnOfLosses begins a scan. It finds the blind routes, and keeps the new series above all numbers whose losses have been counted.
 func (sc Scanner) learnOfLosses(series map[ident.Slice]uint64) error {
 	s := sc.Session
-	for at := CursorAt(0); s.notesNumbers() && at.Slice() < ident.Slices; {
+	for at := CursorAt(0); at.Slice() < ident.Slices; {
 		page, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_RECEIVED, Losses: true, Cursor: at})
 		if err != nil {
 			return err
@@ -51,13 +63,15 @@ func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) err
 		if err != nil {
 			return err
 		}
-		forgotten := pair.Above > delivered+series[from.Slice()]
-		if forgotten {
-			step.Scan.Series = max(step.Scan.Series, uint32(pair.Above/seriesNumbers)+1)
-			step.Rows = append(step.Rows, s.noteReturn(pair, delivered, pair.Above)...)
-			step.Rows = append(step.Rows, copyLosses(ownerOf(from), pair, delivered+series[from.Slice()])...)
+		known := delivered + series[from.Slice()]
+		if pair.Above == 0 { // a loss from before cluster version 12 that has no number yet may lie anywhere
+			pair.Above = inSeriesOf(known, seriesNumbers-1)
+			pair.Losses = []*pb.Loss{uncounted(pair.Above)}
 		}
-		if forgotten || pair.Above == 0 { // a loss from before the upgrade that has no number yet may lie anywhere
+		if pair.Above > known {
+			step.Scan.Series = max(step.Scan.Series, uint32(pair.Above/seriesNumbers)+1)
+			step.Rows = append(step.Rows, noteReturn(pair, delivered, pair.Above)...)
+			step.Rows = append(step.Rows, copyLosses(ownerOf(from), pair, known)...)
 			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(from.Slice(), tagBlind, pairDigest(pair.From, pair.To)), Value: []byte{}})
 		}
 	}
@@ -85,10 +99,10 @@ func (s *Session) hasBlindRoutes() (found bool, err error) {
 	return found, err
 }
 
-func (f *Forgotten) doubtBlind(r Route, m *pb.Mail) error {
-	key, err := f.s.firstKey(prefixed(forgottenKey(r.From.Slice(), tagBlind, pairDigest(r.From.String(), r.To.String()))))
-	if key != nil {
-		m.Doubt = pb.Doubt_LOST_AT_BOTH
+func (f *Forgotten) isBlind(r Route) (bool, error) {
+	if !f.blind {
+		return false, nil
 	}
-	return err
+	key, err := f.s.firstKey(prefixed(forgottenKey(r.From.Slice(), tagBlind, pairDigest(r.From.String(), r.To.String()))))
+	return key != nil, err
 }

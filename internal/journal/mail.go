@@ -76,7 +76,6 @@ func (d *Draft) send(t *Turn) error {
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last++
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i], Summed: t.Summed}
-		mail.Timed = t.Record.Timer != "" && d.actor.s.notesNumbers()
 		if kind != route.Topic {
 			mail.Kind = uint32(kind)
 		}
@@ -140,7 +139,7 @@ func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 		}
 	}
 	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost, Passed: old.Passed}
-	if s := d.actor.s; number > old.Last+1 && s.desc.Epoch > 0 && s.notesNumbers() {
+	if number > old.Last+1 && d.actor.s.desc.Epoch > 0 {
 		count.Passed = append(count.Passed, &pb.Numbers{After: old.Last, Last: number - 1})
 	} else {
 		count.Lost += missing(old.Last, number)
@@ -165,25 +164,9 @@ func (d *Draft) holdBehind(from string, p *pb.Stuck) error {
 	var count pb.Count
 	_, err := d.actor.lookup(kindReceived, from, &count)
 	count.Parked, count.ParkedNumber, count.Doubt = p != nil, p.GetNumber(), p.GetDoubt()
+	count.Epoch = d.actor.s.desc.Epoch // see verdicts.go
 	d.put(kindReceived, from, &count)
 	return err
-}
-
-// DoubtOver reports whether a sender's piece is parked for a doubt, which ends if the sender has none.
-func (a *Actor) DoubtOver(from string, number uint64) (bool, error) {
-	var count pb.Count
-	if _, err := a.lookup(kindReceived, from, &count); count.Doubt == pb.Doubt_NO_DOUBT || count.ParkedNumber != number {
-		return false, err
-	}
-	return count.Doubt != pb.Doubt_BEHIND_GAP || a.s.Released(), nil
-}
-
-// MayRepeatErased reports whether a parked message may be the repeat of mail that an erasure has taken from the actor.
-func (a *Actor) MayRepeatErased(p *pb.Stuck) (bool, error) {
-	if p.Record.From == "" || p.Doubt == pb.Doubt_NO_DOUBT || p.Doubt == pb.Doubt_BEHIND_GAP {
-		return false, nil
-	}
-	return a.erasedSince(0)
 }
 
 // Readmit drops the parked copy of a piece, so that its sender delivers it anew.

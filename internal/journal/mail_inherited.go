@@ -52,7 +52,7 @@ func (s *Session) dropArrived(pair *pb.Pair, delivered uint64) error {
 				continue
 			}
 			if !m.Repeat {
-				s.drop(r, m, step)
+				drop(r, m, step)
 			}
 		}
 		if err == nil && len(step.Rows) > 0 {

@@ -27,7 +27,7 @@ type Scanner struct {
 	Peers   Peers
 	// Waits is told which slice is being asked, and why that has failed, if it has.
 	Waits func(ident.Slice, error)
-	// Withdraw asks a route's receiver to [Readmit] a piece, and reports whether that has left nothing parked.
+	// Withdraw asks a route's receiver to [Readmit] a piece, and reports whether it has answered.
 	Withdraw func(r Route, series, number uint64) bool
 }
 
@@ -56,18 +56,26 @@ func beginScans(meta *pb.Meta, fence *pb.Fence) {
 // List returns when the shard's mail may leave. It fails only if the session is over.
 func (sc Scanner) List() (*Forgotten, error) {
 	s := sc.Session
+	if err := s.inheritList(); err != nil {
+		return nil, err
+	}
 	if old := s.scan(); old.Epoch != s.desc.Epoch {
 		begun := &pb.Scan{Epoch: s.desc.Epoch, Stage: pb.Scan_PIECES, Series: old.Series, Inherited: old.Inherited, Unscanned: old.Unscanned}
 		if err := s.commitScan(&pb.ScanStep{Scan: begun}); err != nil {
 			return nil, err
 		}
 	}
+	if err := s.beginRecords(); err != nil {
+		return nil, err
+	}
 	series, err := s.readSeries()
 	if err == nil && s.scan().Stage == pb.Scan_PIECES && s.scan().Cursor == nil {
 		err = sc.learnOfLosses(series)
 	}
 	if err == nil && s.scan().Stage == pb.Scan_PIECES {
-		if err = sc.stage(pb.Scan_PIECES, pb.ScanQuestion_RECEIVED, func(a *pb.ScanAnswer, step *pb.ScanStep) error { return sc.pieces(a, step, series) }); err == nil {
+		asked := withdrawals{}
+		page := func(a *pb.ScanAnswer, step *pb.ScanStep) error { return sc.pieces(a, step, series, asked) }
+		if err = sc.stage(pb.Scan_PIECES, pb.ScanQuestion_RECEIVED, page); err == nil {
 			series, err = s.readSeries()
 		}
 	}
@@ -83,18 +91,22 @@ func (sc Scanner) List() (*Forgotten, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Forgotten{s: s, blind: blind, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}, sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots)
+	if err := sc.stage(pb.Scan_ROOTS, pb.ScanQuestion_ROOTS, sc.roots); err != nil {
+		return nil, err
+	}
+	f := &Forgotten{s: s, blind: blind, peers: sc.Peers, series: series, striking: semaphore.NewWeighted(allStrikes)}
+	return f, f.unreleased.load(s)
 }
 
 // ListLosses comes after [Scanner.List]. It is only for the operator, so no mail waits for it.
-func (sc Scanner) ListLosses(f *Forgotten) error {
+func (sc Scanner) ListLosses() error {
 	if err := sc.stage(pb.Scan_LOSSES, pb.ScanQuestion_SENT, sc.losses); err != nil {
 		return err
 	}
 	if err := sc.stage(pb.Scan_MORE_LOSSES, pb.ScanQuestion_ABANDONED, sc.losses); err != nil {
 		return err
 	}
-	return sc.recordReleases(f)
+	return sc.recordReleases()
 }
 
 // stage does what is left of one.
@@ -126,17 +138,13 @@ func (sc Scanner) stage(stage pb.Scan_Stage, question pb.ScanQuestion_For, page 
 func (sc Scanner) endStage(step *pb.ScanStep) {
 	scan, own := step.Scan, sc.Session.desc.Range
 	if scan.Stage == pb.Scan_PIECES {
-		series := codec.Encode(&pb.Count{Last: uint64(max(scan.Series, 1)) * seriesNumbers})
+		series := uint64(max(scan.Series, 1)) * seriesNumbers
 		for slice := own.Start; slice < own.End; slice++ {
-			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(slice, tagSeries), Value: series})
+			step.Rows = append(step.Rows, seriesRow(slice, series, scan.Epoch))
 		}
 		scan.Inherited, scan.Unscanned = false, false
 	}
-	last := pb.Scan_LOSSES
-	if sc.Session.notesNumbers() {
-		last = pb.Scan_MORE_LOSSES
-	}
-	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > last || scan.Released {
+	if scan.Cursor, scan.Stage = nil, scan.Stage+1; scan.Stage > pb.Scan_MORE_LOSSES || scan.Released {
 		scan.Stage = pb.Scan_DONE
 	}
 }
@@ -157,8 +165,9 @@ func (sc Scanner) ask(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
 }
 
 // pieces lists what a page's receivers have had beyond what their senders know to be delivered.
-func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[ident.Slice]uint64) error {
-	if err := sc.withdrawKept(page, series); err != nil {
+func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[ident.Slice]uint64, asked withdrawals) error {
+	left, err := sc.withdrawKept(page, step, series, asked)
+	if err != nil {
 		return err
 	}
 	s, scan := sc.Session, step.Scan
@@ -182,9 +191,9 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 			if err := s.dropArrived(pair, delivered); err != nil {
 				return err
 			}
-			step.Rows = slices.Concat(step.Rows, s.noteReturn(pair, delivered, had), s.noteAbandoned(pair.From, pair.To, known, pair.Above))
+			step.Rows = slices.Concat(step.Rows, noteReturn(pair, delivered, had), noteAbandoned(pair.From, pair.To, known, pair.Above))
 			if parked > pair.Above {
-				step.Rows = append(step.Rows, s.noteAbandoned(pair.From, pair.To, parked-1, parked)...)
+				step.Rows = append(step.Rows, noteAbandoned(pair.From, pair.To, parked-1, parked)...)
 			}
 		}
 		if pair.Parked.GetNumber() > pair.Above {
@@ -196,22 +205,23 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 	}
 	skips := possibleSkips{}
 	skips.add(found)
+	skips.add(left)
 	for len(ahead) > 0 {
 		to, _ := ident.ParseActor(ahead[0].To)
 		traces, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_TRACES, Cursor: CursorAt(to.Slice()), Pairs: ahead})
 		if err != nil {
 			return err
-		} else if err := s.commitScan(&pb.ScanStep{Rows: append(s.pieceRows(traces.Forgotten, scan), s.noteTraces(ahead, traces.Forgotten)...)}); err != nil {
+		} else if err := s.commitScan(&pb.ScanStep{Rows: append(pieceRows(traces.Forgotten, scan), noteTraces(ahead, traces.Forgotten)...)}); err != nil {
 			return err
 		}
 		skips.add(traces.Forgotten)
 		ahead = traces.Pairs
 	}
-	step.Rows = append(step.Rows, s.pieceRows(found, scan)...)
+	step.Rows = append(step.Rows, pieceRows(found, scan)...)
 	return s.reserveAgain(skips)
 }
 
-func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
+func pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
 	for _, f := range found {
 		row := &pb.Forgotten{From: f.From, To: f.To, Message: f.Message, Pieces: f.Pieces}
 		root, alike := f.Root, f.Likeness
@@ -219,9 +229,9 @@ func (s *Session) pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Ro
 			row.Kind, root, alike = pb.Forgotten_UNTRACED, anyRoot, pairDigest(f.From, f.To)
 		}
 		from, _ := ident.ParseActor(f.From)
-		if row.Kind == pb.Forgotten_TRACED && s.notesNumbers() {
+		if row.Kind == pb.Forgotten_TRACED {
 			row.Content = f.Content
-			rows = append(rows, &pb.Row{Key: slices.Concat(alikeKey(ownerOf(from), f.To, f.Message), f.Content, be64(f.Number)), Value: root[:rootLen]})
+			rows = append(rows, unreleasedRow(f, f.Content, f.Number, root[:rootLen]))
 		}
 		rows = append(rows, &pb.Row{Key: forgottenKey(from.Slice(), tagPiece, root[:rootLen], alike, be64(f.Number)), Value: codec.Encode(row)})
 	}

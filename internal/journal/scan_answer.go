@@ -116,7 +116,7 @@ func (s *Session) traceParked(pair *pb.Pair) error {
 	}
 	if pair.Last, pair.Parked = max(pair.Last, number), nil; p.Record.GetResult() == nil {
 		pair.Parked = traced(pair, number, p.Record, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause))
-		if p.Doubt != pb.Doubt_NO_DOUBT && p.Doubt != pb.Doubt_BEHIND_GAP && s.notesNumbers() {
+		if p.Doubt != pb.Doubt_NO_DOUBT && p.Doubt != pb.Doubt_BEHIND_GAP {
 			pair.Parked.Judged = 1
 		}
 	}
@@ -224,8 +224,15 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 }
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
+// A cursor with no root asks whether any piece from its slice on is unreleased.
 func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
-	if q.For == pb.ScanQuestion_ROOT {
+	if q.For == pb.ScanQuestion_ROOT && len(q.Cursor) == 2 {
+		a.Next, err = s.firstUnreleased(Cursor(q.Cursor).Slice())
+		if Cursor(a.Next).Slice() < s.desc.Range.End {
+			a.Roots = [][]byte{q.Cursor}
+		}
+		return err
+	} else if q.For == pb.ScanQuestion_ROOT {
 		key, err := s.firstKey(prefixed(forgottenKey(Cursor(q.Cursor).Slice(), tagPiece, q.Cursor[2:])))
 		if key != nil {
 			a.Roots = [][]byte{q.Cursor}
@@ -254,23 +261,26 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		if err := s.needRecordedReleases(); err != nil {
 			return err
 		}
-		tags = []byte{tagAlike, tagBlind, tagDecided, tagLost, tagPiece, tagRoot}
+		tags = []byte{tagUnreleased, tagBlind, tagDecided, tagLost, tagPiece, tagRoot}
 	}
 	a.Next, err = s.eachTagged(q.Cursor, tags, scanItems, func(it *disk.Iterator) ([]byte, error) {
 		key := it.Key()
 		tag := key[sliceKeyLen]
-		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagAlike && tag != tagBlind && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
+		if q.For == pb.ScanQuestion_RELEASE && tag != tagLost && tag != tagUnreleased && tag != tagBlind && !bytes.HasPrefix(key[sliceKeyLen+1:], anyRoot) {
 			return key[:sliceKeyLen+1], nil // anyRoot sorts first
 		}
 		if step.Rows = append(step.Rows, &pb.Row{Key: bytes.Clone(key)}); tag != tagLost && tag != tagPiece {
 			return nil, nil
 		}
 		f := new(pb.Forgotten)
-		a.Forgotten = append(a.Forgotten, f)
-		if err := current(it, f); err != nil || tag != tagLost || q.For == pb.ScanQuestion_LIST {
+		if err := current(it, f); err != nil {
 			return nil, err
 		}
-		settled, err := s.settleLoss(it, f)
+		a.Forgotten = append(a.Forgotten, forOperator(f))
+		if tag != tagLost || q.For == pb.ScanQuestion_LIST {
+			return nil, nil
+		}
+		settled, err := settleLoss(it, f)
 		step.Rows = append(step.Rows, settled...)
 		return nil, err
 	})
@@ -278,4 +288,12 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		return err
 	}
 	return s.commitScan(step)
+}
+
+// forOperator is a row of the list, with no count if that is not known.
+func forOperator(f *pb.Forgotten) *pb.Forgotten {
+	if slices.ContainsFunc(f.Losses, isUncounted) {
+		return &pb.Forgotten{From: f.From, To: f.To, Kind: f.Kind}
+	}
+	return f
 }

@@ -14,22 +14,30 @@ var errSumNeeded = api.Errorf(api.CodeConflict, "that message comes of several b
 
 func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), listedRoot(m))[0] }
 
-// AllowSkip is for a piece that is parked for its sender's doubt. It returns nil
-// once no later mail can be dropped in place of the listed pieces that it stands for.
-func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
-	if err := f.Upgrade(); err != nil {
-		return err
-	} else if f.striking.Acquire(f.s.ctx, allStrikes) != nil {
+// AllowSkip is for a piece that is parked for its sender's doubt. It succeeds once no later mail can be dropped in place of
+// the listed pieces that it stands for. Its answer has anyRoot if there is forgotten mail that cannot be traced.
+// The pair has Parked set if the piece needs a verdict whatever its sender says: see [Session.NeedsVerdict].
+func (f *Forgotten) AllowSkip(parked *pb.Pair) (*pb.ScanAnswer, error) {
+	answer := new(pb.ScanAnswer)
+	untraced, err := f.listed(anyRoot)
+	if err != nil {
+		return nil, err
+	} else if untraced {
+		answer.Roots = [][]byte{anyRoot}
+	}
+	return answer, f.prepareSkip(parked)
+}
+
+func (f *Forgotten) prepareSkip(parked *pb.Pair) error {
+	if f.striking.Acquire(f.s.ctx, allStrikes) != nil {
 		return ErrEnded
 	}
 	defer f.striking.Release(allStrikes)
 	r, sent, err := f.parkedPiece(parked)
-	if err != nil {
+	if sent == nil {
 		return err
-	} else if sent == nil {
-		return f.noteRevivedSkip(r, parked.Number)
 	} else if !sent.Summed {
-		if err := f.reserveAlike(r, sent); err != nil {
+		if err := f.reserve(r, sent, parked.Parked != nil); err != nil {
 			return err
 		}
 		return f.noteJudged(r, sent)
@@ -45,7 +53,7 @@ func (f *Forgotten) AllowSkip(parked *pb.Pair) error {
 			return err
 		}
 	}
-	if err := f.reserveAlike(r, sum); err != nil {
+	if err := f.reserve(r, sum, parked.Parked != nil); err != nil {
 		return err
 	}
 	sum.Doubt = pb.Doubt_LISTED_SUM
@@ -68,5 +76,14 @@ func (f *Forgotten) parkedPiece(parked *pb.Pair) (Route, *pb.Mail, error) {
 
 // noteJudged comes before the verdict, since a release may end the doubt before the next delivery would note it.
 func (f *Forgotten) noteJudged(r Route, m *pb.Mail) error {
-	return f.s.commitRows(f.s.note(ownerOf(r.From), r.To.String(), noteJudged, m.Number))
+	return f.s.commitRows([]*pb.Row{note(ownerOf(r.From), r.To.String(), noteJudged, m.Number)})
+}
+
+// NoteRetry answers a host of cluster version 12, which asks before a retry gives a piece new keys.
+func (f *Forgotten) NoteRetry(parked *pb.Pair) (*pb.ScanAnswer, error) {
+	r, sent, err := f.parkedPiece(parked)
+	if sent != nil {
+		err = f.noteJudged(r, sent)
+	}
+	return new(pb.ScanAnswer), err
 }

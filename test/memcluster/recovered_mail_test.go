@@ -192,6 +192,7 @@ func TestMailThatComesAgainWithAnotherBodyIsParked(t *testing.T) {
 		if fees, charges := f.books(); fees != charges {
 			t.Errorf("%d fees were charged %d times", fees, charges)
 		}
+		f.releaseMail() // until then, news is in doubt too
 		f.fee("new")
 		skipped := f.skipParked()
 		if fees, charges := f.books(); skipped != 2 || fees != 4 || charges != 4 {

@@ -20,7 +20,7 @@ var _ = guard([]safeguard{
 	{
 		name: "erasure is not acknowledged with timers left",
 		file: "internal/journal",
-		find: `d.dropPending(t.timerName()); !all {`, put: `d.dropPending(t.timerName()); !all && !BROKEN {`,
+		find: `d.dropPending(t.timerName(), t.Record.From); !all {`, put: `d.dropPending(t.timerName(), t.Record.From); !all && !BROKEN {`,
 		pkg: "test/erasure", test: "TestActorWithMoreTimersThanATurnCanCancelIsErased",
 		unseen: plainDossiers,
 	},

@@ -18,7 +18,7 @@ var _ = guard([]safeguard{
 	{
 		name: "no beat is dropped once a sum may be skipped",
 		file: "internal/journal",
-		find: "if err := f.reserveAlike(r, sum);", put: "if BROKEN { return nil }; if err := f.reserveAlike(r, sum);",
+		find: "if err := f.reserve(r, sum, parked.Parked != nil);", put: "if BROKEN { return nil }; if err := f.reserve(r, sum, parked.Parked != nil);",
 		pkg: "internal/host", test: "TestSkipOfASumOfBeatsLosesNoLaterOne",
 		unseen: noForcedRecovery,
 	},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -134,6 +135,9 @@ func (f *fees) playWithFees() error {
 			}
 		}
 	}
+	if err := f.releaseMail(); err != nil {
+		return err
+	}
 	charged, err := f.judgeParked()
 	for fee := 1; fee <= f.sent && err == nil; fee++ {
 		if charged[fee] {
@@ -178,6 +182,44 @@ func (f *fees) charged() (map[int]bool, error) {
 	return charged, nil
 }
 
+// releaseMail says that all fees have been sent again. No two share any work, so nothing need be skipped first.
+func (f *fees) releaseMail() error {
+	time.Sleep(10 * time.Second)
+	var (
+		parked api.StuckList
+		list   api.ForgottenList
+	)
+	if err := cmp.Or(f.get("/v1/parked", &parked), f.get("/v1/mail", &list)); err != nil {
+		return err
+	}
+	for _, p := range parked.Messages {
+		if p.Doubt != api.Traced && p.Doubt != api.Unreleased && p.Doubt != api.NeedsVerdict {
+			return fmt.Errorf("%+v is parked before the release", p)
+		}
+	}
+	for order, more := (api.MailRelease{History: list.History}), true; more; more = order.After != "" {
+		var page api.ForgottenList
+		if err := f.request(http.MethodPost, f.machines[0].url()+"/v1/mail/release", 10*time.Second, order, &page); err != nil {
+			return err
+		}
+		order.After = page.Next
+	}
+	return nil
+}
+
+// outlastsRelease reports whether a message may still be parked. One that only awaited
+// the release may if a second recovery has made its sender forget it.
+func (f *fees) outlastsRelease(p api.Stuck) bool {
+	sender, _ := ident.ParseActor(p.From)
+	recoveries := 0
+	for _, founding := range f.founded {
+		if founding.restarts(sender) {
+			recoveries++
+		}
+	}
+	return p.Doubt == api.Traced || p.Doubt == api.NeedsVerdict || p.Doubt == api.Unreleased && recoveries > 1
+}
+
 // judgeParked plays an operator who skips a parked charge if the account has had it, until none is left.
 func (f *fees) judgeParked() (map[int]bool, error) {
 	for {
@@ -194,7 +236,7 @@ func (f *fees) judgeParked() (map[int]bool, error) {
 			var charge freight.Charge
 			if err := f.get("/v1/parked/message?actor="+p.Actor+"&id="+p.ID, &p); err != nil {
 				return nil, err
-			} else if err := json.Unmarshal(p.Body, &charge); err != nil || p.Doubt != api.Traced {
+			} else if err := json.Unmarshal(p.Body, &charge); err != nil || !f.outlastsRelease(p) {
 				return nil, fmt.Errorf("%+v is parked (%v)", p, err)
 			}
 			verb, count := "retry", &f.retried

@@ -17,7 +17,7 @@ type MailHold struct {
 // The reasons for a [MailHold].
 const (
 	HeldForScan    = "scan"    // it has yet to find out what mail it has forgotten
-	HeldForRelease = "release" // some of that cannot be traced, so all its mail is parked
+	HeldForRelease = "release" // it has some, so recovered shards' mail is parked
 )
 
 // Forgotten is mail that a forced recovery has made one of its ends forget.
@@ -36,6 +36,12 @@ const (
 	Traced   = "traced"   // its receiver has it, and its sender has not sent it again
 	Untraced = "untraced" // likewise, but a repeat could not be told from new mail
 	Lost     = "lost"     // its receiver has lost its turn, and its sender no longer has it
+)
+
+// Mail is parked for one of those kinds, or for one of these. See [Stuck].
+const (
+	Unreleased   = "unreleased"    // it may repeat traced mail of another client's message, until a release
+	NeedsVerdict = "needs_verdict" // a recovery or a restore has found it parked, so no release applies it
 )
 
 // ForgottenList is a page of such mail.

@@ -130,7 +130,7 @@ const (
 	Doubt_BEHIND_GAP    Doubt = 3 // its receiver has forgotten mail before it
 	Doubt_LISTED_SUM    Doubt = 4 // as LISTED_ROOT, and its turn stood for several beats
 	Doubt_ERASED_ANSWER Doubt = 5 // of a call: see erased_answers.go
-	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail of another root is like it; from cluster version 12
+	Doubt_LISTED_ALIKE  Doubt = 6 // forgotten mail is unreleased, and this may repeat it in any form: see unreleased.go
 	Doubt_LOST_AT_BOTH  Doubt = 7 // both ends have forgotten mail of its route; likewise
 	// Of calls, from cluster version 13: see call_doubts.go.
 	Doubt_KEY_MAY_DIFFER Doubt = 20
@@ -361,7 +361,7 @@ const (
 	ScanQuestion_FORGET    ScanQuestion_For = 7  // and that too
 	ScanQuestion_SKIP      ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
 	ScanQuestion_ABANDONED ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
-	ScanQuestion_RETRY     ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; from cluster version 12
+	ScanQuestion_RETRY     ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; only cluster version 12 asks it
 )
 
 // Enum value maps for ScanQuestion_For.
@@ -2355,8 +2355,8 @@ type Count struct {
 	Gap          uint64     `protobuf:"varint,110,opt,name=gap,proto3" json:"gap,omitempty"`                                       // the number that came after the last of those
 	BehindGap    bool       `protobuf:"varint,111,opt,name=behind_gap,json=behindGap,proto3" json:"behind_gap,omitempty"`          // and no operator has called a piece news since
 	Passed       []*Numbers `protobuf:"bytes,112,rep,name=passed,proto3" json:"passed,omitempty"`                                  // that a recovered receiver has gone past; from cluster version 12, in place of more in lost
+	Epoch        uint32     `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                     // in which the next was parked; in the row of a series, see losses_inherited.go
 	// Unused since cluster version 11.
-	Epoch          uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
 	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
 	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"`
@@ -2515,7 +2515,7 @@ type Mail struct {
 	Doubt         Doubt                  `protobuf:"varint,106,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"` // in a delivery
 	Summed        bool                   `protobuf:"varint,107,opt,name=summed,proto3" json:"summed,omitempty"`                           // its turn stood for several beats
 	Emptied       uint64                 `protobuf:"fixed64,108,opt,name=emptied,proto3" json:"emptied,omitempty"`                        // in a repeat: a digest of the root and the name that it had
-	Timed         bool                   `protobuf:"varint,109,opt,name=timed,proto3" json:"timed,omitempty"`                             // a timer's turn sent it; from cluster version 12
+	Timed         bool                   `protobuf:"varint,109,opt,name=timed,proto3" json:"timed,omitempty"`                             // only cluster version 12 used it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3303,7 +3303,7 @@ type Stuck struct {
 	Doubt         Doubt    `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`     // why it is doubtful, from cluster version 11
 	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                             // it may have been applied in another form, so only an operator retries it
 	Scope         *Scope   `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
-	Watched       bool     `protobuf:"varint,9,opt,name=watched,proto3" json:"watched,omitempty"` // its sender doubts it, and notes any verdict that changes what comes of it; from cluster version 12
+	Watched       bool     `protobuf:"varint,9,opt,name=watched,proto3" json:"watched,omitempty"` // only cluster version 12 used it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3882,6 +3882,7 @@ func (x *Pair) GetLosses() []*Loss {
 }
 
 // Loss is how many pieces a receiver has lost among some numbers in a row. From cluster version 12.
+// One with an empty range says that an unknown number is lost up to there.
 type Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`

@@ -32,7 +32,7 @@ func MailHolds(v *api.Vitals) (found []api.Finding) {
 	if n := len(holds[api.HeldForRelease]); n > 0 {
 		found = append(found, api.Finding{
 			Check: "mail_held", Severity: api.Critical, Nodes: nodes[api.HeldForRelease],
-			Problem: fmt.Sprintf("All mail from %s is parked, since a recovery has forgotten mail that cannot be traced.", count(n, "shard")),
+			Problem: fmt.Sprintf("All mail from recovered shards is parked, since a recovery has made %s forget mail.", count(n, "shard")),
 			Advice:  "See `keelhaul mail`, skip the parked messages that are repeats, and run `keelhaul mail release`.",
 		})
 	}

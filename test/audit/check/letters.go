@@ -137,7 +137,7 @@ func parked(j *judge) {
 	for _, e := range j.of[record.Parked] {
 		for _, stuck := range e.Stuck {
 			upgrading := strings.HasPrefix(stuck.Actor, "tally/") && e.Start < upgraded+resumeWithin
-			j.that(fragile[sender(stuck.Actor, stuck.From)] || upgrading, "parked for no reason", stuck, e)
+			j.that(fragile[sender(stuck.Actor, stuck.From)] || upgrading || j.awaitsRelease(stuck, e), "parked for no reason", stuck, e)
 		}
 	}
 	for _, e := range j.of[record.Refusals] {

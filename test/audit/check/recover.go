@@ -74,6 +74,11 @@ func (f *facts) lettersInDoubt() (serials []int64) {
 	return serials
 }
 
+// awaitsRelease reports whether a list may have a message because the operator has yet to release the recovered shards' mail.
+func (f *facts) awaitsRelease(stuck record.Stuck, list *record.Event) bool {
+	return stuck.Doubt == "unreleased" && f.listed[stuck.From] && list.End > f.recovery.Start && list.Start < f.recovery.End+resumeWithin
+}
+
 // recovery: the plan lists just the shards that lost their majority. They refuse
 // until it is confirmed, and then go on under tokens that were never given out.
 func recovery(j *judge) {

@@ -155,6 +155,7 @@ type Stuck struct {
 	ID       string `json:"id,omitempty"`
 	From     string `json:"from,omitempty"`
 	Position int64  `json:"position,omitempty"`
+	Doubt    string `json:"doubt,omitempty"`
 }
 
 // View is one node's view of the cluster.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/test/audit/record"
 )
@@ -38,6 +39,9 @@ func forcedRecovery(s *stage) {
 	f.during(nil, nil, func() {
 		s.staysOut(wiped, "an empty disk, while a shard needs the old one", "majority")
 		s.recoverBy(laggard, loss)
+	})
+	s.await("recover", "the mail is released", 15*time.Second, func() bool {
+		return s.keelhaul(context.Background(), laggard, "mail", "release", "--yes").exit == 0
 	})
 	s.restart(returning)
 	s.staysOut(returning, "a disk that the recovery gave up", "removed")

@@ -10,33 +10,31 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-var errNoLongerAlike = api.Errorf(api.CodeConflict, "that message was not skipped, since the listed mail that it was like has come again or been released; "+
+var errDoubtEnded = api.Errorf(api.CodeConflict, "that message was not skipped, since the listed mail has come again or been released; "+
 	"it is applied within seconds, so see its receiver's history")
 
-// reserveAlike comes before a skip, which takes a piece for the repeat of those that it is like. If it is news after all,
-// their true repeat is yet to come, and must be parked and not dropped. The caller keeps strikes out.
-func (f *Forgotten) reserveAlike(r Route, m *pb.Mail) error {
+// reserve comes before a skip, which takes a piece for the repeat of a listed one. If it is news after all, the true repeat
+// is yet to come. So that is parked and not dropped, if it has the skipped one's root, or its route and name. The caller keeps strikes out.
+func (f *Forgotten) reserve(r Route, m *pb.Mail, needsVerdict bool) error {
 	var decided []*pb.Row
-	for _, rows := range alikeRows(r, m) {
-		err := f.s.walk(rows, func(it *disk.Iterator) error {
-			for ok := it.First(); ok; ok = it.Next() {
-				root, err := it.Value()
-				if err != nil {
-					return err
-				}
-				decided = append(decided, decidedRow(r.From.Slice(), root))
+	err := f.s.walk(prefixed(unreleasedKey(ownerOf(r.From), r.To.String(), m.Message)), func(it *disk.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			root, err := it.Value()
+			if err != nil {
+				return err
 			}
-			return nil
-		})
-		if err := f.s.checked(err); err != nil {
-			return err
+			decided = append(decided, decidedRow(r.From.Slice(), root))
 		}
+		return nil
+	})
+	if err := f.s.checked(err); err != nil {
+		return err
 	}
 	if !m.Summed {
 		if err := f.doubt(r, []*pb.Mail{m}); err != nil {
 			return err
-		} else if m.Doubt == pb.Doubt_NO_DOUBT {
-			return errNoLongerAlike
+		} else if m.Doubt == pb.Doubt_NO_DOUBT && !needsVerdict {
+			return errDoubtEnded
 		} else if m.Doubt == pb.Doubt_LISTED_ROOT {
 			decided = append(decided, decidedRow(r.From.Slice(), listedRoot(m)))
 		}
@@ -57,15 +55,9 @@ func (s *Session) commitRows(all []*pb.Row) error {
 	return nil
 }
 
-// SkipNeedsLeave reports whether mail that is parked for a doubt may be skipped only after [Forgotten.AllowSkip].
-func (s *Session) SkipNeedsLeave(doubt pb.Doubt) bool {
-	switch doubt {
-	case pb.Doubt_LISTED_SUM, pb.Doubt_LISTED_ALIKE:
-		return true
-	case pb.Doubt_LISTED_ROOT, pb.Doubt_UNTRACED:
-		return s.notesNumbers() // an earlier release would take it for a sum
-	}
-	return false
+// SkipNeedsLeave reports whether a parked message may be skipped only after [Forgotten.AllowSkip].
+func SkipNeedsLeave(p *pb.Stuck) bool {
+	return p.Record.From != "" && p.Doubt != pb.Doubt_NO_DOUBT && p.Doubt != pb.Doubt_BEHIND_GAP
 }
 
 // A further recovery may take those marks from a sender, while the receiver keeps the skip. So a scan makes them again, from every

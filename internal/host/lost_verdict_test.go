@@ -1,0 +1,190 @@
+package host_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
+
+// parkNews has the ledger park y for one of the shop's doubts. It returns a copy of the ledger from then, and what ends the doubt.
+func (s *story) parkNews(doubt string) (survivor replica, end func()) {
+	s.set("a: x; b: later>tick; tick: y; y: pay; c: z")
+	end = func() { s.forgotten(pb.ScanQuestion_RELEASE) }
+	sender, receiver, news := s.copyOf(shop), s.copyOf(ledger), "b"
+	switch s.play("a"); doubt {
+	case "same root":
+		s.set("a: y")
+		news, end = "a", func() { s.forgotten(pb.ScanQuestion_FORGET) }
+	case "untraced":
+		s.Must(<-s.post(s.at("1"), api.EraseMessage, "erasure", struct{}{}))
+	case "lost at both ends":
+		s.recover(receiver)
+		s.forgotten(pb.ScanQuestion_RELEASE)
+	}
+	s.recover(sender)
+	s.play(news)
+	s.wantParked(1)
+	survivor = s.copyOf(ledger)
+	time.Sleep(time.Second)
+	return survivor, end
+}
+
+// holdCalls has the shards hold their calls, as after a real recovery, while the result is true.
+func (s *story) holdCalls() *atomic.Bool {
+	held := new(atomic.Bool)
+	synctest.Wait()
+	s.host.Load().CallHold = func(replication.Descriptor) journal.CallHold { return journal.CallHold{Held: held.Load()} }
+	return held
+}
+
+// wantVerdictAsked returns the one parked message.
+func (s *story) wantVerdictAsked() api.Stuck {
+	s.t.Helper()
+	time.Sleep(time.Minute)
+	parked := s.wantParked(1)[0]
+	if parked.Doubt != api.NeedsVerdict || !strings.Contains(parked.Reason, "no release applies it") || slices.Contains(s.done("1"), "y") {
+		s.t.Errorf("the ledger has %q, and %+v is parked", s.done("1"), parked)
+	}
+	return parked
+}
+
+// Whatever became of the parked mail, the ledger goes back to when it was parked. An operator's verdict may be lost, and no release may take its place.
+func TestMailThatARecoveryFindsParkedNeedsANewVerdict(t *testing.T) {
+	for _, doubt := range []string{"same root", "another root", "untraced", "lost at both ends"} {
+		for _, steps := range []string{
+			"end back release retry", "end back retry", "end both release retry", "end back restore release retry", "end back failover release retry",
+			"end back release back release retry", "end back retry back release retry", "end back skip back release skip",
+			"end sender back skip back release skip", "end back copy skip back release skip",
+			"skip end back release skip", "skip wait end both release skip", "retry wait end back release retry", "retry end back release retry",
+			"back end release retry", "back end skip", "both end release retry", "back sender end release skip", "restore end release retry",
+		} {
+			t.Run(doubt+", "+steps, func(t *testing.T) {
+				inStory(t, func(s *story) {
+					held := s.holdCalls()
+					survivor, end := s.parkNews(doubt)
+					for step := range strings.FieldsSeq(steps) {
+						switch step {
+						case "end":
+							end()
+							time.Sleep(time.Minute)
+						case "wait":
+							time.Sleep(time.Minute)
+						case "copy":
+							survivor = s.copyOf(ledger)
+							time.Sleep(time.Second)
+						case "sender":
+							s.recover(s.copyOf(shop))
+						case "back", "both":
+							survivors := []replica{survivor}
+							if step == "both" {
+								survivors = append(survivors, s.copyOf(shop))
+							}
+							held.Store(true)
+							s.recover(survivors...)
+							s.wantVerdictAsked()
+						case "release":
+							s.forgotten(pb.ScanQuestion_RELEASE)
+							s.wantVerdictAsked()
+						case "restore":
+							s.restore()
+						case "failover":
+							s.failOver(ledger)
+						case "skip":
+							s.skipParked()
+						case "retry":
+							s.Must(s.unpark(s.wantParked(1)[0], false).err)
+						}
+					}
+					held.Store(false)
+					s.forgotten(pb.ScanQuestion_FORGET)
+					s.play("c")
+					time.Sleep(time.Minute)
+					want := map[bool]string{true: "z", false: "y z"}[strings.HasSuffix(steps, "skip")]
+					if got := strings.TrimPrefix(strings.Join(s.done("1"), " "), "x "); got != want {
+						s.t.Errorf("the ledger has %q, want %q", got, want)
+					}
+					// The payment has been made by a lost turn, or waits for the operator's check of the books.
+					parked := s.list(journal.ParkedList)
+					switch paid := s.payments(); {
+					case paid > 1, paid > 0 && !strings.HasPrefix(steps, "end") && want == "z":
+						s.t.Errorf("the payment has %d keys", paid)
+					case paid == 0 && want != "z" && len(parked) != 1, slices.ContainsFunc(parked, api.Stuck.IsDoubtfulMail):
+						s.t.Errorf("the payment has %d keys, and %+v is parked", paid, parked)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The doubt of a gap is the receiver's own, and its sender hears of no verdict.
+func TestReleaseOverrulesNoLostVerdictBehindAGap(t *testing.T) {
+	for name, meanwhile := range map[string]func(*story){
+		"skip":  func(s *story) { s.judgeForTheGap(true) },
+		"retry": func(s *story) { s.judgeForTheGap(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.reviveBehindAGap(func() { meanwhile(s) })
+				before := s.payments()
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				if s.wantVerdictAsked(); s.payments() != before {
+					s.t.Errorf("the release has paid for judged mail: %d keys, and not %d", s.payments(), before)
+				}
+			})
+		})
+	}
+	t.Run("parked for the gap alone", func(t *testing.T) {
+		inStory(t, func(s *story) {
+			s.set("a: lost; c: later>tick; tick: y; y: pay")
+			survivor := s.copyOf(ledger)
+			s.play("a")
+			s.recover(survivor)
+			s.play("c")
+			survivor = s.copyOf(ledger)
+			time.Sleep(time.Second)
+			s.skipParked()
+			s.recover(survivor)
+			s.forgotten(pb.ScanQuestion_RELEASE)
+			s.wantVerdictAsked()
+		})
+	})
+}
+
+// Nothing says that the lost turn was no skip.
+func TestRevivedMailStaysParkedIfItsSenderHasNoNotes(t *testing.T) {
+	for _, why := range []string{"it was skipped before the upgrade", "the sender has forgotten the skip"} {
+		t.Run(why, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				if strings.Contains(why, "upgrade") {
+					s.atVersion11.Store(true)
+				}
+				sender := s.copyOf(shop)
+				survivor, end := s.parkNews("untraced")
+				s.skipParked()
+				end()
+				time.Sleep(time.Minute)
+				if s.upgrade(); strings.Contains(why, "forgotten") {
+					s.recover(sender)
+					s.play("c")
+					end()
+					time.Sleep(time.Minute)
+				}
+				s.recover(survivor)
+				end()
+				time.Sleep(time.Minute)
+				if s.wantParked(1); s.payments() != 0 {
+					s.t.Error("the skipped mail has been applied")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,173 @@
+package host_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// losses counts what the ledger lists as lost, unless it says that it cannot.
+func (s *story) losses() (pieces int, known bool) {
+	var list *pb.ScanAnswer
+	s.retry(func() (err error) {
+		question := &pb.ScanQuestion{For: pb.ScanQuestion_LIST, Cursor: journal.CursorAt(s.ranges[ledger].Start)}
+		list, err = s.host.Load().Answer(s.t.Context(), question)
+		return err
+	})
+	known = true
+	for _, f := range list.Forgotten {
+		if f.Kind == pb.Forgotten_LOST {
+			pieces, known = pieces+int(f.Pieces), known && f.Pieces > 0
+		}
+	}
+	return pieces, known
+}
+
+func (s *story) wantUnknownLoss(when string) {
+	s.t.Helper()
+	if pieces, known := s.losses(); known {
+		s.t.Errorf("%s, the ledger is sure that it has lost %d messages", when, pieces)
+	}
+}
+
+// Both recoveries come before the upgrade, and the repeat after it.
+func TestShardThatVersion11RecoveredParksItsMailUntilARelease(t *testing.T) {
+	for _, then := range []string{"nothing", "a failover", "a split", "a restore", "a recovery", "by way of version 12"} {
+		t.Run(then, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.recover(s.loseBeforeTheUpgrade())
+				s.forgotten(pb.ScanQuestion_LIST)
+				if then == "by way of version 12" {
+					s.upgradeBy12()
+				}
+				switch s.upgrade(); then {
+				case "a failover":
+					s.failOver(shop)
+				case "a split":
+					s.split(shop)
+				case "a restore":
+					s.restore()
+				case "a recovery":
+					s.recover(s.copyOf(shop))
+				}
+				s.play("a")
+				s.want("after the repeat", "")
+				s.skipParked()
+				s.play("b")
+				if released := s.forgotten(pb.ScanQuestion_RELEASE); released[pb.Forgotten_LOST] != 1 {
+					s.t.Errorf("the release was of %v", released)
+				}
+				s.failOver(shop)
+				time.Sleep(time.Minute)
+				s.want("after the release", "y")
+				s.wantForgotten("after the release", 0, 0, 0)
+			})
+		})
+	}
+}
+
+// A new host must not take a scan of this version for one of version 11.
+func TestFailoverLateInAScanListsNothingUntraced(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.askHook.Store(new(func(q *pb.ScanQuestion) error {
+			if q.For == pb.ScanQuestion_SENT {
+				return journal.ErrScanning
+			}
+			return nil
+		}))
+		s.recover(s.copyOf(shop))
+		s.copyOf(shop)
+		s.askHook.Store(nil)
+		s.wantForgotten("in the end", 0, 0, 0)
+	})
+}
+
+// The receiver is erased at cluster version 11, and its sender recovered after the upgrade.
+func TestSkipKeepsNoBodyOfMailThatVersion11Erased(t *testing.T) {
+	for name, others := range map[string]string{"alone": "", "with a root that is listed": "2>other"} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				hasSecret := func() bool { return bytes.Contains(s.rowsOf(s.all[ledger]), []byte("secret")) }
+				s.atVersion11.Store(true)
+				s.set("a: secret " + others)
+				survivor := s.copyOf(shop)
+				s.play("a")
+				time.Sleep(time.Minute)
+				s.Must(<-s.post(s.at("1"), api.EraseMessage, "erasure", struct{}{}))
+				if time.Sleep(time.Minute); hasSecret() {
+					t.Fatal("the story failed: the erasure has left the text")
+				}
+				s.upgrade()
+				s.recover(survivor)
+				s.set("a: secret")
+				s.play("a")
+				s.skipParked()
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				if time.Sleep(time.Minute); hasSecret() {
+					t.Error("the ledger's rows have the erased text again")
+				}
+			})
+		})
+	}
+}
+
+// Later mail passes a loss at cluster version 11. After the upgrade, the sender
+// goes back to before the lost mail, and then the receiver to before its release.
+func TestLossWithoutNumbersIsListedAgainAsUnknown(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.atVersion11.Store(true)
+		s.set("a: w x y; b: z")
+		sender, receiver := s.copyOf(shop), s.copyOf(ledger)
+		s.play("a")
+		s.recover(receiver)
+		s.wantForgotten("before the upgrade", 0, 0, 3)
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		s.play("b")
+		s.want("past the gap", "z")
+		s.upgrade()
+		time.Sleep(5 * time.Second)
+		s.recover(sender)
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		s.recover(receiver)
+		s.wantUnknownLoss("with four messages missing")
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		s.recover(s.copyOf(ledger))
+		if pieces, known := s.losses(); pieces != 0 || !known {
+			t.Errorf("the released loss is listed again, with %d messages", pieces)
+		}
+	})
+}
+
+// Version 11 noted neither strikes nor skips. The mail that follows the upgrade is counted again.
+func TestCountThatRestsOnVersion11IsUnknown(t *testing.T) {
+	for _, repeat := range []string{"x y", "skipped"} {
+		t.Run(repeat, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.atVersion11.Store(true)
+				s.set("a: x y; b: z; c: p q")
+				sender, early := s.copyOf(shop), s.copyOf(ledger)
+				s.play("a")
+				s.recover(sender)
+				s.set("a:" + repeat)
+				s.play("a")
+				s.judge(func(name string) bool { return strings.Contains(repeat, name) })
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				s.upgrade()
+				s.play("b")
+				late := s.copyOf(ledger)
+				s.play("c")
+				s.recover(late)
+				if pieces, known := s.losses(); pieces != 2 || !known {
+					s.t.Errorf("two later messages are counted as %d", pieces)
+				}
+				s.recover(early)
+				s.wantUnknownLoss("back before the upgrade")
+			})
+		})
+	}
+}
