@@ -59,6 +59,25 @@ func TestKeysOfLostCallsAreUnknownUntilTheyAreMadeAgain(t *testing.T) {
 	})
 }
 
+// Only calls that are made under the hold are parked. This one comes later, so the lost key alone shows what to undo.
+func TestKeyThatALaterRepeatDoesNotHaveStaysUnknown(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		late := order{Cents: 900, ByStranger: true, After: time.Minute}
+		lose := mark(s)
+		s.order("1", late)
+		time.Sleep(2 * time.Minute)
+		lose()
+		s.order("1", late)
+		before := s.unknownCents()
+		s.release()
+		time.Sleep(2 * time.Minute)
+		taken, _ := s.books()
+		if after := s.unknownCents(); before != 900 || taken-after != 900 {
+			s.t.Errorf("the bank has taken %d, of which %d were unknown before the release, and %d after", taken, before, after)
+		}
+	})
+}
+
 // One scope's equal calls have a single row, at which the first page ends.
 func TestKeysOfMoreEqualCallsThanAPageHoldsAreAllKnown(t *testing.T) {
 	inShop(t, func(s *shop) {
