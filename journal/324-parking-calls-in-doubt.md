@@ -36,6 +36,7 @@ A receipt is no call, and can simply stay. Each shard notes the token from which
 | Put the receipts' token in a row of each slice, so that backups have it for free | Not built. It adds 16,384 rows to every cluster, which each new host reads past. |
 | Mark each new receipt | Not built: two bytes for every id, for ever. |
 | Let the command give up at once on doubtful mail | Undone. Released mail takes seconds to have its turns, so `mail release && calls release` would fail by chance. |
+| Leave `restore --release-calls` as two steps | It parked 3 of 616 calls in `TestGeneratedWorkflowsGoOnFromABackup`, whose timers fired between the steps. The cluster now opens with its calls released. |
 
 ## Cost, and what is left
 

@@ -22,7 +22,7 @@ type Backups interface {
 	Hold(holder string, h api.Hold) (api.Held, error)
 	ReadCut(api.CutPage) (api.Rows, error)
 	Load(context.Context, api.Cargo) (api.Loaded, error)
-	FinishRestore(ctx context.Context, backup string) error
+	FinishRestore(ctx context.Context, backup string, releaseCalls bool) error
 }
 
 // maxEpoch leaves a mistaken request no way to use the epochs up.
@@ -132,7 +132,8 @@ func (g *Gateway) finishRestore(x *exchange) error {
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	if err := g.Backups.FinishRestore(ctx, request.Backup); err != nil {
+	releaseCalls := x.r.URL.Query().Get("release_calls") == "true"
+	if err := g.Backups.FinishRestore(ctx, request.Backup, releaseCalls); err != nil {
 		return err
 	}
 	return g.status(x)

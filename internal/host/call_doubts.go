@@ -53,7 +53,7 @@ func parkCall(a *activation, j *job, call *pb.Timer, doubts []pb.Doubt) error {
 		return err
 	}
 	sh.complaint.Do(func() {
-		sh.Env.Log.Error("parking a call that is in doubt; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p))
+		sh.Env.Log.Error("parking a call that is in doubt; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "doubt", callDoubts[doubts[0]].kind)
 	})
 	wake.Up(sh.parking.wake)
 	return a.aside(j, journal.ParkCall(p, doubts), func() {

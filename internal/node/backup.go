@@ -141,9 +141,9 @@ func (b *backups) Load(ctx context.Context, l api.Cargo) (api.Loaded, error) {
 	return api.Loaded{}, api.Errorf(api.CodeUnavailable, "node %s does not lead slice %d", b.cfg.Name, l.Slice)
 }
 
-func (b *backups) FinishRestore(ctx context.Context, backup string) error {
+func (b *backups) FinishRestore(ctx context.Context, backup string, releaseCalls bool) error {
 	if err := b.restores(backup); err != nil {
 		return err
 	}
-	return b.directory.FinishRestore(ctx)
+	return b.directory.FinishRestore(ctx, releaseCalls)
 }

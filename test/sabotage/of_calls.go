@@ -72,6 +72,13 @@ var _ = guard([]safeguard{
 		unseen: "it has no rows of an earlier release",
 	},
 	{
+		name: "calls: a restore that releases them parks none",
+		file: "internal/cluster/directory",
+		find: "if unheld {", put: "if unheld && !BROKEN {",
+		pkg: "test/memcluster", test: "TestGeneratedWorkflowsGoOnFromABackup",
+		unseen: "its calls have names",
+	},
+	{
 		name: "calls: an answer is kept if its sequel fails",
 		file: "internal/host",
 		find: "if err := a.keepAnswer(j); err != nil {", put: "if BROKEN { sh.answer(j, api.Ack{}, why) } else if err := a.keepAnswer(j); err != nil {",

@@ -332,8 +332,10 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		})
 	case *pb.Request_ReleaseCalls:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.releaseCalls(t, r.ReleaseCalls) })
-	case *pb.Request_FinishRestore:
-		return g.submit(ctx, finishRestore)
+	case *pb.Request_FinishRestore, *pb.Request_FinishUnheld:
+		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
+			return g.finishRestore(t, request.GetFinishUnheld())
+		})
 	case *pb.Request_LeapFrom: // the caller repeats it until it sees the result
 		g.leapFrom.Store(r.LeapFrom)
 		wake.Up(g.wake)

@@ -30,9 +30,13 @@ func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placem
 		return rows, api.Errorf(api.CodeConflict, "some shards have yet to be restored or recovered, so nobody can have seen their calls; nothing was released")
 	}
 	rows.Settings = new(t.Settings)
-	now, _ := g.members.Time()
-	rows.Settings.CallsReleased, rows.Settings.CallsReleasedMs = t.History, now.UnixMilli()
+	g.endHold(rows.Settings)
 	return rows, nil
+}
+
+func (g *governor) endHold(s *placement.Settings) {
+	now, _ := g.members.Time()
+	s.CallsReleased, s.CallsReleasedMs = s.History, now.UnixMilli()
 }
 
 // mayHaveHeldUndated reports whether a backup's cluster had had a restore or a recovery, before the dates of holds

@@ -53,15 +53,25 @@ func ancestorOf(r *api.Restore) ident.Cluster {
 	return ident.Cluster(id)
 }
 
-// FinishRestore lets the shards have hosts. Its errors are [*api.Error].
-func (d *Directory) FinishRestore(ctx context.Context) error {
+// unheldRestoreVersion brought the restore that ends with its calls released.
+const unheldRestoreVersion = 13
+
+// FinishRestore lets the shards have hosts. If it releases the calls too, no turn is taken under the hold,
+// and so no call is parked for that. Its errors are [*api.Error].
+func (d *Directory) FinishRestore(ctx context.Context, releaseCalls bool) error {
+	if t := d.Table(); releaseCalls && t != nil && t.ClusterVersion >= unheldRestoreVersion {
+		return d.change(ctx, &pb.Request{Kind: &pb.Request_FinishUnheld{FinishUnheld: true}})
+	}
 	return d.change(ctx, &pb.Request{Kind: &pb.Request_FinishRestore{FinishRestore: true}})
 }
 
-func finishRestore(t *placement.Table) (rows placement.Rows, _ error) {
+func (g *governor) finishRestore(t *placement.Table, unheld bool) (rows placement.Rows, _ error) {
 	if t.Restoring {
 		rows.Settings = new(t.Settings)
 		rows.Settings.Restoring = false
+		if unheld {
+			g.endHold(rows.Settings)
+		}
 	}
 	return rows, nil
 }

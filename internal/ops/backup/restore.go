@@ -69,7 +69,7 @@ type Target struct {
 	// TokensAbove is the highest token known from elsewhere, such as an earlier
 	// restore of the same backup.
 	TokensAbove ident.Token
-	// ReleaseCalls ends the hold with which the cluster opens.
+	// ReleaseCalls has the cluster open without a hold. One of cluster version 12 is released just after it opens.
 	ReleaseCalls bool
 	// Schemas is a file with the record of schemas, for a backup that has lost it. See [ErrNoSchemas].
 	Schemas []byte
@@ -106,7 +106,8 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	}
 	var opened api.Cluster
 	err = retry(ctx, func() error {
-		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": name}, &opened)
+		path := fmt.Sprint("/v1/restore/finish?release_calls=", t.ReleaseCalls)
+		return t.anyNode(ctx, http.MethodPost, path, map[string]string{"backup": name}, &opened)
 	})
 	if err != nil || !t.ReleaseCalls || opened.CallsHeld == "" {
 		return m, err

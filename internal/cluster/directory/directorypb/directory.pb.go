@@ -895,6 +895,7 @@ type Request struct {
 	//	*Request_Amend
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
+	//	*Request_FinishUnheld
 	//	*Request_ReleaseCalls
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
@@ -1108,6 +1109,15 @@ func (x *Request) GetFinishRestore() bool {
 	return false
 }
 
+func (x *Request) GetFinishUnheld() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_FinishUnheld); ok {
+			return x.FinishUnheld
+		}
+	}
+	return false
+}
+
 func (x *Request) GetReleaseCalls() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_ReleaseCalls); ok {
@@ -1246,6 +1256,10 @@ type Request_FinishRestore struct {
 	FinishRestore bool `protobuf:"varint,10,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Request_FinishUnheld struct {
+	FinishUnheld bool `protobuf:"varint,91,opt,name=finish_unheld,json=finishUnheld,proto3,oneof"` // as finish_restore, and releases the calls in the same change; from cluster version 13
+}
+
 type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
 }
@@ -1289,6 +1303,8 @@ func (*Request_Amend) isRequest_Kind() {}
 func (*Request_SwapSchemas) isRequest_Kind() {}
 
 func (*Request_FinishRestore) isRequest_Kind() {}
+
+func (*Request_FinishUnheld) isRequest_Kind() {}
 
 func (*Request_ReleaseCalls) isRequest_Kind() {}
 
@@ -2679,7 +2695,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x87\b\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xae\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2700,6 +2716,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
+	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12%\n" +
 	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
@@ -2929,6 +2946,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Amend)(nil),
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
+		(*Request_FinishUnheld)(nil),
 		(*Request_ReleaseCalls)(nil),
 		(*Request_LeapFrom)(nil),
 	}

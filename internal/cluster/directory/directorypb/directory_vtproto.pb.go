@@ -1195,6 +1195,25 @@ func (m *Request_ReleaseCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xd1
 	return len(dAtA) - i, nil
 }
+func (m *Request_FinishUnheld) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FinishUnheld) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.FinishUnheld {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xd8
+	return len(dAtA) - i, nil
+}
 func (m *Request_LeapFrom) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3023,6 +3042,15 @@ func (m *Request_ReleaseCalls) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 10
+	return n
+}
+func (m *Request_FinishUnheld) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Request_LeapFrom) SizeVT() (n int) {
@@ -6272,6 +6300,27 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Request_ReleaseCalls{ReleaseCalls: v}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishUnheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Request_FinishUnheld{FinishUnheld: b}
 		case 175:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeapFrom", wireType)
