@@ -16,7 +16,7 @@ const module = "github.com/keelhaul/keelhaul"
 // layers is the design, top to bottom. A package may import those in later
 // rows, and its own subpackages. Tests may import anything.
 var layers = [][]string{
-	{"connect"},
+	{"connect", "tools"},
 	{"examples", "cmd"},
 	{"test", "bench"},
 	{"internal/ops/bench", "internal/ops/bulk", "internal/ops/starter"},

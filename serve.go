@@ -2,6 +2,7 @@ package keelhaul
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"runtime/debug"
 
@@ -33,6 +34,10 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if clash != nil {
 				return clash
+			}
+			if n.Zone == "" && cmd.Flags().Changed("zone") {
+				return errors.New("--zone is empty, so replicas would not be kept apart; give the zone, or leave the flag out. " +
+					"On Kubernetes, the pod lacks the label topology.kubernetes.io/zone")
 			}
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()

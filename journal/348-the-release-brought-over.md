@@ -19,3 +19,21 @@ The commands of the corrected pages were not all run again. The tutorial, the RE
 
 **The figures.** Every published rate of the Go client was of `InOrderNew`. In the default order, which a source that may redeliver needs, it has 13-14 thousand a second on Zipf keys against 159-204, and 1.3-1.5 on one actor against 53-65.
 The chart now has both, beside the best rival. Its ranges are of `5002eb52`, whose single runs were not kept, so it is drawn from a table of ranges. What was not measured again is marked.
+
+## A chart that founds its cluster
+
+[299](299-a-chart-that-knows-zones.md) left `init` to the operator, so that a cluster which has lost its volumes waits for a restore and does not found itself anew. The price was that the first install could not use `--wait`.
+
+| Option | Verdict |
+| --- | --- |
+| A node founds the cluster if it finds none | That is the case that 299 feared. Not built. |
+| A `post-install` hook | With `--wait`, Helm runs it once the pods are ready, and none is before `init`. Known from Helm's manual; not built. |
+| **A plain Job, rendered only at an install** | Chosen. An upgrade deletes it. A second install on kept volumes must not fail, so `init` has `--if-new`. |
+
+A tool that only renders the chart takes every run for an install, and a rollback to the first revision brings the Job back. It can then found nothing once its Secret is deleted, as the instructions say. `kubernetes.yaml` has no Job.
+
+The snapshot put every form of each pod's name in the certificate. Keys have since been limited to certain hosts, so the nodes of a running cluster would have refused theirs.
+The manifest now has the Service's four names, as before, and the Job adds one of a pod.
+
+**What ran.** The pods' and the Job's command lines, as plain processes with keys. Each of the release's files, installed outside the clone, charged a fee once; arm64 ran under QEMU, and the image under `chroot`.
+**What did not.** Docker, Kubernetes, and the programs for macOS. The control plane of 299 never saw the Job.

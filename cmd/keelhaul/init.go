@@ -18,6 +18,7 @@ const initPoll = 200 * time.Millisecond
 func (c *cli) initCommand() *cobra.Command {
 	var request api.Init
 	var retention, wait time.Duration
+	var ifNew bool
 	cmd := &cobra.Command{
 		Use:   "init --nodes N",
 		Short: "Found a cluster, once its nodes have met",
@@ -36,6 +37,9 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
 			defer cancel()
 			cluster, err := c.found(ctx, request)
+			if ifNew && api.HasCode(err, api.CodeAlreadyInitialized) {
+				return c.print(cluster, func(w io.Writer) { fmt.Fprintln(w, "The cluster was already founded, and is unchanged.") })
+			}
 			if err != nil {
 				return err
 			}
@@ -52,6 +56,7 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 	flags.DurationVar(&retention, "retention", 0, "how long history is kept, and the ids of messages that have ForgetID; at least 7s (default 168h)")
 	flags.BoolVar(&request.DisksNeverRestored, "disks-never-restored", false, neverRestoredUsage)
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
+	flags.BoolVar(&ifNew, "if-new", false, "exit 0, and change nothing, if the cluster is already founded")
 	_ = cmd.MarkFlagRequired("nodes")
 	return cmd
 }

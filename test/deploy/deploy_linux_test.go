@@ -3,6 +3,7 @@
 package deploy_test
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -14,8 +15,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"go.yaml.in/yaml/v4"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
@@ -55,13 +54,19 @@ func (m machine) runDir() string {
 }
 
 // launch is how a platform would start a node, and what it would ask of it.
-type launch struct{ args, env, probes []string }
+type launch struct {
+	args, env, probes []string
+	names             []string // by which clients reach it
+	zone              string
+	keyHosts          string // for "keys new --hosts"
+	init              string // the platform's own command, if it founds the cluster
+}
 
 func systemd(m machine) launch {
 	settings := strings.NewReplacer("n1", fmt.Sprint("n", m.number), "listen: 10.0.0.1", "listen: "+m.ip, "0.0.0.0", m.ip, "10.0.0.", m.subnet)
 	m.must(os.WriteFile(m.dir+"/node.yaml", []byte(settings.Replace(m.read("node.yaml"))), 0o600))
 	paths := strings.NewReplacer("/etc/parcelwise/keys", m.keys, "/etc/parcelwise", m.dir, "/var/lib/parcelwise", m.dir+"/data", "/run/parcelwise", m.runDir())
-	return launch{args: strings.Fields(paths.Replace(m.after("parcelwise.service", "ExecStart=")))[1:], env: strings.Fields(m.after("parcelwise.service", "Environment="))}
+	return launch{args: strings.Fields(paths.Replace(m.after("parcelwise.service", "ExecStart=")))[1:], env: strings.Fields(m.after("parcelwise.service", "Environment=")), zone: "a"}
 }
 
 func image(m machine) (l launch) {
@@ -80,74 +85,55 @@ func docker(m machine) launch {
 	return l
 }
 
-func kubernetes(m machine) launch {
-	type probe struct {
-		HTTPGet struct{ Scheme, Path string } `yaml:"httpGet"`
-	}
-	type container struct {
-		Args []string
-		Env  []struct {
-			Name string
-			From map[string]map[string]string `yaml:"valueFrom"`
-		}
-		Liveness  probe `yaml:"livenessProbe"`
-		Readiness probe `yaml:"readinessProbe"`
-	}
-	var set struct {
-		Spec struct {
-			Template struct {
-				Spec struct{ Containers []container }
-			}
-		}
-	}
-	documents := strings.Split(m.read("kubernetes.yaml"), "---\n")
-	m.must(yaml.Unmarshal([]byte(documents[len(documents)-1]), &set))
-	c := set.Spec.Template.Spec.Containers[0]
-
-	fields := map[string]string{
-		"status.podIP": m.ip, "metadata.namespace": "default",
-		"metadata.name": fmt.Sprint("parcelwise-", m.number-1), "spec.nodeName": fmt.Sprint("machine-", m.number),
-	}
-	l, replacements := image(m), []string{"/keys", m.keys, "parcelwise-peers", m.subnet + "1"}
-	for _, variable := range c.Env {
-		value := fields[variable.From["fieldRef"]["fieldPath"]]
-		l.env, replacements = append(l.env, variable.Name+"="+value), append(replacements, "$("+variable.Name+")", value)
-	}
-	l.args = strings.Fields(strings.NewReplacer(replacements...).Replace(strings.Join(c.Args, " ")))
-	for _, p := range []probe{c.Liveness, c.Readiness} {
-		l.probes = append(l.probes, strings.ToLower(p.HTTPGet.Scheme)+"://"+m.ip+":7700"+p.HTTPGet.Path)
-	}
-	return l
-}
-
 func TestCommandLines(t *testing.T) {
 	parcelwise, keelhaul := clustertest.Build(t, "examples/parcelwise"), clustertest.Build(t, "cmd/keelhaul")
-	for name, platform := range map[string]func(machine) launch{"systemd": systemd, "docker": docker, "kubernetes": kubernetes} {
+	for name, platform := range map[string]func(machine) launch{"systemd": systemd, "docker": docker, "kubernetes": kubernetes, "chart": chart} {
 		t.Run(name, func(t *testing.T) {
 			logs := t.TempDir()
 			t.Cleanup(func() { clustertest.ShowLogs(t, logs) })
 			m := machine{T: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), keys: t.TempDir()}
-			operate := func(line string) {
+			operate := func(line string) []byte {
 				cmd := exec.Command(keelhaul, strings.Fields(line)...)
 				cmd.Env = []string{"KEELHAUL_URL=" + m.subnet + "1:7700"}
-				if output, err := cmd.CombinedOutput(); err != nil {
+				output, err := cmd.CombinedOutput()
+				if err != nil {
 					t.Fatalf("keelhaul %s: %v\n%s", line, err, output)
 				}
+				return output
 			}
-			operate("keys new " + m.keys + map[string]string{"kubernetes": " --hosts parcelwise,parcelwise.default,parcelwise.default.svc,parcelwise.default.svc.cluster.local"}[name])
-
 			var first launch
 			for m.number = 3; m.number >= 1; m.number-- {
 				m.ip, m.dir = fmt.Sprint(m.subnet, m.number), t.TempDir()
 				first = platform(m)
+				if m.number == 3 && first.keyHosts != "" {
+					operate("keys new " + m.keys + " --hosts " + first.keyHosts)
+				} else if m.number == 3 {
+					operate("keys new " + m.keys)
+				}
 				m.start(parcelwise, first, fmt.Sprintf("%s/%d.log", logs, m.number))
 			}
 			admin := " --ca " + m.keys + "/ca.crt --token-file " + m.keys + "/admin.token"
-			operate("init --nodes 3 --wait 90s" + admin)
+			if first.init == "" {
+				operate("init --nodes 3 --wait 90s" + admin)
+			} else {
+				operate(first.init)
+				operate(first.init) // as at a second install on the same volumes
+			}
 			operate(`send shipment/box payment {"cents":1} --timeout 90s` + admin)
+
+			var status api.Cluster
+			m.must(json.Unmarshal(operate("status --json"+admin), &status))
+			if got := status.Nodes[0].Zone; got != first.zone {
+				t.Errorf("the first node is in zone %q, want %q", got, first.zone)
+			}
 
 			trust, err := api.Trusting(m.keys + "/ca.crt")
 			m.must(err)
+			for _, name := range first.names {
+				conn, err := tls.Dial("tcp", m.ip+":7700", &tls.Config{RootCAs: trust.RootCAs, ServerName: name})
+				m.must(err)
+				conn.Close()
+			}
 			for _, url := range first.probes {
 				response, err := api.Credentials{TLS: trust}.Client(&http.Transport{}).Get(url)
 				m.must(err)
