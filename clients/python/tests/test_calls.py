@@ -21,6 +21,7 @@ from keelhaul._exchange import Rejected
 
 HISTORY = "Keelhaul-Seen-History"
 ACK = {"status": 200, "position": 1, "token": 1, "duplicate": False, "reply": None}
+UNRELATED = {"id": "z", "key": "other"}  # no pointers could make it the same as another event
 
 Call = Callable[[Client, str, float], object]  # with a text and a time-out
 SENDS: dict[str, Call] = {
@@ -116,6 +117,14 @@ class CallsTest(unittest.TestCase):
             list(pool.map(lambda id: SENDS["webhook"](client, id, 15), "ab"))
         self.assertCountEqual(self.applied, "ab")
 
+    def test_a_webhooks_first_calls_share_one_look_up(self) -> None:
+        hook = self.client().webhook("t", "m")
+        self.before = lambda path: time.sleep(0.2 if path.startswith("/v1/webhooks/") else 0)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda id: hook.send({"id": id, "key": "k"}), "abcdefgh"))
+        self.assertCountEqual(self.applied, "abcdefgh")
+        self.assertEqual(self.paths.count("/v1/webhooks/t/m"), 1)
+
     def test_every_kind_of_repeat_shares_the_doubt(self) -> None:
         for first, repeat in product(SENDS, SENDS):
             with self.subTest(first=first, repeat=repeat):
@@ -124,7 +133,9 @@ class CallsTest(unittest.TestCase):
                 self.assertRaises(keelhaul.Unknown, SENDS[first], client, "a", 30)
                 self.document = problem(429, "overloaded")
                 self.assertRaises(keelhaul.Unknown, SENDS[repeat], client, "a", 30)
-                self.assertRaises(keelhaul.Unavailable, SENDS[repeat], client, "b", 30)
+                if repeat in ("send", "erase"):
+                    self.assertRaises(keelhaul.Unavailable, SENDS[repeat], client, "b", 30)
+                self.assertRaises(keelhaul.Unavailable, client.webhook("t", "m").send, UNRELATED)
 
     def test_a_message_keeps_its_place_once_a_repeat_is_told_unknown(self) -> None:
         client, send, errors = self.client(), SENDS["send"], list[type]()
@@ -177,7 +188,7 @@ class CallsTest(unittest.TestCase):
         with ThreadPoolExecutor() as pool:
             patient = pool.submit(SENDS["webhook"], client, "a", 30)
             asked.wait()
-            self.assertRaises(keelhaul.Unavailable, SENDS["webhook"], client, "z", 0.02)
+            self.assertRaises(keelhaul.Unavailable, client.webhook("t", "m").send, UNRELATED, timeout=0.02)
             with self.assertRaises(keelhaul.Unknown) as told:
                 SENDS["webhook"](client, "a", 0.02)
             self.assertRaises(keelhaul.Unknown, SENDS["send"], client, "a", 0.02)
@@ -192,8 +203,9 @@ class CallsTest(unittest.TestCase):
             b'{"id": "a", "key": "k",  "n": 5}': unknown,
             b'{"n":5.0,"key":"\\u006b","id":"a"}': unknown,
             b'{"id":"a","key":"k","n":5,"new":[0,"",null,false]}': unknown,
-            b'{"id":"b","key":"k","n":5}': denied,
-            b'{"id":"a","key":"other","n":5}': denied,
+            b'{"id":"a","key":"k","n":5,"attempt":2}': unknown,
+            b'{"id":"a","key":"k","n":6}': unknown,
+            b'{"id":"b","key":"other","n":6}': denied,
         }
         asked, answer = threading.Event(), threading.Event()
 

@@ -30,17 +30,17 @@ export interface Send extends ActorRequest {
   repeat?: boolean;
 }
 
+export interface Candidates {
+  actors: ReadonlySet<string>;
+  ids: ReadonlySet<string>;
+}
+
 /** A message on its way to its actor's line. */
 export interface Arrival {
-  /** Its actor and id, if they are known. */
-  address?: { actor: string; id: string };
-  /** If they are not: what the calls of one message have in common. */
-  event?: {
-    name: string;
-    /** Its address and its values, as far as they are known. Events that share one may be one message, and an unread one may be any. */
-    marks(): { address?: string; values?: string };
-    mayHave(actor: string, id: string): boolean;
-  };
+  /** What a webhook's caller has given. Calls with two different names are never one message. */
+  name?: string;
+  /** All that it may have: without a webhook's pointers, any text of its body. While that is unread, it may have any. */
+  candidates(): Candidates | undefined;
   /** Is called if it gives up. It can ask whether an arrival of that moment may be the same message, and says whether this one stays. */
   doubted(alike: () => boolean): boolean;
   /** Takes it to its actor's line without its caller. */
@@ -48,14 +48,14 @@ export interface Arrival {
 }
 
 function mayBe(a: Arrival, b: Arrival): boolean {
-  if (a.address && b.address) return a.address.id === b.address.id && a.address.actor === b.address.actor;
-  if (a.event && b.event) {
-    if (a.event.name !== b.event.name) return false;
-    const [x, y] = [a.event.marks(), b.event.marks()];
-    return !x.values || !y.values || x.values === y.values || (!!x.address && x.address === y.address);
-  }
-  const [address, event] = [a.address ?? b.address, a.event ?? b.event];
-  return !!address && !!event && event.mayHave(address.actor, address.id);
+  if (a.name && b.name && a.name !== b.name) return false;
+  const [x, y] = [a.candidates(), b.candidates()];
+  return !x || !y || (meet(x.actors, y.actors) && meet(x.ids, y.ids));
+}
+
+function meet(a: ReadonlySet<string>, b: ReadonlySet<string>): boolean {
+  for (const text of a) if (b.has(text)) return true;
+  return false;
 }
 
 interface Departure {
@@ -67,7 +67,7 @@ interface Departure {
 /** The arrivals of a type, in their order. */
 class Arrivals {
   readonly #places = new Map<Arrival, number>();
-  /** The same by the names of their events, since events with different ones are never alike. */
+  /** The same by their names, since those with different ones are never alike. */
   readonly #named = new Map<string | undefined, Set<Arrival>>();
   #latest = 0;
   /** The end of a list of those that have left. Only the moments that are still asked about hold its earlier parts. */
@@ -83,7 +83,7 @@ class Arrivals {
 
   add(arrival: Arrival): this {
     this.#places.set(arrival, ++this.#latest);
-    const name = arrival.event?.name;
+    const name = arrival.name;
     this.#named.set(name, (this.#named.get(name) ?? new Set<Arrival>()).add(arrival));
     return this;
   }
@@ -92,9 +92,9 @@ class Arrivals {
     const place = this.#places.get(arrival);
     if (!place) return;
     this.#places.delete(arrival);
-    const namesakes = this.#named.get(arrival.event?.name)!;
+    const namesakes = this.#named.get(arrival.name)!;
     namesakes.delete(arrival);
-    if (!namesakes.size) this.#named.delete(arrival.event?.name);
+    if (!namesakes.size) this.#named.delete(arrival.name);
     this.#left.next = { arrival, place, after: {} };
     this.#left = this.#left.next.after;
   }
@@ -103,7 +103,7 @@ class Arrivals {
   alike(arrival: Arrival): () => boolean {
     const [latest, since] = [this.#latest, this.#left];
     return () => {
-      for (const group of arrival.event ? [this.#named.get(arrival.event.name), this.#named.get(undefined)] : [this.#places.keys()]) {
+      for (const group of arrival.name ? [this.#named.get(arrival.name), this.#named.get(undefined)] : [this.#places.keys()]) {
         for (const other of group ?? []) {
           if (other !== arrival && mayBe(arrival, other) && this.#places.get(other)! <= latest) return true;
         }
@@ -227,7 +227,9 @@ export class Lines {
       if (placed) keep();
       return alike && !placed;
     };
-    const arrival = { address: { actor, id: request.id }, keep, doubted };
+    let own: Candidates | undefined;
+    const candidates = () => (own ??= { actors: new Set([actor]), ids: new Set([request.id]) });
+    const arrival = { candidates, keep, doubted };
     return this.arrive(type, arrival, limit, async () => ({ sent: this.#send<T>(actor, request, limit, !!repeat) }));
   }
 
@@ -295,7 +297,9 @@ export class Lines {
         this.#starts.free(`${actor} ${id}`);
       });
     if (!this.#lines.has(type)) return forget();
-    return this.arrive(type, { doubted: () => false, keep() {} }, limit, async () => ({ sent: forget() })); // it may have been left there
+    const none = { actors: new Set<string>(), ids: new Set<string>() };
+    const arrival = { candidates: () => none, doubted: () => false, keep() {} };
+    return this.arrive(type, arrival, limit, async () => ({ sent: forget() })); // it may have been left there
   }
 
   #line(name: string): Line {

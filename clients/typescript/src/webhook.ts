@@ -7,7 +7,7 @@ import { Problem, Unavailable, Unknown } from "./errors.js";
 import { moment } from "./exchange.js";
 import { parse, stringify, Verbatim } from "./json.js";
 import { maxBody } from "./limits.js";
-import type { Arrival, Lines } from "./lines.js";
+import type { Candidates, Lines } from "./lines.js";
 import type { Limit, Nodes } from "./nodes.js";
 
 export interface WebhookOptions extends SendOptions {
@@ -25,16 +25,6 @@ const standIn = "keelhaul-stand-in-";
 
 /** Whether a caller leaves the id to the body. */
 const isOpen = (id?: string) => id === undefined || (typeof id === "string" && id.startsWith(standIn));
-
-/** A body means the same without these. */
-const zeros = ["", "0", "false"];
-
-interface Marks {
-  address?: string;
-  values?: string;
-  /** Those by which the address was sought. */
-  pointers?: Pointers;
-}
 
 /** One call of `Webhook.send`. */
 interface Call {
@@ -97,43 +87,50 @@ export class Webhook {
     return [key === undefined ? textAt(tree, key_from, "key") : key, id_from && isOpen(id) ? textAt(tree, id_from, "id") : id];
   }
 
-  /** Says what a repeat would share with this call, however it is spelled. */
-  #marks(text: string, key?: string, id?: string): Marks {
-    const marks: Marks = { pointers: this.#pointers };
+  /** Returns the actors and the ids that a call may have: its own once the pointers are known, and until then any. */
+  #candidates(tree: unknown, key?: string, id?: string): Candidates {
+    const any = () => texts(tree);
+    let keys: string[] = [];
+    let ids: (string | undefined)[] = [];
     try {
-      const tree = parse(text);
-      marks.values = JSON.stringify([...new Set(texts(tree))].filter((value) => !zeros.includes(value)).sort());
-      const address = this.#pointers ? this.#address(this.#pointers, tree, key, id) : [key, isOpen(id) ? undefined : id];
-      if (!address.includes(undefined)) marks.address = JSON.stringify(address);
+      const address = this.#pointers && this.#address(this.#pointers, tree, key, id);
+      keys = address ? [address[0]] : key === undefined ? any() : [key];
+      ids = address ? [address[1]] : [...(isOpen(id) ? any() : []), id];
     } catch {
       // It has no address.
     }
-    return marks;
+    const fit = keys.filter((text) => typeof text === "string" && !/^\.\.?$|\p{Surrogate}/u.test(text));
+    return { actors: new Set(fit.map((some) => actorPath(this.type, some))), ids: new Set(ids.filter((some) => !!some) as string[]) };
   }
 
   /** Sends once the body has been read, and the pointers are known. Until then any of its texts may be its key or its id. */
   async #arrive(call: Call): Promise<Ack> {
     const { body, key, id, limit } = call;
     // The first call asks before its turn, or a webhook for each event would take one round trip after another.
+    // Those behind it share its answer.
     const early = this.#used ? undefined : this.#lookUp(limit);
     early?.catch(() => {}); // the call may fail before it needs the answer
     this.#used = true;
     const [came, own] = [moment(), id ?? standIn + crypto.randomUUID()];
-    let tree: unknown;
-    let found: { ids: string[]; actors: string[] } | undefined;
-    const candidates = () => (found ??= candidatesIn(tree, this.type, key, id));
-    const repeated = () => candidates().actors.map((actor) => this.lines.unsettled(actor, candidates().ids)).find(Boolean);
-    let [text, marks]: [string?, Marks?] = [typeof body === "string" ? body : undefined];
-    const event: NonNullable<Arrival["event"]> = {
-      name: JSON.stringify([this.message, key, isOpen(id) ? null : id].map(String)),
-      marks: () => {
-        if (text === undefined) return {};
-        if (!marks || marks.pointers !== this.#pointers) marks = this.#marks(text, key, id);
-        return marks;
-      },
-      mayHave: (actor, id) => tree === undefined || (candidates().ids.includes(id) && candidates().actors.includes(actor)),
+    let tree: unknown = typeof body === "string" ? parse(body) : undefined;
+    let found: { by?: Pointers; candidates: Candidates } | undefined;
+    const candidates = () => {
+      if (tree === undefined) return undefined;
+      if (!found || found.by !== this.#pointers) found = { by: this.#pointers, candidates: this.#candidates(tree, key, id) };
+      return found.candidates;
     };
-    const reading = read(body).then((result) => ([text, tree] = result)[0]);
+    const repeated = () => {
+      const { actors, ids } = candidates()!;
+      return [...actors].map((actor) => this.lines.unsettled(actor, [...ids])).find(Boolean);
+    };
+    const name = JSON.stringify([this.message, key, isOpen(id) ? null : id].map(String));
+    const reading =
+      typeof body === "string"
+        ? Promise.resolve(body)
+        : read(body).then(([text, parsed]) => {
+            tree = parsed;
+            return text;
+          });
     reading.catch(() => {});
     let unknown: Promise<string | undefined> | undefined;
     const doubted = (alike: () => boolean) => {
@@ -166,7 +163,7 @@ export class Webhook {
       return actor.send(this.message, new Verbatim(text), { id: named, signal: limit.signal });
     };
     try {
-      return await this.lines.arrive(this.type, { event, doubted, keep }, limit, async () => {
+      return await this.lines.arrive(this.type, { name, candidates, doubted, keep }, limit, async () => {
         const text = await reading;
         call.pointers = this.#pointers ??= await (early ?? this.#lookUp(limit));
         return { sent: send(call.pointers, text) };
@@ -182,13 +179,6 @@ export class Webhook {
   }
 }
 
-/** Returns the ids and the actors that a body may have, whatever the pointers are. */
-function candidatesIn(tree: unknown, type: string, key?: string, id?: string): { ids: string[]; actors: string[] } {
-  const all = texts(tree);
-  const keys = (key === undefined ? all : [key]).filter((text) => typeof text === "string" && !/^\.\.?$|\p{Surrogate}/u.test(text));
-  return { ids: [...(isOpen(id) ? all : []), ...(id ? [id] : [])], actors: keys.map((some) => actorPath(type, some)) };
-}
-
 function texts(tree: unknown): string[] {
   const parts = new Set([tree]);
   for (const part of parts) {
@@ -198,10 +188,10 @@ function texts(tree: unknown): string[] {
 }
 
 /** Checks a body, since one that is not JSON would spoil a whole batch. */
-async function read(body: Blob | string): Promise<[text: string, tree: unknown]> {
+async function read(body: Blob): Promise<[text: string, tree: unknown]> {
   try {
     // The decoder drops a byte-order mark.
-    const text = typeof body === "string" ? body : new TextDecoder("utf-8", { fatal: true }).decode(await unpack(body));
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(await unpack(body));
     return [text, parse(text)];
   } catch (error) {
     throw error instanceof Problem ? error : new Problem(400, "invalid", `the body is not JSON: ${error}`);

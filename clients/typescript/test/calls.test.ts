@@ -43,6 +43,8 @@ class Cluster {
 }
 
 const event = (id: string) => ({ id, key: "k" });
+/** No pointers could make it the same as another event. */
+const unrelated = { id: "z", key: "other" };
 const sends: Record<string, (client: Client, id: string, options?: CallOptions) => Promise<unknown>> = {
   send: (client, id, options) => client.actor("t", "k").send("m", event(id), { id, ...options }),
   erase: (client, id, options) => client.actor("t", "k").erase({ id, ...options }),
@@ -96,6 +98,14 @@ test("new webhooks are looked up side by side", async () => {
   assert.ok(cluster.urls.filter(({ pathname }) => pathname.startsWith("/v1/webhooks/")).length >= 2);
 });
 
+test("a webhook's first calls share one look-up", async () => {
+  const cluster = new Cluster();
+  const hook = cluster.client().webhook("t", "m");
+  await Promise.all([..."abcd"].map((id) => hook.send(event(id))));
+  assert.equal(cluster.applied.join(""), "abcd");
+  assert.equal(cluster.urls.filter(({ pathname }) => pathname.startsWith("/v1/webhooks/")).length, 1);
+});
+
 test("every kind of repeat shares the doubt", async () => {
   for (const first of Object.values(sends)) {
     for (const [name, repeat] of Object.entries(sends)) {
@@ -105,7 +115,8 @@ test("every kind of repeat shares the doubt", async () => {
       await assert.rejects(first(client, "a", { signal: leave.signal }), Unknown);
       cluster.silent = () => true;
       await assert.rejects(repeat(client, "a", { timeoutMs: 10 }), { name: "Unknown", id: "a" }, name);
-      await assert.rejects(repeat(client, "b", { timeoutMs: 10 }), Unavailable, name);
+      if (["send", "erase"].includes(name)) await assert.rejects(repeat(client, "b", { timeoutMs: 10 }), Unavailable, name);
+      await assert.rejects(client.webhook("t", "m").send(unrelated, { timeoutMs: 10 }), Unavailable, name);
     }
   }
 });
@@ -115,8 +126,9 @@ test("a webhook that gives up before its body is read is judged by that body", a
   const client = cluster.client();
   cluster.silent = () => true;
   const patient = client.webhook("t", "other").send(event("a"), { signal: leave.signal }).catch(() => {});
-  const told = (id: string) => sends["gzipped"]!(client, id, { signal: AbortSignal.abort() }).catch((error) => error.name);
-  const answers = [await told("b"), await told("a")];
+  const told = (body: object) =>
+    client.webhook("t", "other").send(gzipSync(JSON.stringify(body)), { signal: AbortSignal.abort() }).catch((error) => error.name);
+  const answers = [await told(unrelated), await told(event("a"))];
   leave.abort();
   await patient;
   assert.deepEqual(answers, ["AbortError", "Unknown"]);
@@ -132,7 +144,7 @@ test("a webhook that gives up unread is judged by the calls of that moment", asy
     cluster.silent = () => true;
     const hook = client.webhook("t", "other");
     const send = (body: object, signal: AbortSignal) => hook.send(body, { signal }).catch((error) => error.name);
-    const holder = send(event("b"), leave.signal);
+    const holder = send(unrelated, leave.signal);
     const twinLeaves = new AbortController();
     const twin = () => send(event("a"), twinLeaves.signal);
     const early = twinComesFirst && twin();
@@ -151,9 +163,11 @@ test("a webhook does not deny an event that a call in another spelling may apply
     ['{"id": "a", "key": "k", "n": 5}', unknown, unknown],
     ['{"n":5.0,"key":"\\u006b","id":"a"}', unknown, unknown],
     ['{"id":"a","key":"k","n":5,"new":[0,"",null,false]}', unknown, unknown],
-    ['{"id":"a","key":"k","n":5,"attempt":2}', "", unknown], // see webhook_with_other_values_is_denied_before_its_look_up
-    ['{"id":"b","key":"k","n":5}', denied, denied],
-    ['{"id":"a","key":"other","n":5}', denied, denied],
+    ['{"id":"a","key":"k","n":5,"attempt":2}', unknown, unknown],
+    ['{"id":"a","key":"k","n":6}', unknown, unknown],
+    ['{"id":"b","key":"other","n":6}', denied, denied],
+    ['{"id":"b","key":"k","n":5}', "", denied], // before the look-up, "n" may be the id
+    ['{"id":"a","key":"other","n":5}', "", denied],
   ];
   for (const [body, beforeLookUp, after] of spellings) {
     for (const [when, answer] of Object.entries({ beforeLookUp, after, addressed: unknown })) {
@@ -220,7 +234,7 @@ test("a webhook does not deny an event that an equal call may apply", async () =
     const patient = sends[kind]!(client, "a", { signal: leave.signal }).catch((error) => error);
     await assert.rejects(sends[kind]!(client, "a", { timeoutMs: 10 }), Unknown);
     await assert.rejects(sends["send"]!(client, "a", { timeoutMs: 10 }), Unknown);
-    await assert.rejects(sends["webhook"]!(client, "z", { timeoutMs: 10 }), Unavailable);
+    await assert.rejects(client.webhook("t", "m").send(unrelated, { timeoutMs: 10 }), Unavailable);
     leave.abort();
     const told = await patient;
     assert.ok(told instanceof Unknown);

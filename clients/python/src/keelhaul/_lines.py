@@ -81,19 +81,16 @@ class Arrival:
 
     name: tuple[object, ...]  # the same for equal calls
     keep: Callable[[float], None]  # takes it there without its caller, by a deadline
-    address: tuple[str, str] | None = None  # its actor and id, if they are known
-    may_have: Callable[[str, str], bool] = lambda actor, id: False  # if they are not
+    # All that it may have. Until a webhook knows its pointers, that is any text of its body.
+    actors: Callable[[], set[str]] = set
+    ids: Callable[[], set[str]] = set
     id: str = ""  # tells equal calls apart, in case they are two messages
-    gist: Callable[[], object] | None = None  # the same for an event in any spelling
 
     def repeats(self, other: "Arrival") -> bool:
         return (self.name, self.id) == (other.name, other.id)
 
     def may_be(self, other: "Arrival") -> bool:
-        if self.gist and other.gist:
-            return self.gist() == other.gist()
-        pairs = (self, other), (other, self)
-        return self.name == other.name or any(a.address and b.may_have(*a.address) for a, b in pairs)
+        return not self.actors().isdisjoint(other.actors()) and not self.ids().isdisjoint(other.ids())
 
 
 class _Kept(NamedTuple):
@@ -146,21 +143,25 @@ class Lines:
         deadline: float,
         use: Callable[[Joined], Any],
         doubted: Callable[[bool], bool],
-        meanwhile: Callable[[], Any] = lambda: None,
+        prepare: Callable[[], None] = lambda: None,
+        early: bool = False,
     ) -> Any:
-        """Run `use` while a type's later messages wait, until it calls its argument. `meanwhile` does not wait for earlier ones.
+        """Run `use` while a type's later messages wait, until it calls its argument.
 
-        If it fails before that, `doubted` hears whether another arrival may be the same message, and says whether this one stays.
+        `prepare` runs before that, and if `early`, also while earlier messages have the line.
+        If it fails before `use`, `doubted` hears whether another arrival may be the same message, and says whether this one stays.
         """
         used = False
 
         def entered(line: _Line) -> None:
             with self._lock(type):
                 line.arriving.add(arrival)
-            meanwhile()
+            if early:
+                prepare()
 
         def in_turn(line: _Line, place: int, leave: Joined) -> Any:
             nonlocal used
+            prepare()
             with self._lock(type):
                 earlier = sorted(before for before in line.left if before < place)
             for before in earlier:
@@ -212,7 +213,7 @@ class Lines:
                 self.keep(actor, request)
             return alike and not repeat
 
-        arrival = Arrival((actor, request.id), lambda _: self.keep(actor, request), (actor, request.id))
+        arrival = Arrival((actor, request.id), lambda _: self.keep(actor, request), lambda: {actor}, lambda: {request.id})
         return self.arrive(type, arrival, deadline, partial(self._send, actor, request, deadline), doubted)
 
     def _clear_way(self, actor: str, line: _Line, place: int, request: Request, deadline: float) -> None:

@@ -4,6 +4,7 @@ import re
 import time
 import uuid
 from functools import cache
+from itertools import count
 from typing import Any
 from urllib.parse import quote
 
@@ -28,6 +29,7 @@ class Webhook:
         self.type, self.message = type, message
         self._process, self._timeout = process, timeout
         self._pointers: dict[str, str] | None = None
+        self._arrivals = count()
 
     def send(self, body: Any, *, key: str | None = None, id: str | None = None, timeout: float | None = None) -> Ack:
         """Do as `Actor.send`, with the key and the id that the body has. Give one only if the message does not declare it."""
@@ -68,6 +70,9 @@ class Webhook:
     def _arrive(self, body: bytes, tree: Any, key: str | None, id: str | None, deadline: float) -> Ack:
         """Look the pointers up, and send. Until then any text of the body may be its key, and any its id."""
         lines, came = self._process.get().lines, moment()
+        # The first call asks before its turn, or a webhook for each event would take one round trip after another.
+        # Those behind it share its answer.
+        is_first = next(self._arrivals) == 0
         ids = cache(lambda: (_texts(tree) if _is_open(id) else set()) | ({id} if id else set()))
         actors = cache(lambda: {path_of(self.type, some) for some in (_texts(tree) if key is None else [key])})
         pointers, own, unknown = dict[str, str](), id or _STAND_IN + str(uuid.uuid4()), ""
@@ -92,11 +97,12 @@ class Webhook:
                 request.repeats = came
                 lines.keep(actor._path, request)
 
-        given = self.message, key, None if _is_open(id) else id
-        gist = cache(lambda: (given, _texts(tree) - {"0"} if None in given else None))  # a body means the same without its zeros
-        arrival = Arrival((*given, body), keep, may_have=lambda actor, id: id in ids() and actor in actors(), id=own, gist=gist)
+        def look_up() -> None:
+            pointers.update(pointers or self._look_up(deadline))
+
+        arrival = Arrival((self.message, key, None if _is_open(id) else id, body), keep, actors, ids, own)
         try:
-            ack: Ack = lines.arrive(self.type, arrival, deadline, send, doubted, lambda: pointers.update(self._look_up(deadline)))
+            ack: Ack = lines.arrive(self.type, arrival, deadline, send, doubted, look_up, early=is_first)
             return ack
         except Exception as error:
             if unknown:
