@@ -1,7 +1,7 @@
 // One actor, followed live.
 
 import {actorPath, call, every} from './api.js';
-import {actorLink, count, duration, empty, fill, h, json, moment, number, panel, plain, refill, sender, table} from './dom.js';
+import {actorLink, count, duration, empty, fill, h, isService, json, moment, number, panel, plain, refill, sender, table} from './dom.js';
 
 const pageSize = 25, rereadMs = 10_000;
 
@@ -46,8 +46,11 @@ export function actorView(actor, signal) {
   const complain = error => fill(problem, plain(error.message));
 
   async function refresh() {
+    let wasRead = false;
     try {
       const [read, pending, place] = await Promise.all([call(path), call(`${path}/pending`), call(`${path}/placement`)]);
+      wasRead = true;
+      element.classList.remove('unread');
       const fact = (label, value) => h('span', h('span.muted', label), ' ', value);
       ({position, recoveries} = read);
       refill(facts, fact('turns', number(position)), fact('shard', place.shard), fact('host', place.host), fact('replicas', place.replicas.join(', ')));
@@ -60,15 +63,17 @@ export function actorView(actor, signal) {
       fill(problem);
     } catch (error) {
       complain(error);
+      if (!wasRead) element.classList.add('unread'); // what is shown may since have been erased
     }
   }
 
+  const element = h('.actor',
+    h('.title', h('h1.mono', plain(actor)), facts, problem),
+    h('.stack', panel('State', '', state), panel('Timers and calls', '', timers), panel('Outbox', '', outbox), held),
+    panel('History', pager, history));
   every(refresh, signal);
   return {
-    element: h('.actor',
-      h('.title', h('h1.mono', plain(actor)), facts, problem),
-      h('.stack', panel('State', '', state), panel('Timers and calls', '', timers), panel('Outbox', '', outbox), held),
-      panel('History', pager, history)),
+    element,
     update({now: {types}}) { collections = new Map(Object.entries(types)).get(actor.split('/')[0]) ?? []; },
   };
 }
@@ -77,12 +82,20 @@ export function actorView(actor, signal) {
 function turnRow(t, before, opened) {
   const fenced = before && before.token !== t.token;
   const source = t.from ? sender(t.from) : t.timer ? `timer ${plain(t.timer)}` : [t.sent_by && `${plain(t.sent_by)}: `, plain(t.id ?? t.exchange)];
+  const ending = endingOf(t), reason = t.reason ?? t.result?.reason;
   const body = h('details', {toggle: () => fill(whole, json(t.body), t.result && json(t.result))}, h('summary.clip', {click: opened}, json(t.body, 120)));
   const whole = body.appendChild(h('.own'));
   return h(fenced ? 'tr.fenced' : 'tr', {'data-key': `${t.position} ${t.token} ${t.erased} ${JSON.stringify([t.body, t.result]).length}`},
     h('td.num', t.position), h('td.num', h('span.token', {title: fenced ? 'A new host took over here' : ''}, t.token)), h('td', t.node), h('td.muted', moment(t.time_ms)),
-    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome)), h('td.clip.mono.muted', source),
-    h('td.grow', body, t.reason && h('p.bad.clip', {title: plain(t.reason)}, plain(t.reason))));
+    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome), ending && h('span.tag', ending)),
+    h('td.clip.mono.muted', source),
+    h('td.grow', body, reason && h('p.bad.clip', {title: plain(reason)}, plain(reason))));
+}
+
+// A sequel is applied however its call or question ended, so its own outcome does not tell a paid debit from another.
+function endingOf({result, from}) {
+  if (!result || result.outcome === 'replied') return undefined;
+  return result.outcome === 'refused' ? (isService(from) ? 'declined' : 'question refused') : result.outcome.replace('_', ' ');
 }
 
 function drawCollection(name, {length, items, next}) {

@@ -76,13 +76,18 @@ export function actorsView(type, signal) {
   };
 }
 
-// search is a form of conditions. Those that are left empty do not count. Searches cannot be combined, so one empties the others.
+// search is a form of conditions. Those that are left empty do not count, but where a value can be the empty text,
+// an empty form finds that, and another button lists all. Searches cannot be combined, so one empties the others.
 function search(key, title, conditions, run, note) {
+  const findsEmpty = 'eq' in conditions && 'prefix' in conditions;
   const submit = event => {
     event.preventDefault();
-    for (const form of event.target.parentNode.querySelectorAll('form')) if (form !== event.target) form.reset();
-    run(new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value)));
+    const all = event.submitter?.name === 'all';
+    for (const form of event.target.parentNode.querySelectorAll('form')) if (all || form !== event.target) form.reset();
+    const given = [...new FormData(event.target)].filter(([, value]) => value);
+    run(new URLSearchParams(findsEmpty && !all && !given.length ? {eq: ''} : given));
   };
   const field = ([name, words]) => h('input', {name, 'data-key': name, placeholder: words, 'aria-label': `${title} ${words}`, autocomplete: 'off', spellcheck: 'false'});
-  return h('form', {submit, 'data-key': key}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'), note);
+  return h('form', {submit, 'data-key': key}, h('b', title), Object.entries(conditions).map(field), h('button', 'Find'),
+    findsEmpty && h('button', {name: 'all'}, 'All'), note);
 }

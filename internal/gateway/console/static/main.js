@@ -11,6 +11,9 @@ import {Timeline} from './timeline.js';
 
 const $ = selector => document.querySelector(selector);
 
+// A node that runs gives its vitals sooner, whatever has become of the others.
+const silenceMs = 2500;
+
 const timeline = new Timeline();
 let view, leave;
 
@@ -37,16 +40,27 @@ function verdict(severity, text) {
   fill($('#verdict'), text);
 }
 
+// An actor's data is then hidden, since it may be erased through another node. Lists empty themselves as their reads fail.
+function lostContact(error) {
+  document.body.classList.add('stale');
+  verdict('critical', error?.status === 403 ? 'Not allowed' : 'No contact');
+  const {node, nodes = []} = timeline.now?.cluster ?? {};
+  const others = nodes.filter(n => n.name !== node && n.state !== 'dead' && /^https?:/.test(n.url));
+  const link = n => [' ', h('a', {href: new URL(`/${location.hash}`, n.url)}, plain(n.name))];
+  refill($('#stale'), error?.status ? error.message : 'This node does not answer, so the page is stale.',
+    error?.status === 403 ? [' ', h('button', {click: () => signIn('')}, 'Change token')]
+      : [' Every other node has this console too', others.length ? [':', others.map(link)] : '.']);
+}
+
 async function look() {
+  const silence = setTimeout(() => $('#sign-in').open || lostContact(), silenceMs);
   let v;
   try {
     v = await call('/v1/cluster/vitals');
   } catch (error) {
-    document.body.classList.add('stale');
-    verdict('critical', error.status === 403 ? 'Not allowed' : 'No contact');
-    refill($('#source'), error.status ? error.message : 'This node does not answer. Every other node has this console too.',
-      error.status === 403 && h('button', {click: () => signIn('')}, 'Change token'));
-    return;
+    return lostContact(error);
+  } finally {
+    clearTimeout(silence);
   }
   document.body.classList.remove('stale');
   timeline.add(v);
