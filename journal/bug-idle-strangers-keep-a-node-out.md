@@ -16,3 +16,5 @@ Others keep their second, so a burst of honest callers still does not close each
 **Cost.** Strangers who come straight back now make a node accept up to 10,000 connections a second.
 
 **What is left.** Only Linux says whether a connection is silent. Strangers who send some bytes, from sixteen addresses or more, still get the whole second, and can do the same harm. That is open as `many_strangers_keep_a_node_out`, shown on the lobby alone. On the API's port they can from one address, where it delays new connections by seconds.
+
+**The end of that.** The port for peers no longer waits, and strangers do not displace the roster's addresses: see entry 342.

@@ -1,6 +1,6 @@
 # The rows below a foreign header that read as a bad line were sent
 
-`rows_below_a_bad_header_are_sent`. **Open,** and fixed in part.
+`rows_below_a_bad_header_are_sent`.
 
 **Who found it.** An independent tester, as part of [another bug](bug-marked-foreign-header-is-a-row.md).
 
@@ -21,3 +21,5 @@ Then we stopped at every bad line without a plain number or date. That ended an 
 
 **Cost.** A mistyped row such as `box-1,N/A` has the form of such a header, and now stops the import too. So does a bad row of words whose first cell is empty. Mend it, or give `--one-header`.
 A foreign header with a number for a name, such as `2027`, still counts as data.
+
+**The end.** No row below a bad line is sent any more, and the guesses above are deleted: see entry 340. The test is `TestNoRowBelowABadLineIsSent`.
