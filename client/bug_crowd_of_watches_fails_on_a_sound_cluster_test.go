@@ -21,6 +21,7 @@ import (
 type smallNodes struct {
 	room   int32
 	paused string
+	old    bool // they cannot look back
 	open   map[string]*atomic.Int32
 }
 
@@ -40,12 +41,15 @@ func (s smallNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	time.Sleep(400 * time.Millisecond)
+	if r.URL.Query().Has("ago_ms") && !s.old {
+		answer.Header().Set(api.HeaderLookedBack, "true")
+	}
 	fmt.Fprint(answer, "id: 0\n\n")
 	return answer.Result(), nil
 }
 
 func TestBugCrowdOfWatchesFailsOnASoundCluster(t *testing.T) {
-	for _, nodes := range []smallNodes{{room: 1200}, {room: 2000, paused: "a"}} {
+	for _, nodes := range []smallNodes{{room: 1200}, {room: 2000, paused: "a"}, {room: 2000, paused: "a", old: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes.open = map[string]*atomic.Int32{"a": {}, "b": {}, "c": {}}
 			c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Transport: nodes})
@@ -63,7 +67,7 @@ func TestBugCrowdOfWatchesFailsOnASoundCluster(t *testing.T) {
 				})
 				time.Sleep(time.Microsecond)
 			}
-			if crowd.Wait(); failed.Load() > 0 {
+			if crowd.Wait(); (failed.Load() > 0) != nodes.old { // some ask late, and must not start late
 				t.Errorf("with %q paused, %d watches failed", nodes.paused, failed.Load())
 			}
 		})

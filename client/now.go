@@ -14,6 +14,7 @@ import (
 // A watch without a position starts where the first node to answer says that the actor is. Any turn before
 // that is left out, and nothing shows it. So the question cannot be retried at leisure, as others are. It
 // goes to several nodes at once, and if none of them answers, the watch fails. So does a feed from now.
+// A watch's question that leaves late says how late, and counts only if the node has looked back that far.
 const (
 	askedAtOnce = 5
 	// Attempts that fail at once, as on a connection that was dead, are repeated for so long.
@@ -27,8 +28,12 @@ const (
 // nextTurn returns the place of an actor's next turn.
 func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (place, error) {
 	orElse := fmt.Sprintf("no node said where %v is as the watch began, and to begin later could skip turns; read the actor, and watch after that read", of)
+	began := time.Now()
 	return askAtOnce(ctx, c, of.Slice(), "watching "+of.String(), orElse, func(ctx context.Context, n *node) (place, error) {
 		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
+		if ago := time.Since(began); ago > askAgainWithin {
+			w.path, w.late = fmt.Sprintf("%s&ago_ms=%d", w.path, ago.Milliseconds()), true
+		}
 		_, err := w.follow(ctx, n, false)
 		return w.place, err
 	})

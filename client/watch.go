@@ -87,6 +87,7 @@ type watch struct {
 	path    string
 	yield   func(Turn, error) bool
 	stopped bool // by the caller
+	late    bool // it asks where the actor was
 }
 
 // follow reads one connection to its end, which is an error unless the caller has
@@ -122,6 +123,9 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 		return adviceOf(resp.Header).retryAfter, w.requester.failureOf(n, resp, answer)
 	}
 
+	if w.late && resp.Header.Get(api.HeaderLookedBack) == "" {
+		return 0, fmt.Errorf("%s is of an earlier release, and cannot say where the actor was", base)
+	}
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
 	w.holdsAsOf(resp.Header.Get(api.HeaderRecoveries))
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)

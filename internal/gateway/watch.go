@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -108,13 +109,27 @@ func (g *Gateway) watch(x *exchange) error {
 
 // peek answers with the first event of a watch without a position, and ends. Clients ask
 // several nodes for that at once, so it takes no watcher's place.
-func (g *Gateway) peek(x *exchange) error {
+// One that asks late says how long ago its watch began.
+func (g *Gateway) peek(x *exchange) (err error) {
+	agoMs, bad := positive(x.r.URL.Query(), "ago_ms", 0)
+	if bad != nil {
+		return bad
+	}
 	ctx, cancel := x.workContext()
 	defer cancel()
 	peeker := &watcher{Gateway: g, x: x, silence: minSilence, recoveries: g.countRecoveries(x.actor)}
-	reached, err := g.Browser.Await(ctx, x.actor, 0)
+	var reached ident.Position
+	if agoMs == 0 {
+		reached, err = g.Browser.Await(ctx, x.actor, 0)
+	} else {
+		ago := time.Duration(min(agoMs, math.MaxUint32))*time.Millisecond + time.Since(x.start)
+		reached, err = g.Browser.PositionAgo(ctx, x.actor, ago)
+	}
 	if err != nil {
 		return err
+	}
+	if agoMs > 0 {
+		x.w.Header().Set(api.HeaderLookedBack, "true")
 	}
 	x.status = http.StatusOK
 	x.w.Header().Set("Content-Type", "text/event-stream")

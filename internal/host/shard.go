@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -28,6 +29,7 @@ type shard struct {
 	parking *parking
 	sweeper *sweeper
 	bells   bells
+	began   time.Time
 	turns   atomic.Uint64 // committed
 	appends *progress
 
@@ -45,7 +47,7 @@ type shard struct {
 func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
 	sh.ready, sh.tab = newRunQueue(), admission.Tab{Budget: h.Memory}
-	sh.scan = newScan(sh)
+	sh.scan, sh.began = newScan(sh), time.Now()
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = newCalls(sh)
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}

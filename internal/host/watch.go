@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -50,6 +51,50 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 		return 0, ErrNotHost
 	}
 	return position, nil
+}
+
+// PositionAt returns the position of an actor's last turn that began no later than some recent time.
+//
+// The history has each turn's time by its host's clock, and no two hosts' clocks are compared. So this host
+// can tell only if it had the shard by then, since all other hosts' turns are then earlier.
+func (h *Host) PositionAt(ctx context.Context, a ident.Actor, then time.Time) (ident.Position, error) {
+	sh := h.shardOf(a.Slice())
+	if sh == nil {
+		return 0, ErrNotHost
+	}
+	reached, err := sh.session.ReadPosition(ctx, a)
+	if err != nil {
+		return 0, readError(err)
+	}
+	if reached > 0 && then.Before(sh.began) {
+		return 0, errStartUnknown(a, "it has changed hosts since")
+	}
+	wall, _ := h.Time()
+	thenMs := wall.Add(-time.Since(then)).UnixMilli()
+
+	// The answer is within low and high. As a rule it is the last turn, which is therefore tried first.
+	low, high := ident.Position(0), reached
+	for at := high; low < high; at = high - (high-low)/2 {
+		page, err := h.History(ctx, a, at, 1)
+		if err != nil {
+			return 0, err
+		}
+		outlived := len(page.Turns) == 0 || page.Turns[0].Position != at
+		switch {
+		case outlived && time.Since(then) > h.Retention():
+			return 0, errStartUnknown(a, "its turns since may have outlived the retention")
+		case outlived || page.Turns[0].Token != sh.session.Token() || page.Turns[0].TimeMs <= thenMs:
+			low = at
+		default:
+			high = at - 1
+		}
+	}
+	return low, nil
+}
+
+func errStartUnknown(a ident.Actor, why string) error {
+	return api.Errorf(api.CodeExpired, "nothing says where %s was as the watch began, for %s; "+
+		"read the actor, and watch after that read", a, why)
 }
 
 // bells are those who wait for a shard's actors to take a turn.

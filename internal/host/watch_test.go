@@ -2,11 +2,13 @@ package host_test
 
 import (
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -45,5 +47,27 @@ func TestWatchersLearnEachPositionWithoutReadingTheState(t *testing.T) {
 			t.Errorf("each watcher took %d bytes", (after.TotalAlloc-before.TotalAlloc)/watchers)
 		}
 		wantPosition(0, 2)
+	})
+}
+
+func TestAHostSaysWhereAnActorWasSinceItHasHadIt(t *testing.T) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
+		h, a := w.host.Load(), ident.Actor{Type: "diary", Key: "a"}
+		w.Must(w.send("other", note{Line: "the shard is hosted"}).err)
+		var times []time.Time
+		for i := range 9 {
+			time.Sleep(time.Second)
+			times = append(times, time.Now())
+			time.Sleep(10 * time.Millisecond)
+			w.Must(w.send("a", note{Line: strconv.Itoa(i)}).err)
+		}
+		for want, then := range append(times, time.Now()) {
+			if got, err := h.PositionAt(t.Context(), a, then); got != ident.Position(want) || err != nil {
+				t.Errorf("got position %d, %v; want %d", got, err, want)
+			}
+		}
+		if got, err := h.PositionAt(t.Context(), a, times[0].Add(-time.Minute)); !api.HasCode(err, api.CodeExpired) {
+			t.Errorf("before it had the shard: position %d, %v", got, err)
+		}
 	})
 }

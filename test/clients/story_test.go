@@ -52,7 +52,7 @@ func TestAllClientsAreToldTheTruth(t *testing.T) {
 			t.Run("of a history across a recovery", func(t *testing.T) { testRecoveredHistory(t, tell) })
 			t.Run("of a history whose end is lost", func(t *testing.T) { testHistoryOfLostTurns(t, tell) })
 			t.Run("of an erasure", func(t *testing.T) { testErasure(t, node, tell) })
-			t.Run("as a watch begins", func(t *testing.T) { testWatchStart(t, node, tell) })
+			t.Run("as a watch begins", func(t *testing.T) { testWatchStart(t, node, tell, name == "TypeScript") })
 		})
 	}
 }

@@ -11,13 +11,18 @@ import (
 
 // testWatchStart begins a watch without a position at a node that is silent. The actor takes a turn
 // while the client waits for that one. The watch must have that turn, or else fail.
-func testWatchStart(t *testing.T, node string, tell teller) {
+// A client that asks the same node again has the host look back, and must have it.
+func testWatchStart(t *testing.T, node string, tell teller, asksAgain bool) {
+	alone := "watch unavailable\n"
+	if asksAgain {
+		alone = "watch 1\n"
+	}
 	for name, c := range map[string]struct {
 		addresses int
 		want      string
 	}{
 		"another node answers": {2, "watch 1\n"},
-		"there is no other":    {1, "watch unavailable\n"},
+		"there is no other":    {1, alone},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

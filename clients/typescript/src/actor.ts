@@ -120,8 +120,8 @@ export class Actor<T extends ActorType = ActorType> {
    * Yields turns as they are committed, each once and in order, whatever nodes fail meanwhile.
    *
    * It starts `after` a read of this actor, or at a position, or else with the actor's next turn. That is as the first
-   * node to answer sees it, a round trip after the iteration begins as a rule. Several are asked at once, and if none
-   * answers that attempt the watch fails, since to begin later could skip turns.
+   * node to answer sees it, a round trip after the iteration begins as a rule. A question that leaves later has the
+   * actor's host look back. If that cannot, as after a failover, the watch fails, since to begin later could skip turns.
    *
    * It ends only with an error: `Unavailable` for that, or if no node can be reached within the time-out; the signal's;
    * or the `Problem` "expired", if the history no longer has the next turn, or a forced recovery has lost the last.

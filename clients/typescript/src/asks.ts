@@ -1,24 +1,41 @@
-// Paces the spare questions of a crowd of watches about where they start.
+// Paces the questions of a crowd of watches about where they start.
 //
-// Each watch asks one node at once, since a late start skips turns. As a rule that will do, so its questions to others are
-// spare. All at once, thousands of those would use up every node's connections, and keep this process so busy that
-// answers came later, or counted as silence. In turn they share a few connections, and most are never asked.
+// All at once, thousands would use up every node's connections, and keep this process so busy that answers came later, or
+// counted as silence. In turn they share a few connections. A watch that has waited has the node look back, which one of
+// an earlier release cannot. So the first questions of all but a large crowd do not wait.
 
 const maxUnderWay = 64;
+const maxAhead = 256; // first questions that do not wait
 const slotMs = 250; // after which a question no longer counts, so that those about a stuck shard hold others up little
 const longestWaitMs = 15_000; // a late start skips turns
 
-/** The spare questions to one node. */
-export class SpareAsks {
+/** The questions to one node. */
+export class Asks {
   readonly #waiting = new Set<() => void>();
   #underWay = 0;
+  #ahead = 0;
+
+  get full(): boolean {
+    return this.#underWay >= maxUnderWay;
+  }
+
+  /** Asks at once, or in a large crowd in its turn. */
+  async runAhead<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
+    if (this.#ahead >= maxAhead) return this.run(ask, signal);
+    this.#ahead++;
+    try {
+      return await ask();
+    } finally {
+      this.#ahead--;
+    }
+  }
 
   /**
    * Asks in its turn, unless the signal says that another node has answered. In a crowd it has a second turn, since
    * this process may have been too busy to hear the answer to the first.
    */
   async run<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
-    const [deadline, crowded] = [performance.now() + longestWaitMs, this.#underWay >= maxUnderWay];
+    const [deadline, crowded] = [performance.now() + longestWaitMs, this.full];
     try {
       return await this.#inTurn(ask, deadline, signal);
     } catch (error) {
@@ -48,9 +65,14 @@ export class SpareAsks {
 
   /** Rejects at the signal, and then holds no slot. */
   #waitForSlot(signal: AbortSignal): Promise<void> {
-    return new Promise((start, reject) => {
+    return new Promise((resolve, reject) => {
+      const abort = () => this.#waiting.delete(start) && reject(signal.reason);
+      const start = () => {
+        signal.removeEventListener("abort", abort);
+        resolve();
+      };
       this.#waiting.add(start);
-      signal.addEventListener("abort", () => this.#waiting.delete(start) && reject(signal.reason));
+      signal.addEventListener("abort", abort);
     });
   }
 

@@ -1,6 +1,6 @@
 // One attempt at one node.
 
-import { SpareAsks } from "./asks.js";
+import { Asks } from "./asks.js";
 import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, historyHeader, type Identity } from "./identity.js";
@@ -129,7 +129,7 @@ export class Rejected {
 
 /** One address. */
 export class Node {
-  readonly spareAsks = new SpareAsks();
+  readonly asks = new Asks();
   #silent = false;
   #measuring = false;
 

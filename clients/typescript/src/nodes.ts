@@ -125,28 +125,35 @@ export class Nodes {
     return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));
   }
 
-  /** Returns where a watch without a position starts. */
+  /** Returns where a watch without a position starts. A question that leaves late has the node look back. */
   nextTurn(request: ActorRequest, limit: Limit): Promise<{ next: number; recoveries: number }> {
+    const began = performance.now();
     const peek = async (node: Node, signal: AbortSignal) => {
-      const stream = await Stream.open(node, request, this.#heartbeat(signal));
+      const agoMs = Math.floor(performance.now() - began);
+      const late = agoMs > askAgainWithinMs;
+      const asked = late ? { ...request, path: `${request.path}&ago_ms=${agoMs}` } : request;
+      const stream = await Stream.open(node, asked, this.#heartbeat(signal));
       await stream.close();
+      if (late && !stream.lookedBack) throw new Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was");
       return stream;
     };
     const orElse =
       "no node said where the actor is as the watch began, and to begin later could skip turns; " +
       "read it, and watch after that read";
-    return this.#atOnce(request, limit, peek, orElse);
+    return this.#atOnce(request, limit, peek, orElse, { looksBack: true });
   }
 
   /**
    * Returns the first of several nodes' answers about the present. Any turn before the answer is left out, and nothing
-   * shows it. So this is not retried at leisure.
+   * shows it. So this is not retried at leisure, unless a late attempt `looksBack`. Then a crowd needs no spare
+   * questions, and silent nodes are asked again one by one, since this process may have been too busy to hear them.
    */
   async #atOnce<T>(
     request: ActorRequest,
     { deadline, signal }: Limit,
     attempt: (node: Node, signal: AbortSignal) => Promise<T>,
     orElse: string,
+    { looksBack = false } = {},
   ): Promise<T> {
     checkPath(request.path);
     const over = new AbortController(); // for the attempts that have lost
@@ -170,9 +177,23 @@ export class Nodes {
     const timer = atDeadline(deadline, end);
     try {
       const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
-      const first = this.routes.anyUp(nodes);
-      const asks = nodes.map((node) => (node === first ? ask(node) : node.spareAsks.run(() => ask(node), over.signal)));
-      const answer = await Promise.any(asks).catch((all: AggregateError) => all);
+      const first = this.routes.anyUp(nodes)!;
+      const inTurn = (node: Node) => node.asks.run(() => ask(node), over.signal);
+      const unable = new Set<Node>(); // they have said so
+      const noted = (node: Node, asking: Promise<T | Problem>) =>
+        asking.catch((error) => {
+          if (error instanceof Problem) unable.add(node);
+          throw error;
+        });
+      const firstOf = (asks: Promise<T | Problem>[]) => Promise.any(asks).catch((all: AggregateError) => all);
+      const spare = nodes.filter((node) => node !== first && !(looksBack && node.asks.full));
+      const asking = looksBack ? first.asks.runAhead(() => ask(first), over.signal) : ask(first);
+      let answer = await firstOf([noted(first, asking), ...spare.map((node) => noted(node, inTurn(node)))]);
+      for (let at = nodes.indexOf(first) + 1; looksBack && answer instanceof AggregateError; at++) {
+        if (over.signal.aborted || unable.size === nodes.length) break;
+        const node = nodes[at % nodes.length]!;
+        if (!unable.has(node)) answer = await firstOf([noted(node, inTurn(node))]);
+      }
       if (answer instanceof Problem) throw answer;
       if (!(answer instanceof AggregateError)) return answer;
       signal?.throwIfAborted();

@@ -8,6 +8,8 @@ type Event = Record<string, string | undefined>;
 export const lastTokenHeader = "Keelhaul-Last-Token";
 /** Has the count of recoveries as of which a position is meant, which counts if there is no token. */
 export const recoveriesHeader = "Keelhaul-Recoveries";
+/** Says that a node has heeded a peek's ago_ms. */
+const lookedBackHeader = "Keelhaul-Looked-Back";
 export const peek = "/watch?peek=true";
 
 /** A stream that a node has begun. */
@@ -17,6 +19,7 @@ export class Stream {
     public next: number,
     readonly lastToken: string | null,
     readonly recoveries: number,
+    readonly lookedBack: boolean,
     private readonly first: Event,
     private readonly rest: AsyncGenerator<Event, void>,
   ) {}
@@ -29,7 +32,8 @@ export class Stream {
     const begins = nextBefore(first);
     // A position may have come from a document, and so be a bigint.
     if (begins !== undefined && begins === Number(from ?? begins)) {
-      return new Stream(begins, headers.get(lastTokenHeader), Number(headers.get(recoveriesHeader)), first, rest);
+      const recoveries = Number(headers.get(recoveriesHeader));
+      return new Stream(begins, headers.get(lastTokenHeader), recoveries, !!headers.get(lookedBackHeader), first, rest);
     }
     await rest.return();
     throw new Error("got 200, and not the stream that was asked for");

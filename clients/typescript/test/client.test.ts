@@ -582,21 +582,33 @@ test("a slow node gets no more time than a near one", async (t) => {
   assert.ok(longestMs <= 2500, `an attempt took ${longestMs} ms`);
 });
 
-test("a crowd of watches asks in turn, and gets past a node that is silent", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  let [underWay, most, unanswered] = [0, 0, 0];
-  const fetch: Fetch = async (url) => {
-    if (url.startsWith("http://paused/") && url.endsWith("peek=true")) return new Promise(() => unanswered++);
-    if (!url.endsWith("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
-    most = Math.max(most, ++underWay);
-    await settle();
-    underWay--;
-    return new Response("id: 0\n\n");
-  };
-  const client = new Client({ urls: ["http://paused", "http://sound"], fetch });
-  const watches = Array.from({ length: 300 }, (_, i) => client.actor("t", `k${i}`).watch().next());
-  await Promise.all(watches.map((watch) => assert.rejects(watch, { code: "expired" })));
-  assert.equal(most + unanswered, 300 + 2 * 64); // one for each watch, and 64 spare ones at each node
+test("a crowd of watches asks in turn, and none starts late for a node that is silent", async () => {
+  for (const looksBack of [true, false]) {
+    let [underWay, most] = [0, 0];
+    const starts = new Set<string | null>();
+    const fetch: Fetch = async (address, { signal }) => {
+      const { host, searchParams: query } = new URL(address);
+      if (host === "paused") return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+      if (!query.has("peek")) {
+        if (query.has("from")) starts.add(query.get("from"));
+        return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+      }
+      most = Math.max(most, ++underWay);
+      await settle();
+      underWay--;
+      // Every actor has taken its first turn by the time that a question is late.
+      const late = query.has("ago_ms");
+      const headers: Record<string, string> = late && looksBack ? { "Keelhaul-Looked-Back": "true" } : {};
+      return new Response(`id: ${late && !looksBack ? 1 : 0}\n\n`, { headers });
+    };
+    const client = new Client({ urls: ["http://paused", "http://sound"], fetch, attemptTimeoutMs: 100 });
+    const timeoutMs = looksBack ? 120_000 : 4000;
+    const watches = Array.from({ length: 800 }, (_, i) => client.actor("t", `k${i}`).watch({ timeoutMs }).next());
+    const ends = new Set(await Promise.all(watches.map((watch) => watch.catch((error) => error.code ?? error.name))));
+    assert.deepEqual([...ends].sort(), looksBack ? ["expired"] : ["Unavailable", "expired"]);
+    assert.deepEqual([...starts], ["1"]);
+    if (looksBack) assert.ok(most < 400, `${most} questions were under way at once`);
+  }
 });
 
 test("a call gets past a queue of calls that hang", async (t) => {
@@ -615,14 +627,14 @@ test("a call gets past a queue of calls that hang", async (t) => {
   assert.equal(position, 1);
 });
 
-test("no watch of a crowd waits to ask its first node", async (t) => {
+test("only the watches of a large crowd wait to ask their first node", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let asked = 0;
   const fetch: Fetch = (url) => new Promise(() => (asked += Number(url.endsWith("peek=true"))));
   const client = new Client({ urls: ["http://far"], fetch });
-  for (let i = 0; i < 300; i++) void client.actor("t", `k${i}`).watch().next();
+  for (let i = 0; i < 1000; i++) void client.actor("t", `k${i}`).watch().next();
   await settle();
-  assert.equal(asked, 300);
+  assert.equal(asked, 256 + 64);
 });
 
 test("a spare question that has waited in a crowd has a second turn", async (t) => {

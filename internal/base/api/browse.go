@@ -14,6 +14,8 @@ const (
 	HeaderLastEvent = "Last-Event-Id"
 	// HeaderLastToken has the token of the turn before a watch's first, in its request and its answer, if that is known.
 	HeaderLastToken = "Keelhaul-Last-Token"
+	// HeaderLookedBack says that a node has heeded a peek's ago_ms. One of an earlier release ignores that.
+	HeaderLookedBack = "Keelhaul-Looked-Back"
 	// HeaderRecoveries has the [State.Recoveries] as of which a watch's position is meant, in its request and its answer.
 	HeaderRecoveries = "Keelhaul-Recoveries"
 	EventTurn        = "turn"    // its data is a Turn, and its id the position

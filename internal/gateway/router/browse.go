@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"encoding/base64"
+	"math"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -18,9 +19,27 @@ func (r *Router) Await(ctx context.Context, a ident.Actor, want ident.Position) 
 	return ident.Position(answer.GetPosition()), err
 }
 
+// lookBackVersion brought [Router.PositionAgo].
+const lookBackVersion = 13
+
+// PositionAgo returns the position that an actor had so long ago.
+func (r *Router) PositionAgo(ctx context.Context, a ident.Actor, ago time.Duration) (ident.Position, error) {
+	if !r.speaks(lookBackVersion) {
+		return 0, api.Errorf(api.CodeUnavailable, "no host can say where %s was until all nodes are upgraded", a)
+	}
+	work := &pb.Await{AgoMs: uint32(min(max(ago.Milliseconds(), 1), math.MaxUint32))}
+	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Await{Await: work}})
+	return ident.Position(answer.GetPosition()), err
+}
+
 func (r *Router) serveAwait(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	actor, work := actorOf(request), request.GetAwait()
+	then := time.Now().Add(-time.Duration(work.AgoMs) * time.Millisecond)
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
+		if work.AgoMs > 0 {
+			position, err := r.Host.PositionAt(ctx, actor, then)
+			return answerOf(&pb.Answer{Position: uint64(position)}, err)
+		}
 		patience := time.Until(deadline) * 3 / 4 // the rest is for the way back
 		position, err := r.Host.Await(ctx, actor, ident.Position(work.Position), patience)
 		return answerOf(&pb.Answer{Position: uint64(position)}, err)

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from dataclasses import replace
 from typing import Any, TypeVar
 
 from ._batcher import Batcher
@@ -132,10 +133,16 @@ class Nodes:
         )
 
     def next_turn(self, request: Request) -> Place:
-        """Return where a watch without a position starts."""
+        """Return where a watch without a position starts. A question that leaves late has the node look back."""
+        began = time.monotonic()
 
         def peek(node: Node) -> Place:
-            with closing(Stream(node, request, self._beat, None)) as stream:
+            ago = time.monotonic() - began
+            late = ago > ASK_AGAIN_WITHIN
+            asked = replace(request, path=f"{request.path}&ago_ms={int(ago * 1000)}") if late else request
+            with closing(Stream(node, asked, self._beat, None)) as stream:
+                if late and not stream.looked_back:
+                    raise Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was")
                 return stream.next, stream.recoveries
 
         return self._at_once(

@@ -9,6 +9,7 @@ from ._exchange import BROKEN, Node, Request
 Event = dict[str, str]
 LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream or a page, by which a node knows if that has been lost
 RECOVERIES = "Keelhaul-Recoveries"  # as of which a position is meant, which counts if there is no token
+LOOKED_BACK = "Keelhaul-Looked-Back"  # the node has heeded a peek's ago_ms
 PEEK = "/watch?peek=true"
 
 
@@ -30,6 +31,7 @@ class Stream:
         self.next = begins  # the position of the turn to come
         self.last_token = self._response.getheader(LAST_TOKEN, "")
         self.recoveries = int(self._response.getheader(RECOVERIES, "0"))
+        self.looked_back = bool(self._response.getheader(LOOKED_BACK))
         self._events = chain([first], events)
 
     def __iter__(self) -> Iterator[Event]:

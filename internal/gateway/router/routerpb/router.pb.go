@@ -1419,6 +1419,7 @@ func (x *EndCall) GetRefusal() string {
 type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	AgoMs         uint32                 `protobuf:"varint,2,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"` // asks instead where the actor was so long ago; since version 13
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1457,13 @@ func (*Await) Descriptor() ([]byte, []int) {
 func (x *Await) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Await) GetAgoMs() uint32 {
+	if x != nil {
+		return x.AgoMs
 	}
 	return 0
 }
@@ -2553,9 +2561,10 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\aEndCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"#\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\":\n" +
 	"\x05Await\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"6\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06ago_ms\x18\x02 \x01(\rR\x05agoMs\"6\n" +
 	"\n" +
 	"ListActors\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +

@@ -1378,6 +1378,11 @@ func (m *Await) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgoMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgoMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
 		i--
@@ -2909,6 +2914,9 @@ func (m *Await) SizeVT() (n int) {
 	_ = l
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.AgoMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgoMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6287,6 +6295,25 @@ func (m *Await) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgoMs", wireType)
+			}
+			m.AgoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgoMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
