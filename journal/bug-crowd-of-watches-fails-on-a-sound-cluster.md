@@ -38,3 +38,7 @@ The table has two runs of each, as watches that failed / that started too late f
 
 The first does not help reliably. The second ends the failures, but on the slower machine every watch then missed the turn with no error, where many had been told. Neither was kept.
 No timing can mend both: a node says where an actor is when the question reaches it, so a process that cannot ask in time can only fail or start late.
+
+## The end
+
+That last sentence was wrong: a late question can say how late it is, and the host can look back. See entry 343.

@@ -182,7 +182,7 @@ export class Nodes {
       const unable = new Set<Node>(); // they have said so
       const noted = (node: Node, asking: Promise<T | Problem>) =>
         asking.catch((error) => {
-          if (error instanceof Problem) unable.add(node);
+          if (error instanceof Problem && error.code !== "overloaded") unable.add(node);
           throw error;
         });
       const firstOf = (asks: Promise<T | Problem>[]) => Promise.any(asks).catch((all: AggregateError) => all);
