@@ -8,6 +8,7 @@ sources:
     topic: fees
     type: shipment
     message: customs_fee
+    ids: own
     dead_letters: fees.dead
 sinks:
   - name: warehouse

@@ -18,9 +18,11 @@ func tollsBy(name string) string {
 	return strings.NewReplacer("sources:\n", "", "$NAME-in", "$NAME-"+name, "shipment", "gate", "payment", "toll").Replace(paymentsIn) + "  key: {header: " + name + "}\n"
 }
 
+func withOwnIDs(source string) string { return strings.Replace(source, "ids: shared", "ids: own", 1) }
+
 var (
-	twoTolls = servers + "sources:\n" + tollsBy("in") + "  ids: shared\n" + tollsBy("out") + "  ids: shared\n"
-	ownTolls = servers + "sources:\n" + tollsBy("in") + tollsBy("out") + "  ids: own\n"
+	twoTolls = servers + "sources:\n" + tollsBy("in") + tollsBy("out")
+	ownTolls = servers + "sources:\n" + tollsBy("in") + withOwnIDs(tollsBy("out"))
 )
 
 // settled waits until both sources have finished so many records, and the dead letters are those of the named sources.
@@ -197,10 +199,10 @@ func TestActorGetsARecordFromEachOfTwoSources(t *testing.T) {
 	for name, id := range map[string]string{"by its place": "", "by a header": "  id: {header: event}\n"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			sources := servers + "sources:\n" + tollsBy("in") + id + tollsBy("out") + id
-			w.configure(sources)
+			sources := servers + "sources:\n" + tollsBy("in") + id + withOwnIDs(tollsBy("out")) + id
+			w.configure(strings.Replace(sources, "  ids: own\n", "", 1))
 			w.command(2, "ids: own", "check")
-			w.configure(sources + "  ids: own\n")
+			w.configure(sources)
 			w.keelhaul("send", "gate/north", "open", "{}")
 			c, restore := w.run(), w.backUp()
 			w.produce(record("k", "{}", "in", "north", "out", "north", "event", "e"))
@@ -252,67 +254,151 @@ func (w *world) placeOf(r *kgo.Record) string {
 	return fmt.Sprintf("%s/%d/%d/%s", base64.RawURLEncoding.EncodeToString(id[:]), r.Partition, r.Offset, strconv.FormatInt(r.Timestamp.UnixMilli(), 36))
 }
 
-func TestLetterOf79a1140cKeepsTheIDThatItsRecordHad(t *testing.T) {
+// with copies a record, and adds headers as [record] takes them.
+func with(r *kgo.Record, headers ...string) *kgo.Record {
+	return &kgo.Record{Key: r.Key, Value: r.Value, Headers: slices.Concat(r.Headers, record("", "", headers...).Headers)}
+}
+
+// oldLetter is what 79a1140c writes for a record that it was refused.
+func (w *world) oldLetter(r *kgo.Record) *kgo.Record {
+	return with(r, "keelhaul-code", "refused", "keelhaul-reason", "the gate is shut", "keelhaul-id", w.placeOf(r),
+		"keelhaul-topic", r.Topic, "keelhaul-partition", fmt.Sprint(r.Partition), "keelhaul-offset", fmt.Sprint(r.Offset))
+}
+
+func TestLetterThatNamesNoSourceWaitsForAName(t *testing.T) {
 	t.Parallel()
 	otherKey := strings.Replace(ownTolls, "header: out", "header: later", 1)
 	for name, files := range map[string][]string{
+		"the ids stay shared":          {twoTolls},
 		"own ids came later":           {twoTolls, ownTolls},
+		"together with another key":    {twoTolls, otherKey},
 		"and then another key":         {twoTolls, ownTolls, otherKey},
 		"own ids were there all along": {ownTolls, otherKey},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.keelhaul("send", "gate/north", "open", "{}")
 			w.keelhaul("send", "gate/south", "open", "{}")
-			gates := []string{"in", "north", "out", "south", "later", "south"}
-			var letters []*kgo.Record
-			finished := 0
-			for i, file := range files {
-				w.configure(file)
-				if i > 0 {
-					w.command(0, "goes on at offset", "resume", w.name+"-out", "committed")
-				}
-				c := w.run()
-				fresh := record("k", "{}", gates...)
-				w.produce(fresh)
-				letters = append(letters, record("k", "{}", append(gates, "keelhaul-id", w.placeOf(fresh), "keelhaul-topic", fresh.Topic)...))
-				for _, letter := range letters {
-					w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
-				}
-				finished += 1 + len(letters)
-				w.settled(finished)
-				w.wantState("gate/north", "trucks", i+1)
-				w.wantState("gate/south", "trucks", i+1)
+			w.configure(files[0])
+			c, original := w.run(), record("k", "{}", "in", "north", "out", "south", "later", "south")
+			w.produce(original)
+			w.settled(1, "in")
+			for _, file := range files[1:] {
 				c.stop()
+				w.configure(file)
+				w.command(0, "goes on at offset", "resume", w.name+"-out", "committed")
+				c = w.run()
+				c.says("ready\n")
 			}
+			old := w.oldLetter(original)
+			w.produce(with(old), withoutID(old))
+			copies := w.settled(3, "", "", "", "", "in")[:4]
+			if reason := header(copies[0], "keelhaul-reason"); !strings.Contains(reason, "add the header keelhaul-read-by") {
+				t.Errorf("the reason is %q", reason)
+			}
+
+			// Named, it is refused once more, and that letter is put back twice.
+			w.produce(with(old, "keelhaul-read-by", w.name+"-in"))
+			again := w.settled(4, "", "", "", "", "in", "in")[5]
+			w.keelhaul("send", "gate/north", "open", "{}")
+			w.produce(withoutID(again), withoutID(again))
+			for _, letter := range copies {
+				if header(letter, "keelhaul-id") != "" {
+					w.produce(with(withoutID(letter), "keelhaul-read-by", w.name+"-in"))
+				}
+			}
+			w.settled(8, "", "", "", "", "in", "in")
+			w.wantState("gate/north", "trucks", 1)
+			w.wantState("gate/south", "trucks", 1)
 		})
 	}
 }
 
-// Such a record is a letter of 79a1140c, which does not name its source, or a letter of another topic.
-func TestCarriedIDIsEachSourcesOwn(t *testing.T) {
+// Nothing says which source the old letter is of. It has been put back for one, and the other has lost its turn.
+func TestReplayAsksAboutARecordWhoseRefusalNamesNoSource(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sources:\n" + tollsBy("in"))
+	w.keelhaul("send", "gate/north", "open", "{}")
+	c, restore, original := w.run(), w.backUp(), record("k", "{}", "in", "north")
+	w.produce(original)
+	w.wantCommitted(1)
+	old := w.oldLetter(original)
+	old.Topic = w.topic("dead")
+	must.Do(t, w.kafka.client.ProduceSync(t.Context(), old).FirstErr())
+	restore(c)
+	asked := w.wantDead("k:refused", "k:refused")[1]
+	w.wantState("gate/north", "trucks", 0)
+	w.produce(withoutID(asked))
+	w.wantState("gate/north", "trucks", 1)
+}
+
+func TestRefusalCountsOnceThoughItsLetterIsDeletedAndWrittenAgain(t *testing.T) {
+	w := newWorld(t)
+	w.configure(twoTolls)
+	w.run()
+	w.produce(record("k", "{}", "in", "north", "out", "south"))
+	letters := w.settled(1, "in", "out")
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.keelhaul("send", "gate/south", "open", "{}")
+	w.produce(withoutID(letters[0]))
+	w.settled(2, "in", "out")
+	must.Get(w.kafka.admin.DeleteRecords(t.Context(), must.Get(w.kafka.admin.ListEndOffsets(t.Context(), w.topic("dead"))).Offsets()))
+	w.produce(withoutID(letters[1]))
+	w.produce(withoutID(w.wantDead("k:refused")[0]), withoutID(letters[0]))
+	w.wantCommitted(5)
+	w.wantState("gate/north", "trucks", 1)
+	w.wantState("gate/south", "trucks", 1)
+}
+
+func TestRetryThatIsRefusedHasAnotherRetryAndBothCountOnceAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sources:\n" + tollsBy("in"))
+	c, restore := w.run(), w.backUp()
+	w.produce(record("k", "{}", "in", "north"))
+	first := w.wantDead("k:refused")[0]
+	w.produce(withoutID(first))
+	second := w.wantDead("k:refused", "k:refused")[1]
+	w.wantCommitted(2)
+	restore(c)
+	w.wantCommitted(2)
+	w.keelhaul("send", "gate/north", "open", "{}")
+	w.produce(withoutID(second), withoutID(second), withoutID(first))
+	w.wantCommitted(5)
+	w.wantState("gate/north", "trucks", 1)
+}
+
+func TestSourcesInTwoFilesMustSayWhoseTheirIDsAre(t *testing.T) {
+	w := newWorld(t)
+	w.keelhaul("send", "gate/north", "open", "{}")
+	for _, name := range []string{"in", "out"} {
+		w.configure(servers + "sources:\n" + strings.Replace(tollsBy(name), "  ids: shared\n", "", 1))
+		w.command(2, "needs ids", "check")
+		w.configure(servers + "sources:\n" + withOwnIDs(tollsBy(name)))
+		w.run()
+	}
+	w.produce(record("k", "{}", "in", "north", "out", "north"))
+	w.settled(1)
+	w.wantState("gate/north", "trucks", 2)
+}
+
+func TestIDThatALetterOfAnotherTopicCarriesIsEachSourcesOwn(t *testing.T) {
 	w := newWorld(t)
 	w.configure(ownTolls)
-	w.keelhaul("send", "gate/north", "open", "{}")
 	w.run()
-	first := record("k", "{}", "in", "north", "out", "north")
-	w.produce(first)
-	w.produce(record("k", "{}", "in", "south", "out", "north", "keelhaul-id", w.placeOf(first), "keelhaul-topic", first.Topic))
-	w.settled(2, "in")
-	w.wantState("gate/north", "trucks", 2)
-
 	w.keelhaul("send", "gate/west", "open", "{}")
-	w.produce(record("k", "{}", "in", "west", "out", "west", "keelhaul-id", "e", "keelhaul-first-id", "e", "keelhaul-topic", "far", "keelhaul-read-by", "far"))
-	w.settled(3, "in")
+	letter := record("k", "{}", "in", "west", "out", "west", "keelhaul-id", "e", "keelhaul-first-id", "e", "keelhaul-topic", "far", "keelhaul-read-by", "far")
+	w.produce(letter, with(letter))
+	w.settled(2)
 	w.wantState("gate/west", "trucks", 2)
 }
 
-func TestSourcesThatTakeOneIDFromTheBodyAreRefused(t *testing.T) {
+func TestMessageThatDeclaresItsIDCannotHaveOwnOnes(t *testing.T) {
 	w := newWorld(t)
-	sources := strings.NewReplacer("message: toll", "message: pass", "  key: {header: in}\n", "", "  key: {header: out}\n", "")
-	w.configure(sources.Replace(ownTolls))
-	w.command(1, "IDFrom", "check")
-	w.configure(sources.Replace(twoTolls))
+	passes := strings.NewReplacer("message: toll", "message: pass", "  key: {header: in}\n", "", "  key: {header: out}\n", "")
+	for _, file := range []string{ownTolls, servers + "sources:\n" + withOwnIDs(tollsBy("in"))} {
+		w.configure(passes.Replace(file))
+		w.command(1, "IDFrom", "check")
+	}
+	w.configure(passes.Replace(twoTolls))
 	w.command(0, "", "check")
 	w.configure(strings.Replace(strings.Replace(ownTolls, "message: toll", "message: pass", 1), "  key: {header: in}\n", "", 1))
 	w.command(0, "", "check")

@@ -1,6 +1,12 @@
 package test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -143,4 +149,51 @@ func TestResumeRefusesATimeIfTheSourceHasFedANewCluster(t *testing.T) {
 	w.wantCommitted(2)
 	must.Do(t, os.RemoveAll(w.dir+"/backup"))
 	w.backUp()(c) // a restore of a restore is of the same lineage
+}
+
+func TestResumeRefusesATimeIfAnOldConnectorHasNotSaidWhichClusterItFed(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn)
+	w.keelhaul("backup", w.dir+"/backup")
+	w.program = w.lastRelease()
+	c := w.run()
+	w.produce(payment("a", 1))
+	w.wantCommitted(1)
+	c.stop()
+	began := time.Now().Format(time.RFC3339)
+	w.Nodes[0].Kill()
+	w.restore()
+	must.Do(t, poll(func() error { return w.Nodes[0].Get(t.Context(), "/readyz", nil) }))
+	w.command(1, "has not said which cluster", "resume", w.name+"-in", began)
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
+	w.program = inScratch("keelhaul-connect")
+	w.run()
+	w.wantState("shipment/a", "paid_cents", 1)
+}
+
+func TestResumeRefusesATimeIfTheBackupsClusterHadARestoreWithoutADate(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + paymentsIn)
+	c := w.run()
+	w.keelhaul("backup", w.dir+"/backup")
+	w.produce(payment("a", 1))
+	w.wantCommitted(1)
+	c.stop()
+	began := time.Now().Format(time.RFC3339)
+	w.Nodes[0].Kill()
+	w.restore()
+	must.Do(t, poll(func() error { return w.Nodes[0].Get(t.Context(), "/readyz", nil) }))
+
+	// This stands for a node whose table begins with such a restore.
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(w.Nodes[0].URL)))
+	proxy.ModifyResponse = func(r *http.Response) error {
+		body, err := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(bytes.Replace(body, []byte(`"all_breaks_dated":true`), []byte(`"all_breaks_dated":null`), 1)))
+		return err
+	}
+	node := httptest.NewServer(proxy)
+	defer node.Close()
+	w.configure(strings.Replace(servers, "$URLS", node.URL, 1) + paymentsIn)
+	w.command(1, "whose date is not known", "resume", w.name+"-in", began)
+	w.command(0, "goes on at offset 0", "resume", w.name+"-in", "oldest")
 }

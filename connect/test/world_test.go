@@ -79,7 +79,7 @@ func (w *world) urls() (urls []string) {
 // Parts of a configuration, for [world.configure].
 const (
 	servers      = "keelhaul: {urls: [$URLS]}\nkafka: {brokers: [$BROKER]}\n"
-	paymentsIn   = "sources:\n- name: $NAME-in\n  topic: $NAME.in\n  dead_letters: $NAME.dead\n  type: shipment\n  message: payment\n"
+	paymentsIn   = "sources:\n- name: $NAME-in\n  topic: $NAME.in\n  dead_letters: $NAME.dead\n  type: shipment\n  message: payment\n  ids: shared\n"
 	toPostgres   = "- name: $NAME-sql\n  types: [shipment, account, gate]\n  postgres: {url: '$DATABASE', password: {file: password}}\n"
 	toTopic      = "- name: $NAME-topic\n  types: [shipment]\n  topic: $NAME.out\n"
 	toWebhookURL = "- name: $NAME-hook\n  types: [shipment]\n  webhook:\n    cursors: cursors\n    url: "
@@ -122,7 +122,11 @@ type connector struct {
 func (w *world) run() *connector {
 	c := &connector{w: w, address: newAddress()}
 	c.file = w.dir + "/" + c.address
-	must.Do(w, os.WriteFile(c.file, fmt.Appendf(must.Get(os.ReadFile(w.dir+"/connect.yaml")), "\nhttp: %s\n", c.address), 0o600))
+	text := string(must.Get(os.ReadFile(w.dir + "/connect.yaml")))
+	if w.program != inScratch("keelhaul-connect") { // 79a1140c has no such setting
+		text = strings.ReplaceAll(text, "  ids: shared\n", "")
+	}
+	must.Do(w, os.WriteFile(c.file, fmt.Appendf(nil, "%s\nhttp: %s\n", text, c.address), 0o600))
 	c.start()
 	w.Cleanup(func() {
 		_ = c.end(syscall.SIGKILL)

@@ -26,9 +26,11 @@ var setupFaults = []client.Code{client.CodeUnauthenticated, client.CodeForbidden
 type Session struct {
 	*client.Client
 	// History was read before the client's first request, so no answer is from an earlier one. No send is applied in a later one.
-	History  string
-	BreaksMs []int64 // of the History, as in [api.Cluster]
-	Lineage  string  // likewise; a node of 79a1140c gives none
+	History string
+	// These are of the History, as in [api.Cluster]. Earlier releases do not give them all.
+	Lineage        string
+	BreaksMs       []int64
+	AllBreaksDated bool
 
 	settings *config.Keelhaul
 	http     *http.Client
@@ -57,7 +59,8 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 		s.http.CloseIdleConnections()
 		return nil, nil, err
 	}
-	s.History, s.BreaksMs, s.Lineage = view.History, view.BreaksMs, view.Lineage
+	s.History, s.Lineage = view.History, view.Lineage
+	s.BreaksMs, s.AllBreaksDated = view.BreaksMs, view.AllBreaksDated
 	ctx, s.stop = context.WithCancelCause(ctx)
 	s.watching.Go(func() { s.watch(ctx, status) })
 	s.watching.Go(func() {

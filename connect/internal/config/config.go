@@ -48,12 +48,7 @@ func (f *File) check() error {
 	}
 	var claims []string
 	usesKafka := len(f.Sources) > 0
-	for i, s := range f.Sources {
-		for _, other := range f.Sources[:i] {
-			if err := s.checkBeside(&other); err != nil && s.Name != other.Name {
-				return err
-			}
-		}
+	for _, s := range f.Sources {
 		claims = append(claims, "the name "+string(s.Name))
 	}
 	for _, s := range f.Sinks {

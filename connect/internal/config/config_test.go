@@ -21,13 +21,13 @@ func load(t *testing.T, text string) (*File, error) {
 func TestMistakesAreRefusedWithTheirLineAndCause(t *testing.T) {
 	const brokers, source, sink, url = "9092]\n", "fees.dead\n", "account]\n", "freight\n"
 	for _, c := range []struct{ from, to, want string }{
-		{"dead_letters", "dead_letter", `c.yaml:11: a source has no setting "dead_letter"; it has name, topic, type, message, dead_letters`},
+		{"dead_letters", "dead_letter", `c.yaml:12: a source has no setting "dead_letter"; it has name, topic, type, message, dead_letters`},
 		{"    topic: fees\n", "", "c.yaml:7: a source needs topic"},
 		{"fees.dead", "fees", "would read its own dead letters"},
-		{"sinks:", "sources:", "c.yaml:12: the file already has sources, on line 6"},
+		{"sinks:", "sources:", "c.yaml:13: the file already has sources, on line 6"},
 		{"warehouse", "fees", "uses the name fees twice"},
-		{"warehouse", "../up", `c.yaml:13: name is "../up"`},
-		{"      url", "    url", "c.yaml:15: postgres is empty"},
+		{"warehouse", "../up", `c.yaml:14: name is "../up"`},
+		{"      url", "    url", "c.yaml:16: postgres is empty"},
 		{"  urls", "\turls", "plain spaces"},
 		{"http://", "htp://", "htp://"},
 		{"[shipment, account]", "shipment, account", "write a list"},
@@ -39,8 +39,9 @@ func TestMistakesAreRefusedWithTheirLineAndCause(t *testing.T) {
 		{brokers, brokers + "  tls: {ca: c.yaml}\n", "has no PEM certificate"},
 		{brokers, brokers + "  sasl: {mechanism: plain, user: u, password: hunter2}\n", "in the clear"},
 		{brokers, brokers + "  sasl: {mechanism: scram, user: u, password: hunter2}\n", `the mechanism "scram"`},
-		{source, source + "    not_yet_for: 60\n", "c.yaml:12: not_yet_for must be a time with its unit"},
-		{source, source + "    ids: mine\n", "ids must be own or shared"},
+		{source, source + "    not_yet_for: 60\n", "c.yaml:13: not_yet_for must be a time with its unit"},
+		{"ids: own", "ids: mine", "ids must be own or shared"},
+		{"    ids: own\n", "", "c.yaml:7: a source needs ids: own, or shared if"},
 		{source, source + "    key: box\n", "key must have settings"},
 		{source, source + "    key: {field: data.box}\n", "no JSON Pointer"},
 		{source, source + "    id: {}\n", "id must have either header or field"},
@@ -63,29 +64,6 @@ func TestMistakesAreRefusedWithTheirLineAndCause(t *testing.T) {
 		_, err := load(t, strings.Replace(example, c.from, c.to, 1))
 		if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("with %q the error is %v, want %q", c.to, err, c.want)
-		}
-	}
-}
-
-func TestSourcesThatCouldGiveOneActorOneIDAreRefused(t *testing.T) {
-	const same = "topic: fees, type: shipment"
-	for _, c := range []struct {
-		first, second string
-		refused       bool
-	}{
-		{same, same, true},
-		{same + ", id: {header: e}", same + ", id: {header: e}", true},
-		{same + ", ids: shared", same, true},
-		{same + ", ids: shared", same + ", ids: shared", false},
-		{same + ", ids: own", same, false},
-		{same, same + ", ids: own", false},
-		{same, same + ", id: {header: e}", false},
-		{same, "topic: tolls, type: shipment", false},
-		{same, "topic: fees, type: account", false},
-	} {
-		both := "sources:\n  - {name: a, message: m, dead_letters: d, " + c.first + "}\n  - {name: b, message: m, dead_letters: d, " + c.second + "}\n"
-		if _, err := load(t, example[:strings.Index(example, "sources:")]+both); (err != nil) != c.refused {
-			t.Errorf("%s beside %s: got %v, and refused should be %t", c.first, c.second, err, c.refused)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -19,10 +18,12 @@ type Source struct {
 	Type        string  `yaml:"type" need:"that of the actors to send to"`
 	Message     Message `yaml:"message" need:"the name of the message that a record becomes"`
 	DeadLetters Name    `yaml:"dead_letters" need:"a topic for the records that cannot be applied"`
+	// IDs has no default. Shared ones lose a record in silence beside a source in another file, and own
+	// ones would make every record count again in a source that has run.
+	IDs IDs `yaml:"ids" need:"own, or shared if no other source with shared ids leads one of its records to the same actor; a source that has run without this line has shared ones"`
 	// Key and ID default to what the message declares, or else to the record's key and its place in the topic.
 	Key       Selector       `yaml:"key"`
 	ID        Selector       `yaml:"id"`
-	IDs       IDs            `yaml:"ids"`
 	NotYetFor *time.Duration `yaml:"not_yet_for"`
 }
 
@@ -39,7 +40,7 @@ func (s *Source) check() error {
 // IDs says whether a source's ids are its own, or are those that the topic's other sources give the same records.
 type IDs string
 
-// The values of [IDs]. A source that has none gets shared ones.
+// The values of [IDs].
 const (
 	OwnIDs    IDs = "own"
 	SharedIDs IDs = "shared"
@@ -50,17 +51,6 @@ func (i *IDs) check() error {
 		return errors.New("must be own or shared")
 	}
 	return nil
-}
-
-// checkBeside fails if two sources could give one actor one id, and the file does not say what then. Own ids cannot be
-// the default: nothing tells a new source from one that has lost its offsets, and whose records would all count again.
-func (s *Source) checkBeside(other *Source) error {
-	if s.Topic != other.Topic || s.Type != other.Type || s.ID != other.ID ||
-		s.IDs == OwnIDs || other.IDs == OwnIDs || s.IDs == SharedIDs && other.IDs == SharedIDs {
-		return nil
-	}
-	return fmt.Errorf(`has the sources %s and %s, which give a record the same id, so an actor that gets it from both would apply only one; `+
-		`give "ids: own" to one that has never run, or "ids: shared" to both to keep the ids that they have`, other.Name, s.Name)
 }
 
 // Selector names a part of a record.

@@ -15,8 +15,6 @@ type bookmark struct {
 	Replay int64 `json:"replay,omitempty"`
 	// Began is where the source began, once a change of its rule has taken that from the trail.
 	Began int64 `json:"began,omitempty"`
-	// OwnFrom is where the source went over to own ids, if nothing else in its rule changed there.
-	OwnFrom int64 `json:"own_from,omitempty"`
 }
 
 // basis is what must be unchanged for the records before an offset to count as dealt with.

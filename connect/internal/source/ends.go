@@ -17,8 +17,7 @@ import (
 type ends struct {
 	mapping
 	basis     basis
-	breaks    []int64 // see [entry.BreaksMs]
-	lineage   string
+	descent   descent
 	present   rules
 	oldRules  map[int32]span // what was read before the rule last changed, if it has
 	replayed  bool           // a resume has ever gone back, as it does after a restore
@@ -39,7 +38,7 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 	}
 	context.AfterFunc(ctx, e.kafka.Close) // nothing else ends the wait for a dead letter that has left
 	if e.declared, err = declarations(ctx, e.keelhaul, s); err == nil {
-		err = e.checkDeclaredIDs(ctx, e.keelhaul, f.Sources)
+		err = e.checkOwnIDs()
 	}
 	if err == nil {
 		e.topicID, err = e.topics(ctx)
@@ -49,7 +48,8 @@ func open(ctx context.Context, f *config.File, s *config.Source, status *job.Sta
 		return nil, nil, err
 	}
 	e.basis = basis{TopicID: e.topicID, History: e.keelhaul.History, Rule: e.rule()}
-	e.present, e.breaks, e.lineage = e.rules(), e.keelhaul.BreaksMs, e.keelhaul.Lineage
+	e.present = e.rules()
+	e.descent = descent{Lineage: e.keelhaul.Lineage, BreaksMs: e.keelhaul.BreaksMs, AllDated: e.keelhaul.AllBreaksDated}
 	return ctx, e, nil
 }
 

@@ -27,12 +27,17 @@ type entry struct {
 	Rules  rules `json:"rules"`
 	// Follows is an earlier Rule that the Rules cover too. The group's bookmark has it until the partition next commits.
 	Follows *uint32 `json:"follows,omitempty"`
-	// BreaksMs has the dates of the restores and recoveries that led to the bookmark's history.
-	BreaksMs []int64 `json:"breaks_ms,omitempty"`
-	// Lineage is that of the bookmark's history, if a node has told it.
-	Lineage string `json:"lineage,omitempty"`
+	descent         // of the bookmark's history
 	// Unsent is an offset from which on no record can have been applied. It is known only once the partition's owner has stopped.
 	Unsent *int64 `json:"unsent,omitempty"`
+}
+
+// descent is where a history of the cluster comes from, as far as a node has told it.
+type descent struct {
+	Lineage string `json:"lineage,omitempty"`
+	// BreaksMs has the dates of the restores and recoveries that led to it. AllDated says that there were no others.
+	BreaksMs []int64 `json:"breaks_ms,omitempty"`
+	AllDated bool    `json:"all_dated,omitempty"`
 }
 
 func (e *ends) ledger() string { return e.Name.Group() + ".bookmarks" }

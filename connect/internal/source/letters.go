@@ -11,8 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/connect/internal/topics"
 )
 
-// A refusal's letter may be put back under a new id, and so each such letter can count once. The dead-letter
-// topic is the record of which a source has written. It is read so that no message gets a second chance to count.
+// A refusal's letter may be put back under its [retryID]. Only the refusal then keeps the first id from counting too,
+// and a restore may lose that. So the dead-letter topic is read, as the record of what a source has refused.
+// It also keeps two sources from answering each other's letters for ever.
 
 // subject is the message that a dead letter is about, and its failure.
 type subject struct{ key, id, firstID, code string }
@@ -29,7 +30,7 @@ func (s subject) refused() subject {
 	return s
 }
 
-// ownLetters gives those of this source. Sources may share both topics, and a letter of 79a1140c does not name its own.
+// ownLetters gives those of this source, and those that name none. Sources may share both topics.
 func (e *ends) ownLetters(ctx context.Context, each func(*kgo.Record)) error {
 	return topics.ReadAll(ctx, e.brokers, string(e.DeadLetters), func(letter *kgo.Record) {
 		if says(letter, "topic") == string(e.Topic) && cmp.Or(says(letter, "read-by"), string(e.Name)) == string(e.Name) {
@@ -72,6 +73,7 @@ type refusals struct {
 	letters  map[int64][]subject // of any code, by offset
 	subjects map[subject]bool    // of all partitions
 	spent    map[messageID]bool  // likewise
+	unnamed  map[int64]bool      // the offsets of the refusals whose letters name no source
 }
 
 // refusedBefore finds the refusals for those partitions that are to be read again.
@@ -79,7 +81,7 @@ func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[
 	all, subjects, spent := map[int32]refusals{}, map[subject]bool{}, map[messageID]bool{}
 	for number, entry := range entries {
 		if entry.Offset < entry.Replay {
-			all[number] = refusals{map[int64][]subject{}, subjects, spent}
+			all[number] = refusals{map[int64][]subject{}, subjects, spent, map[int64]bool{}}
 		}
 	}
 	if len(all) == 0 {
@@ -87,13 +89,21 @@ func (e *ends) refusedBefore(ctx context.Context, entries map[int32]entry) (map[
 	}
 	return all, e.ownLetters(ctx, func(letter *kgo.Record) {
 		s := e.subjectOf(letter)
+		partition, _ := strconv.ParseInt(says(letter, "partition"), 10, 32)
+		offset, _ := strconv.ParseInt(says(letter, "offset"), 10, 64)
+		entry, replay := entries[int32(partition)], all[int32(partition)]
+		isReplayed := entry.Offset <= offset && offset < entry.Replay
+		if says(letter, "read-by") == "" {
+			if isReplayed && s == s.refused() {
+				replay.unnamed[offset] = true
+			}
+			return
+		}
 		if s == s.refused() {
 			subjects[s], spent[messageID{s.key, s.id}] = true, true
 		}
-		partition, _ := strconv.ParseInt(says(letter, "partition"), 10, 32)
-		offset, _ := strconv.ParseInt(says(letter, "offset"), 10, 64)
-		if entry := entries[int32(partition)]; entry.Offset <= offset && offset < entry.Replay {
-			all[int32(partition)].letters[offset] = append(all[int32(partition)].letters[offset], s)
+		if isReplayed {
+			replay.letters[offset] = append(replay.letters[offset], s)
 		}
 	})
 }
@@ -116,7 +126,7 @@ func (m *mapping) passesOver(refused refusals, r *kgo.Record, message client.Mes
 // repeatsARefusal reports whether a record is a letter for a message that this source has refused, which the cluster may not know after a restore.
 // The dead letters are read once, when the first such record comes: a restore ends the run, so the cluster has all later refusals.
 func (c *consumer) repeatsARefusal(ctx context.Context, r *kgo.Record, message client.Message) (bool, error) {
-	if !c.replayed || !c.isAnothersLetter(r) && topics.Header(r, headerID) == "" {
+	if !c.replayed || !c.isAnothersLetter(r) && idInHeaders(r) == "" {
 		return false, nil
 	} else if c.refused == nil {
 		refused := map[messageID]bool{}
@@ -136,7 +146,8 @@ func (c *consumer) repeatsARefusal(ctx context.Context, r *kgo.Record, message c
 // span is some offsets, without the last.
 type span struct{ from, to int64 }
 
-// repeatsAnOldRecord reports whether a record is another source's letter for one that this source took under an earlier rule. Its id may not show the repeat.
+// repeatsAnOldRecord reports whether a record is another source's letter whose id may not show the repeat.
+// Either it does not say its original's id, or this source took that under an earlier rule.
 func (e *ends) repeatsAnOldRecord(r *kgo.Record) bool {
-	return e.isAnothersLetter(r) && e.liesIn(e.oldRules, firstID(r))
+	return e.isAnothersLetter(r) && (firstID(r) == "" || e.liesIn(e.oldRules, firstID(r)))
 }

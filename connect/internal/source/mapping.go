@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -20,9 +21,8 @@ import (
 // mapping turns records into messages. A record must become the same message whoever reads it, and whenever.
 type mapping struct {
 	*config.Source
-	topicID   string
-	declared  map[string]api.Webhook // by message
-	beforeOwn map[int32]span         // what was read before the source had own ids
+	topicID  string
+	declared map[string]api.Webhook // by message
 }
 
 func topicIDText(id [16]byte) string { return base64.RawURLEncoding.EncodeToString(id[:]) }
@@ -40,28 +40,13 @@ func declarations(ctx context.Context, session *cluster.Session, s *config.Sourc
 	return all, nil
 }
 
-// checkDeclaredIDs fails if another source takes its ids from the same place in the same records, unless the file says that they share them.
-// Own ids cannot part the two, since a node takes no other id than the one in the body.
-func (m *mapping) checkDeclaredIDs(ctx context.Context, session *cluster.Session, sources []config.Source) error {
-	places := map[string]bool{}
-	for _, declared := range m.declared {
-		if declared.IDFrom != "" {
-			places[declared.IDFrom] = true
-		}
-	}
-	for _, other := range sources {
-		if len(places) == 0 || other.Name == m.Name || other.Topic != m.Topic || other.Type != m.Type || m.IDs == config.SharedIDs && other.IDs == config.SharedIDs {
-			continue
-		}
-		theirs, err := declarations(ctx, session, &other)
-		if err != nil && !api.HasCode(err, api.CodeUnknownMessage) { // or else that source does not run
-			return err
-		}
-		for _, declared := range theirs {
-			if places[declared.IDFrom] {
-				return fmt.Errorf(`the messages of the sources %s and %s have IDFrom(%q), so an actor that gets a record from both would apply only one, even with own ids; `+
-					`send one of them a message without it, or give "ids: shared" to both if their keys never meet`, m.Name, other.Name, declared.IDFrom)
-			}
+// checkOwnIDs fails if the file asks for own ids that a message cannot have. A node takes no other id than the one
+// that a message declares, so another source could give the same.
+func (m *mapping) checkOwnIDs() error {
+	for _, name := range m.Message.All() {
+		if place := m.declared[name].IDFrom; place != "" && m.IDs == config.OwnIDs {
+			return fmt.Errorf(`the message %s has IDFrom(%q), so this source cannot give it ids of its own; `+
+				`give "ids: shared" if no other source leads a record to the same actor under that id`, name, place)
 		}
 	}
 	return nil
@@ -69,7 +54,9 @@ func (m *mapping) checkDeclaredIDs(ctx context.Context, session *cluster.Session
 
 // message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
 func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error) {
-	if len(r.Value) == 0 {
+	if namesNoSource(r) {
+		return message, errNamesNoSource
+	} else if len(r.Value) == 0 {
 		return message, api.Errorf(api.CodeInvalid, "the record has no value")
 	} else if message.Body, bad = api.Unwrap(r.Value); bad != nil {
 		return message, bad
@@ -91,7 +78,7 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	}
 	if message.ID == "" {
 		message.ID = m.carriedID(r)
-	} else if m.declared[message.Name].IDFrom == "" { // or else a node takes no other
+	} else {
 		message.ID = m.own(message.ID)
 	}
 	if message.ID == "" {
@@ -114,26 +101,41 @@ func (m *mapping) carriedID(r *kgo.Record) string {
 	if m.isAnothersLetter(r) {
 		return m.own(firstID(r))
 	}
-	id := topics.Header(r, headerID)
-	if id == "" || topics.Header(r, headerPrefix+"read-by") == string(m.Name) {
+	id := idInHeaders(r)
+	if id == "" || says(r, "read-by") == string(m.Name) {
 		return id
-	} else if topics.Header(r, headerPrefix+"topic") == r.Topic && m.liesIn(m.beforeOwn, id) {
-		return id // as the original had it here
 	}
-	return m.own(id) // it is a letter of another topic, or of 79a1140c
+	return m.own(id) // it is a letter of another topic
 }
 
-// isAnothersLetter reports whether a record was put back for another source of the topic. For this one it repeats the original.
+// idInHeaders is a letter's id, or the one for its retry if the operator has left that out.
+func idInHeaders(r *kgo.Record) string { return cmp.Or(says(r, "id"), says(r, "retry-id")) }
+
+// retryID is the id under which a handler is asked again after a refusal. All copies of the refusal's letter have
+// the same, whenever they are written, and so count once.
+func retryID(refused string) string {
+	digest := sha256.Sum256([]byte(refused))
+	return "retry/" + base64.RawURLEncoding.EncodeToString(digest[:16])
+}
+
+// isPutBack reports whether a record is a dead letter of the topic that it is in.
+func isPutBack(r *kgo.Record) bool { return says(r, "topic") == r.Topic }
+
+// namesNoSource reports whether a record is a letter, as 79a1140c wrote them, that may be for any source of its topic.
+func namesNoSource(r *kgo.Record) bool { return isPutBack(r) && says(r, "read-by") == "" }
+
+// isAnothersLetter reports whether a record was put back for another source of the topic.
+// For this one it repeats the original.
 func (m *mapping) isAnothersLetter(r *kgo.Record) bool {
-	return firstID(r) != "" && topics.Header(r, headerPrefix+"read-by") != string(m.Name)
+	return isPutBack(r) && !namesNoSource(r) && says(r, "read-by") != string(m.Name)
 }
 
 // firstID is, for a dead letter that is back in its topic, the id that the original had in sources which go by the place.
 func firstID(r *kgo.Record) string {
-	if topics.Header(r, headerPrefix+"topic") != r.Topic {
+	if !isPutBack(r) {
 		return ""
 	}
-	return topics.Header(r, headerPrefix+"first-id")
+	return says(r, "first-id")
 }
 
 // place names a record for good. It has the topic's id, since a topic that is made again counts from 0 under

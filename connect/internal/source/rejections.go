@@ -17,12 +17,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
-	"github.com/keelhaul/keelhaul/connect/internal/topics"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 const (
 	headerPrefix = "keelhaul-"
-	headerID     = headerPrefix + "id"
 
 	// maxRejectedBytes may wait before the source stops reading.
 	maxRejectedBytes = 64 << 20
@@ -31,7 +30,7 @@ const (
 )
 
 // ownHeaders are those that a dead letter gets. A producer may use other names with the prefix.
-var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "omitted"}
+var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "retry-id", "omitted"}
 
 var errNewDeclaration = errors.New("a message now declares another place for its id or its key")
 
@@ -153,16 +152,48 @@ func isOurs(h kgo.RecordHeader) bool {
 	return prefixed && slices.Contains(ownHeaders, name)
 }
 
+var (
+	errNamesNoSource = api.Errorf(api.CodeInvalid, "this letter does not name its source, and another may have applied "+
+		"its record; add the header keelhaul-read-by with the name of the source that it is for, and put it back")
+	errMayBeRefused = api.Errorf(api.CodeRefused, "a dead letter that names no source says that this record was refused, "+
+		"and may have been put back; only if it has not counted in this source, put this one back without keelhaul-id")
+)
+
 // deadLetter is the record as it was, with headers that say why and from where.
 func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
+	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.Clone(r.Headers)}
+	set := func(name, value string) {
+		key := headerPrefix + name
+		letter.Headers = slices.DeleteFunc(letter.Headers, func(h kgo.RecordHeader) bool { return h.Key == key })
+		letter.Headers = append(letter.Headers, kgo.RecordHeader{Key: key, Value: []byte(value)})
+	}
+	reason := fmt.Sprintf("%.2000s", problem.Detail)
+	if namesNoSource(r) { // and it must stay so, since each source of the topic writes it again
+		set("reason", reason)
+		if idInHeaders(r) == "" {
+			set("retry-id", m.place(r))
+		} else if says(r, "id") != "" && says(r, "code") == string(client.CodeRefused) {
+			set("retry-id", retryID(says(r, "id")))
+		}
+		return letter
+	}
 	message, _ := m.message(r)
-	letter := &kgo.Record{Topic: string(m.DeadLetters), Key: r.Key, Value: r.Value, Headers: slices.DeleteFunc(slices.Clone(r.Headers), isOurs)}
-	for _, h := range [][2]string{
-		{"code", string(problem.Code)}, {"reason", fmt.Sprintf("%.2000s", problem.Detail)}, {"id", fmt.Sprintf("%.200s", cmp.Or(message.ID, m.carriedID(r), m.own(m.place(r))))},
-		{"topic", r.Topic}, {"partition", strconv.Itoa(int(r.Partition))}, {"offset", strconv.FormatInt(r.Offset, 10)}, {"read-by", string(m.Name)},
-		{"first-id", fmt.Sprintf("%.200s", cmp.Or(firstID(r), topics.Header(r, headerID), m.place(r)))},
-	} {
-		letter.Headers = append(letter.Headers, kgo.RecordHeader{Key: headerPrefix + h[0], Value: []byte(h[1])})
+	id := cmp.Or(message.ID, m.carriedID(r), m.own(m.place(r)))
+	letter.Headers = slices.DeleteFunc(letter.Headers, isOurs)
+	set("code", string(problem.Code))
+	set("reason", reason)
+	set("id", fmt.Sprintf("%.200s", id))
+	set("topic", r.Topic)
+	set("partition", strconv.Itoa(int(r.Partition)))
+	set("offset", strconv.FormatInt(r.Offset, 10))
+	set("read-by", string(m.Name))
+	if !isPutBack(r) {
+		set("first-id", fmt.Sprintf("%.200s", cmp.Or(idInHeaders(r), m.place(r))))
+	} else if first := firstID(r); first != "" { // or else it is not known
+		set("first-id", first)
+	}
+	if problem.Code == client.CodeRefused {
+		set("retry-id", retryID(id))
 	}
 	return letter
 }

@@ -55,9 +55,6 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 		if began.second() == 0 {
 			p.Began = began.offset()
 		}
-		if e.onlyGainsOwnIDs(p) {
-			p.OwnFrom = offset
-		}
 		p.Trail, p.rules = nil, rules{} // so that nothing before this is ever read again
 	case began.second() > 0 && began.offset() > p.first && (s.oldest && restored || !s.time.IsZero() && s.time.Add(-clockSlack).Unix() < began.second()):
 		return entry{}, fmt.Errorf("records before offset %d were sent with other actors or ids, so none of them can be sent again; "+
@@ -67,7 +64,7 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 	case s.oldest:
 		offset = p.first
 	case !s.time.IsZero():
-		if err := s.beforeBreaks(p, e); restored && err != nil {
+		if err := s.beforeBreaks(p.descent, e.descent); restored && err != nil {
 			return entry{}, err
 		}
 		offset, known = p.Trail.at(s.time.Add(-clockSlack))
@@ -84,19 +81,25 @@ func (s Start) place(p saved, e *ends) (entry, error) {
 
 // beforeBreaks fails if the cluster may have lost records by the time already. The trail knows nothing of a break that the source was not resumed after.
 // After a break that only the ledger has, it tells of another copy of the cluster, and in another lineage it tells of another cluster throughout.
-func (s Start) beforeBreaks(p saved, e *ends) error {
-	if p.lineage != "" && e.lineage != "" && p.lineage != e.lineage {
-		return errors.New(`the source last sent its records to a cluster that was founded apart from this one, so no time says which this one has; give "oldest", or else ` + ownWord)
+func (s Start) beforeBreaks(fed, now descent) error {
+	const advice = `so no time says which records this one has; give "oldest", or else ` + ownWord
+	switch {
+	case fed.Lineage == "" || now.Lineage == "":
+		return errors.New("an earlier release has not said which cluster the source last sent its records to, " + advice)
+	case fed.Lineage != now.Lineage:
+		return errors.New("the source last sent its records to a cluster that was founded apart from this one, " + advice)
+	case !fed.AllDated || !now.AllDated:
+		return errors.New("the cluster may have had a restore or a recovery whose date is not known, " + advice)
 	}
-	parted := len(p.breaks)
-	for parted > 0 && !slices.Contains(e.breaks, p.breaks[parted-1]) { // from the end, since a cluster keeps only its latest dates
+	parted := len(fed.BreaksMs)
+	for parted > 0 && !slices.Contains(now.BreaksMs, fed.BreaksMs[parted-1]) {
 		parted--
 	}
-	if parted < len(p.breaks) && s.time.UnixMilli() > p.breaks[parted] {
+	if parted < len(fed.BreaksMs) && s.time.UnixMilli() > fed.BreaksMs[parted] {
 		return fmt.Errorf(`the source has sent records to another copy of the cluster, which was restored or recovered at %s; `+
-			`give "oldest", or a time no later than that`, time.UnixMilli(p.breaks[parted]).UTC().Format(time.RFC3339))
+			`give "oldest", or a time no later than that`, time.UnixMilli(fed.BreaksMs[parted]).UTC().Format(time.RFC3339))
 	}
-	since := slices.DeleteFunc(slices.Clone(e.breaks), func(date int64) bool { return slices.Contains(p.breaks, date) })
+	since := slices.DeleteFunc(slices.Clone(now.BreaksMs), func(date int64) bool { return slices.Contains(fed.BreaksMs, date) })
 	if len(since) == 0 {
 		return nil
 	}

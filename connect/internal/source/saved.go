@@ -10,8 +10,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"github.com/keelhaul/keelhaul/connect/internal/config"
 )
 
 // saved is where the source stands in a partition, which has the offsets from first to end.
@@ -20,8 +18,7 @@ type saved struct {
 	committed, first, end int64
 
 	rules    rules   // zero if the ledger has none that go with the bookmark
-	breaks   []int64 // those of the bookmark's history, as far as the ledger has them
-	lineage  string  // likewise
+	descent  descent // that of the bookmark's history, as far as the ledger has it
 	unsent   int64   // no record from here on can have been applied
 	stopped  bool    // its last owner has said so, or else unsent is just the end
 	inGroup  bool    // committed is the group's offset
@@ -61,7 +58,7 @@ func (e *ends) partitions(ctx context.Context) (map[int32]saved, error) {
 			}
 		}
 		if p.inLedger && copied.History == p.History {
-			p.breaks, p.lineage = copied.BreaksMs, copied.Lineage
+			p.descent = copied.descent
 		}
 		if p.inLedger && (copied.Rule == p.Rule || copied.Follows != nil && *copied.Follows == p.Rule) {
 			if p.rules = copied.Rules; copied.Unsent != nil && copied.Offset == p.committed {
@@ -85,20 +82,11 @@ func (e *ends) sameRule(p saved) bool {
 	return p.rules.agree(e.present)
 }
 
-// onlyGainsOwnIDs reports whether a partition's records were sent by the present rule, but without its own ids.
-func (e *ends) onlyGainsOwnIDs(p saved) bool {
-	settings := *e.Source
-	settings.IDs = config.SharedIDs
-	shared := ends{mapping: mapping{Source: &settings, declared: e.declared}}
-	shared.basis.Rule, shared.present = shared.rule(), shared.rules()
-	return e.IDs == config.OwnIDs && shared.sameRule(p)
-}
-
 // goingOn is the entry of a partition whose records are about to be sent.
 func (e *ends) goingOn(p saved) entry {
-	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), BreaksMs: e.breaks, Lineage: e.lineage}
+	next := entry{bookmark: p.bookmark, Offset: p.committed, Rules: e.present.after(p.rules), descent: e.descent}
 	if p.History == e.basis.History {
-		next.Lineage = cmp.Or(e.lineage, p.lineage)
+		next.Lineage = cmp.Or(e.descent.Lineage, p.descent.Lineage)
 	}
 	if next.basis = e.basis; p.Rule != next.Rule && e.sameRule(p) {
 		next.Follows = &p.Rule
@@ -137,12 +125,11 @@ func (e *ends) begin(ctx context.Context) error {
 		return err
 	}
 	entries := map[int32]entry{}
-	e.oldRules, e.beforeOwn = map[int32]span{}, map[int32]span{}
+	e.oldRules = map[int32]span{}
 	for number, p := range partitions {
 		e.replayed = e.replayed || p.Replay > 0
 		if changed := p.Trail[0]; changed.second() > 0 {
 			e.oldRules[number] = span{p.Began, changed.offset()}
-			e.beforeOwn[number] = span{p.Began, p.OwnFrom}
 		}
 		if !p.inLedger {
 			entries[number] = e.goingOn(p)

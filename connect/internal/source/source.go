@@ -163,11 +163,14 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 				continue
 			}
 			m, bad := c.message(it.Record)
+			if c.repeatsAnOldRecord(it.Record) || bad == nil && c.passesOver(refused, it.Record, m) {
+				c.answered(it, nil, time.Time{})
+				continue
+			} else if bad == nil && refused.unnamed[it.Offset] {
+				bad = errMayBeRefused
+			}
 			if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
-				continue
-			} else if c.passesOver(refused, it.Record, m) || c.repeatsAnOldRecord(it.Record) {
-				c.answered(it, nil, time.Time{})
 				continue
 			} else if repeats, err := c.repeatsARefusal(ctx, it.Record, m); err != nil {
 				return err

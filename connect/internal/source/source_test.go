@@ -1,7 +1,9 @@
 package source
 
 import (
+	"encoding/json"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -66,7 +68,8 @@ func TestTrailIsShortAndNeverAheadOfItsTime(t *testing.T) {
 
 func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 	now, hour := basis{History: "new"}, time.Now().Add(-time.Hour)
-	e := &ends{mapping: mapping{Source: &config.Source{}}, basis: now}
+	known := descent{Lineage: "one", AllDated: true}
+	e := &ends{mapping: mapping{Source: &config.Source{}}, basis: now, descent: known}
 	ours := bookmark{basis: basis{History: "old"}, Trail: trail{{0, 10}, {hour.Unix(), 50}, {time.Now().Unix(), 90}}}
 	otherRule := bookmark{basis: basis{History: "new", Rule: 1}, Trail: ours.Trail}
 	sinceRule := must.Get(Start{}.place(saved{bookmark: otherRule, committed: 80, unsent: 80, end: 100}, e)).bookmark
@@ -91,7 +94,7 @@ func TestResumeGoesBackNoFurtherThanIsSafe(t *testing.T) {
 		"nowhere, over a restore and a change of rule":          {Start{}, both, 95, refused},
 		"nowhere, under another rule, after a crash":            {Start{}, otherRule, 0, refused},
 	} {
-		next, err := c.start.place(saved{bookmark: c.bookmark, committed: 90, first: c.first, unsent: 95, end: 100}, e)
+		next, err := c.start.place(saved{bookmark: c.bookmark, descent: known, committed: 90, first: c.first, unsent: 95, end: 100}, e)
 		got := next.Offset
 		b, _ := readBookmark(next.bookmark.String())
 		if err != nil {
@@ -193,10 +196,48 @@ func TestResumeRefusesATimeAfterTheSourceWentToAnotherCopyOfTheCluster(t *testin
 		"a backup of the new cluster":          {[]int64{2 * hour}, []int64{2 * hour, 4 * hour}, 3 * hour, false},
 		"the oldest date has left the cluster": {[]int64{hour, 2 * hour}, []int64{2 * hour, 4 * hour}, 3 * hour, false},
 	} {
-		p := saved{bookmark: bookmark{basis: basis{History: "before"}, Trail: trail{{0, 0}}}, breaks: c.ledger}
-		_, err := Start{time: time.UnixMilli(c.time)}.place(p, &ends{basis: basis{History: "after"}, breaks: c.cluster})
+		p := saved{bookmark: bookmark{basis: basis{History: "before"}, Trail: trail{{0, 0}}}, descent: descent{"one", c.ledger, true}}
+		_, err := Start{time: time.UnixMilli(c.time)}.place(p, &ends{basis: basis{History: "after"}, descent: descent{"one", c.cluster, true}})
 		if (err != nil) != c.refused {
 			t.Errorf("%s: got %v, and refused should be %t", name, err, c.refused)
 		}
+	}
+}
+
+func TestResumeRefusesATimeUnlessBothDescentsAreKnown(t *testing.T) {
+	const hour = 3_600_000
+	fed, now := descent{"one", nil, true}, descent{"one", []int64{4 * hour}, true}
+	for name, c := range map[string]struct {
+		fed, now descent
+		refused  bool
+	}{
+		"both are known":                  {fed, now, false},
+		"the ledger has no lineage":       {descent{"", nil, true}, now, true},
+		"the cluster tells none":          {fed, descent{"", now.BreaksMs, true}, true},
+		"the fed one had an old restore":  {descent{"one", nil, false}, now, true},
+		"the backup's had an old restore": {fed, descent{"one", now.BreaksMs, false}, true},
+	} {
+		p := saved{bookmark: bookmark{basis: basis{History: "before"}, Trail: trail{{0, 0}}}, descent: c.fed}
+		e := &ends{basis: basis{History: "after"}, descent: c.now}
+		if _, err := (Start{time: time.UnixMilli(3 * hour)}).place(p, e); (err != nil) != c.refused {
+			t.Errorf("%s: got %v, and refused should be %t", name, err, c.refused)
+		}
+		if _, err := (Start{oldest: true}).place(p, e); err != nil {
+			t.Errorf("%s: oldest is refused: %v", name, err)
+		}
+	}
+}
+
+func TestEntryOfTheLastReleaseIsRead(t *testing.T) {
+	const stored = `{"topic":"t","history":"h","rule":7,"trail":[[9,5]],"began":2,"own_from":5,"offset":6,` +
+		`"rules":{"kind_from":"","digests":{"":1}},"breaks_ms":[3],"lineage":"one"}`
+	var got entry
+	must.Do(t, json.Unmarshal([]byte(stored), &got))
+	want := entry{
+		bookmark: bookmark{basis: basis{"t", "h", 7}, Trail: trail{{9, 5}}, Began: 2},
+		Offset:   6, Rules: rules{Digests: map[string]uint32{"": 1}}, descent: descent{Lineage: "one", BreaksMs: []int64{3}},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -31,6 +31,8 @@ type Cluster struct {
 	Lineage string `json:"lineage,omitempty"`
 	// BreaksMs has the dates of the latest restores and forced recoveries that led to this history, oldest first. Those before cluster version 12 have none.
 	BreaksMs []int64 `json:"breaks_ms,omitempty"`
+	// AllBreaksDated says that BreaksMs leaves none out.
+	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
 	// DisksNeverRestored is as in [Init].
 	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.

@@ -14,7 +14,7 @@ def case(w):
     # The first broker gets Kafka's own topics, the bookmarks and the first partition.
     w.topic("in")
     w.topic("dead")
-    w.configure("sources:\n- {name: s, topic: in, type: ledger, message: add, dead_letters: dead}")
+    w.configure("sources:\n- {name: s, topic: in, type: ledger, message: add, ids: shared, dead_letters: dead}")
     c = w.connector()
     w.produce("in", [record("k", {"n": 1})])
     assert until(lambda: w.committed("s", "in") == 1), c.says()
