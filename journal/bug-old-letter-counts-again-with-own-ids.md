@@ -16,3 +16,5 @@ The last change of the rule would not do for that offset, since a source may hav
 **What is left.** If `key` or `id` changes in the same step as `ids`, nothing is noted, and the letter can count twice. That falls under the README's known issue about letters of 79a1140c.
 
 **Test.** `TestLetterOf79a1140cKeepsTheIDThatItsRecordHad`.
+
+**Since.** `own_from` is gone. A letter that names no source is not applied, which `TestLetterThatNamesNoSourceWaitsForAName` shows. See [336](336-sources-that-do-not-guess.md).

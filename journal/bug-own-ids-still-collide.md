@@ -13,3 +13,5 @@
 **The cost.** That refusal also meets a pair of 79a1140c in which only one source has `id`. Both then need `ids: shared`.
 
 **Tests.** `TestCarriedIDIsEachSourcesOwn` and `TestSourcesThatTakeOneIDFromTheBodyAreRefused`.
+
+**Since.** `ids: own` is refused for a message with `IDFrom`, and an unnamed letter is not applied. See [336](336-sources-that-do-not-guess.md).

@@ -13,3 +13,5 @@
 **The cost.** A source that moves to a new cluster starts at `oldest`, or at offsets that the operator sets. Nodes of 79a1140c give no lineage, so a move to or from them is not noticed.
 
 **Test.** `TestResumeRefusesATimeIfTheSourceHasFedANewCluster`.
+
+**Since.** A time is refused if either lineage is unknown. See [336](336-sources-that-do-not-guess.md).

@@ -15,3 +15,5 @@
 **Test.** `TestResumeRefusesTheTimeOfABackupThatLackedRecordsAlready` and `TestEachBreakUnderOneHoldHasADateAndMovesNoDeadline`.
 
 **Cost.** After two restores in a row, the time must be a minute before the first. If only a connector of 79a1140c has run since an earlier restore at version 12, `resume` asks for a time before that one, or `oldest`.
+
+**Since.** A time is refused if a restore may have no date. See [336](336-sources-that-do-not-guess.md).

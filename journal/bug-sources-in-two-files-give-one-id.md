@@ -1,6 +1,6 @@
 # Sources in two files can give one actor one id
 
-`sources_in_two_files_give_one_id` is open.
+`sources_in_two_files_give_one_id` is fixed.
 
 **Who found it.** A review.
 
@@ -11,3 +11,5 @@
 **Why it is open.** Own ids cannot be the default, as that entry says. A source would have to find the others in Kafka, where it need not be allowed to read their groups or bookmarks, and those do not say their type. No such fix was tried.
 
 **Test.** `TestBugSourcesInTwoFilesGiveOneID`, which is expected to fail.
+
+**Since.** `ids` has no default, so two files cannot share ids without saying so. The test is `TestSourcesInTwoFilesMustSayWhoseTheirIDsAre`. See [336](336-sources-that-do-not-guess.md).
