@@ -71,6 +71,29 @@ func TestShardThatVersion11RecoveredParksItsMailUntilARelease(t *testing.T) {
 	}
 }
 
+// The stop for the upgrade comes when the scan has listed x, and has yet to ask the last shard.
+func TestScanThatVersion11BeganIsDoneAgain(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.atVersion11.Store(true)
+		s.set("a: x; b: y")
+		survivor := s.copyOf(shop)
+		s.play("a")
+		s.askHook.Store(new(func(q *pb.ScanQuestion) error {
+			if !q.Losses && journal.Cursor(q.Cursor).Slice() >= s.ranges[away].Start {
+				return journal.ErrScanning
+			}
+			return nil
+		}))
+		s.recover(survivor)
+		time.Sleep(5 * time.Second)
+		s.upgrade()
+		s.askHook.Store(nil)
+		s.play("b")
+		s.want("before the release", "x")
+		s.wantForgotten("before the release", 1, 0, 0)
+	})
+}
+
 // A new host must not take a scan of this version for one of version 11.
 func TestFailoverLateInAScanListsNothingUntraced(t *testing.T) {
 	inStory(t, func(s *story) {

@@ -44,6 +44,7 @@ const soon = 20 * time.Second
 //	beat>x     sets one that repeats every 10 s
 //	pay        calls the bank, always for the same
 //	nap        takes a second
+//	erase      erases the actor
 //	panic
 type task struct{ Story, Name string }
 
@@ -60,6 +61,8 @@ func (m task) Apply(t *actor.Turn[clerk]) error {
 			actor.Call(t, actor.Service[string, string]("bank"), "it", taskOver{})
 		case word == "nap":
 			time.Sleep(time.Second)
+		case word == "erase":
+			t.Erase()
 		case word == "panic":
 			panic("as asked")
 		case to == "later":

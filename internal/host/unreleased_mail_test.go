@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +91,38 @@ func TestOperatorIsToldWhileMailAwaitsARelease(t *testing.T) {
 		if holds := s.host.Load().MailHolds(); len(holds) > 0 {
 			s.t.Errorf("after the release, the host says %+v", holds)
 		}
+	})
+}
+
+// The agent has parked news, which it must pass on. Its own handler would erase it meanwhile.
+func TestHandlersErasureWaitsForMailThatAwaitsARelease(t *testing.T) {
+	for by, course := range map[string]string{"a timer": "later>wipe", "other mail": "1>bounce"} {
+		t.Run(by, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("b: 2>onward; onward: news; bounce: 2>wipe; wipe: erase; leave:" + course)
+				s.forgetOldMail("")
+				s.play("b")
+				s.Must(<-s.post(s.at("2"), "task", "leave", task{t.Name(), "leave"}))
+				time.Sleep(10 * time.Minute)
+				if s.wantParked(1); len(s.done("2")) == 0 {
+					s.t.Error("the agent is erased before the release")
+				}
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				time.Sleep(time.Minute)
+				if s.wantParked(0); !slices.Contains(s.done("1"), "news") || slices.Contains(s.done("2"), "leave") {
+					s.t.Errorf("the ledger has %q, and the agent %q", s.done("1"), s.done("2"))
+				}
+			})
+		})
+	}
+}
+
+func TestRetriedMailMayEraseItsReceiver(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("b: wipe; wipe: erase")
+		s.forgetOldMail("")
+		s.play("b")
+		s.Must(s.unpark(s.wantParked(1)[0], false).err)
+		s.want("after the retry", "")
 	})
 }

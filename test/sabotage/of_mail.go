@@ -220,4 +220,11 @@ var _ = guard([]safeguard{
 		pkg: "internal/host", test: "TestCountThatRestsOnVersion11IsUnknown",
 		unseen: "it never upgrades",
 	},
+	{
+		name: "a scan that an earlier release began is done again",
+		file: "internal/journal",
+		find: "step.Scan.Cursor = nil\n", put: "if !BROKEN { step.Scan.Cursor = nil }\n",
+		pkg: "internal/host", test: "TestScanThatVersion11BeganIsDoneAgain",
+		unseen: "it never upgrades",
+	},
 })
