@@ -2,6 +2,7 @@ package test
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,132 +20,332 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// The test writes a page as the sink's last owner, and commits it while the second broker is dead. So the marker for that one is always lost.
+// hungPage is a page that the test has written as a part's last owner, and has committed while the second broker was dead.
+// So the marker for that one is always lost.
+type hungPage struct {
+	*world
+	second              *broker // is dead at first
+	sink                *connector
+	owner, out, cursors string
+	far                 string // whichever of those topics is on the second broker
+	last                kadm.DescribedTransaction
+	turn, cursor        *kgo.Record // the page
+}
+
+// hanging says how a page comes to hang.
+type hanging struct {
+	cursor      bool // hangs, in place of the records
+	thirdBroker bool // is known and dead, for [hungPage.blockWrites]
+	parts       int
+}
+
+func hangAPage(t *testing.T, how hanging) *hungPage {
+	t.Parallel()
+	kafka, ctx, parts := ownBroker(t), t.Context(), max(how.parts, 1)
+	w := worldOf(t, kafka, cluster.Config{Nodes: 1, Shards: 2})
+	w.configure(servers + "sinks:\n" + strings.Replace(toTopic, "$NAME-topic", "$NAME-first", 1))
+	first := w.run() // has Kafka make its own topics on the first broker
+	first.says("ready\n")
+	first.stop()
+	group := "keelhaul-connect." + w.name + "-topic"
+	h := &hungPage{world: w, second: kafka.addBroker(t), owner: fmt.Sprint(group, ".1-of-", parts), out: w.topic("far"), cursors: group + ".cursors"}
+	if how.thirdBroker {
+		_ = kafka.addBroker(t).end(syscall.SIGKILL)
+		eventually(t, 2, func() any { return len(must.Get(kafka.admin.ListBrokers(ctx))) })
+	}
+	near := h.cursors
+	if h.far = h.out; how.cursor {
+		near, h.far = h.out, h.cursors
+	}
+	kafka.makeTopicOn(t, 1, near)
+	kafka.makeTopicOn(t, 2, h.far)
+	h.configureParts(parts)
+	h.sink = w.run()
+	h.sink.says("ready\n")
+	h.sink.stop()
+
+	var cursor *kgo.Record
+	saved := w.followTopic(h.cursors)
+	eventually(t, true, func() any {
+		for _, r := range saved() {
+			if string(r.Key) == fmt.Sprint("1/", parts) {
+				cursor = &kgo.Record{Topic: h.cursors, Key: r.Key, Value: r.Value, Headers: record("", "", "by", "test").Headers}
+			}
+		}
+		return cursor != nil
+	})
+	turn := record("shipment/a", "{}", "by", "test")
+	turn.Topic = h.out
+	h.turn, h.cursor = turn, cursor
+	h.commitWithoutALeader(turn, cursor)
+	return h
+}
+
+func (h *hungPage) configureParts(parts int) {
+	h.configure(servers + "sinks:\n" + strings.Replace(toTopic, ".out", ".far", 1) + fmt.Sprint("  parts: ", parts))
+}
+
+// fence gives a producer that has the part's transactional id.
+func (h *hungPage) fence() *kgo.Client {
+	producer := must.Get(kgo.NewClient(kgo.SeedBrokers(h.kafka.address), kgo.TransactionalID(h.owner), kgo.TransactionTimeout(10*time.Minute)))
+	h.Cleanup(producer.Close)
+	_, _, err := producer.ProducerID(h.Context())
+	must.Do(h, err)
+	return producer
+}
+
+func (h *hungPage) commitWithoutALeader(records ...*kgo.Record) {
+	producer, ctx := h.fence(), h.Context()
+	must.Do(h, producer.BeginTransaction())
+	must.Do(h, producer.ProduceSync(ctx, records...).FirstErr())
+	_ = h.second.end(syscall.SIGKILL)
+	eventually(h, -1, h.leader)
+	must.Do(h, producer.EndTransaction(ctx, kgo.TryCommit))
+	eventually(h, "CompleteCommit", h.state)
+}
+
+func (h *hungPage) state() any {
+	described, _ := h.kafka.admin.DescribeTransactions(h.Context(), h.owner)
+	h.last = described[h.owner]
+	return h.last.State
+}
+
+func (h *hungPage) leader() any {
+	asked := kmsg.NewPtrMetadataRequest()
+	asked.Topics = []kmsg.MetadataRequestTopic{{Topic: &h.far}}
+	answer, err := asked.RequestWith(h.Context(), h.kafka.client.SeedBrokers()[0])
+	if err != nil {
+		return err
+	}
+	return answer.Topics[0].Partitions[0].Leader
+}
+
+func (h *hungPage) startBroker() {
+	h.second.start()
+	eventually(h, 2, h.leader)
+	h.hangsAt()
+}
+
+// hangsAt waits until the second broker tells where the transaction is open.
+func (h *hungPage) hangsAt() (offset int64) {
+	must.Do(h, poll(func() error {
+		described, err := h.kafka.admin.DescribeProducers(h.Context(), kadm.TopicsSet{h.far: {0: {}}})
+		p := described[h.far].Partitions[0]
+		offset = p.ActiveProducers[h.last.ProducerID].CurrentTxnStartOffset
+		return cmp.Or(err, p.Err)
+	}))
+	return offset
+}
+
+// note is what a connector leaves that has died just after its fence.
+func (h *hungPage) note(more string) {
+	text := fmt.Sprintf(`{"producer":%d,"epoch":%d,"state":"CompleteCommit"%s}`, h.last.ProducerID, h.last.ProducerEpoch, more)
+	noted := kadm.Offsets{h.cursors: {0: {Topic: h.cursors, LeaderEpoch: -1, Metadata: text}}}
+	must.Do(h, poll(func() error { return h.kafka.admin.CommitAllOffsets(h.Context(), h.owner, noted) }))
+	h.fence()
+}
+
+// noteMending is what release 5002eb52 leaves if it dies as it begins to commit the page.
+func (h *hungPage) noteMending() {
+	digest := sha256.Sum256(fmt.Appendln(nil, h.far, 0, h.hangsAt()))
+	h.note(fmt.Sprintf(`,"mending":"%.8x"`, digest))
+}
+
+// abort ends what hangs, as a connector does before it writes that again.
+func (h *hungPage) abort() {
+	producer := h.fence()
+	must.Do(h, producer.BeginTransaction())
+	must.Do(h, producer.ProduceSync(h.Context(), &kgo.Record{Topic: h.far, Key: []byte("/")}).FirstErr())
+	must.Do(h, producer.EndTransaction(h.Context(), kgo.TryAbort))
+	eventually(h, -1, func() any { return h.hangsAt() })
+}
+
+// blockWrites leaves the far topic with too few replicas in sync.
+func (h *hungPage) blockWrites() (unblock func()) {
+	needsReplicas := func(n string) {
+		must.Get(h.kafka.admin.AlterTopicConfigs(h.Context(), []kadm.AlterConfig{{Name: "min.insync.replicas", Value: &n}}, h.far))
+	}
+	needsReplicas("2")
+	must.Do(h, must.Get(h.kafka.admin.AlterPartitionAssignments(h.Context(), kadm.AlterPartitionAssignmentsReq{h.far: {0: {2, 3}}})).Error())
+	for _, id := range []int{1, 2} {
+		eventually(h, 2, func() any { return len(h.kafka.partitionsAt(h, id, h.far)[0].Replicas) })
+	}
+	return func() { needsReplicas("1") }
+}
+
+// stopWhileMending ends the sink in the middle of its abort.
+func (h *hungPage) stopWhileMending(signal syscall.Signal) {
+	unblock := h.blockWrites()
+	h.sink.start()
+	eventually(h, 1, func() any { return h.hungTransactions() })
+	_ = h.sink.end(signal)
+	unblock()
+}
+
+// copyWithoutALeader does all of a connector's mending of the cursor, and loses the marker of that too. The same
+// transaction marks the turn as done, so a connector that missed the marks would write both twice.
+func (h *hungPage) copyWithoutALeader() {
+	id := must.Get(topics.Describe(h.Context(), h.kafka.client, h.out)).ID.String()
+	copied := []*kgo.Record{with(h.cursor)}
+	for _, r := range []*kgo.Record{h.turn, h.cursor} {
+		key := fmt.Sprintf("1/1 hung %s 0 %d", r.Topic, r.Offset)
+		entry := record(key, fmt.Sprintf(`%s {"topic":%q,"partition":0,"offset":%d,"part":"1/1","producer":%d,"epoch":%d,"records":1}`,
+			id, r.Topic, r.Offset, h.last.ProducerID, h.last.ProducerEpoch))
+		entry.Topic = h.cursors
+		must.Do(h, h.kafka.client.ProduceSync(h.Context(), entry).FirstErr())
+		copied = append(copied, &kgo.Record{Key: []byte(key)}, record(key+" done", "in "+id))
+	}
+	for _, r := range copied {
+		r.Topic = h.cursors
+	}
+	h.abort()
+	h.commitWithoutALeader(copied...)
+}
+
+// wantOnce has the sink write another turn, behind which each topic must have the page's record once.
+func (h *hungPage) wantOnce() {
+	h.Helper()
+	for range 2 { // the second time, nothing is left to write again
+		h.sink.says("ready\n")
+		h.sink.stop()
+		h.sink.start()
+	}
+	h.pay("b", 1)
+	out := h.followTopic(h.out)
+	eventually(h, "[shipment/a shipment/b]", func() any {
+		var keys []string
+		for _, r := range out() {
+			keys = append(keys, string(r.Key))
+		}
+		return keys
+	})
+	cursors := h.followTopic(h.cursors)
+	eventually(h, 1, func() any {
+		return len(slices.DeleteFunc(slices.Clone(cursors()), func(r *kgo.Record) bool { return header(r, "by") != "test" }))
+	})
+}
+
+// wantRefill expects a sink that has stopped, and that goes on after a refill.
+func (h *hungPage) wantRefill() {
+	h.Helper()
+	h.sink.says("has lost the end of a transaction", "refill FILE $NAME-topic")
+	h.sink.stop()
+	h.command(0, "is empty", "refill", h.name+"-topic")
+	for range 2 { // the second time with a cursor
+		h.sink.start()
+		h.sink.says("ready\n")
+		h.sink.stop()
+	}
+}
+
 func TestPageThatWasCommittedWithoutALeaderCountsOnce(t *testing.T) {
 	t.Parallel()
+	waitsForTheBroker := func(h *hungPage) {
+		h.sink.start()
+		h.sink.says("looking for open transactions")
+		h.startBroker()
+	}
+	stopped := func(signal syscall.Signal, then ...func(*hungPage)) func(*hungPage) {
+		return func(h *hungPage) {
+			h.startBroker()
+			h.stopWhileMending(signal)
+			for _, step := range then {
+				step(h)
+			}
+			h.sink.start()
+		}
+	}
 	for name, c := range map[string]struct {
-		records, cursors int32 // their brokers
-		fenced           bool  // by a connector that died before it had mended the page
-		cutShort         bool  // its mending is
-		fewReplicas      bool  // are in sync when its leader is back
+		hanging
+		mend func(*hungPage)
 	}{
-		"its records hang":              {2, 1, false, false, false},
-		"its cursor hangs":              {1, 2, false, false, false},
-		"the coordinator has forgotten": {2, 1, true, false, false},
-		"its mending is aborted":        {2, 1, false, true, false},
-		"it has too few replicas":       {2, 1, false, false, true},
+		"its records hang": {hanging{}, waitsForTheBroker},
+		"its cursor hangs": {hanging{cursor: true}, waitsForTheBroker},
+		"the coordinator has forgotten": {hanging{}, func(h *hungPage) {
+			h.note("")
+			waitsForTheBroker(h)
+		}},
+		"the last release began to mend it": {hanging{}, func(h *hungPage) {
+			h.startBroker()
+			h.noteMending()
+			h.sink.start()
+		}},
+		"its copy hangs too": {hanging{cursor: true}, func(h *hungPage) {
+			h.startBroker()
+			h.copyWithoutALeader()
+			waitsForTheBroker(h)
+		}},
+		"it has too few replicas": {hanging{thirdBroker: true}, func(h *hungPage) {
+			h.startBroker()
+			unblock := h.blockWrites()
+			h.sink.start()
+			eventually(h, 1, func() any { return h.hungTransactions() })
+			unblock()
+		}},
+		"the sink is stopped as it aborts": {hanging{thirdBroker: true}, stopped(syscall.SIGTERM)},
+		"the sink is killed as it aborts":  {hanging{thirdBroker: true}, stopped(syscall.SIGKILL)},
+		"it is killed after the abort":     {hanging{thirdBroker: true}, stopped(syscall.SIGKILL, (*hungPage).abort)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			kafka, ctx := ownBroker(t), t.Context()
-			w := worldOf(t, kafka, cluster.Config{Nodes: 1, Shards: 2})
-			w.configure(servers + "sinks:\n" + strings.Replace(toTopic, "$NAME-topic", "$NAME-first", 1))
-			first := w.run() // has Kafka make its own topics on the first broker
-			first.says("ready\n")
-			first.stop()
-			second := kafka.addBroker(t)
-			owner, out, cursors := "keelhaul-connect."+w.name+"-topic.1-of-1", w.topic("far"), "keelhaul-connect."+w.name+"-topic.cursors"
-			if c.fewReplicas {
-				_ = kafka.addBroker(t).end(syscall.SIGKILL)
-				eventually(t, 2, func() any { return len(must.Get(kafka.admin.ListBrokers(ctx))) })
-			}
-			kafka.makeTopicOn(t, c.records, out)
-			kafka.makeTopicOn(t, c.cursors, cursors)
-			w.configure(servers + "sinks:\n" + strings.Replace(toTopic, ".out", ".far", 1))
-			sink := w.run()
-			sink.says("ready\n")
-			sink.stop()
+			h := hangAPage(t, c.hanging)
+			c.mend(h)
+			h.wantOnce()
+		})
+	}
+}
 
-			var cursor *kgo.Record
-			saved := w.followTopic(cursors)
-			eventually(t, true, func() any {
-				for _, r := range saved() {
-					if string(r.Key) == "1/1" {
-						cursor = &kgo.Record{Topic: cursors, Key: r.Key, Value: r.Value, Headers: record("", "", "by", "test").Headers}
+// The sink notices that its topic has grown, and so asks for a refill, but only once it has written the page again.
+func TestPageOutlastsAMendingThatFails(t *testing.T) {
+	h := hangAPage(t, hanging{})
+	h.startBroker()
+	h.abortNextTransaction(h.sink, h.owner, h.out, h.cursors)
+	out := h.followTopic(h.out)
+	eventually(t, 1, func() any {
+		return len(slices.DeleteFunc(slices.Clone(out()), func(r *kgo.Record) bool { return header(r, "by") != "test" }))
+	})
+}
+
+func TestSinkStopsIfAnAbortedPageCannotBeWrittenAgain(t *testing.T) {
+	t.Parallel()
+	t.Run("the topic has dropped it", func(t *testing.T) {
+		h := hangAPage(t, hanging{thirdBroker: true})
+		h.startBroker()
+		h.stopWhileMending(syscall.SIGKILL)
+		h.abort()
+		must.Do(t, must.Get(h.kafka.admin.DeleteRecords(t.Context(), must.Get(h.kafka.admin.ListEndOffsets(t.Context(), h.out)).Offsets())).Error())
+		h.sink.start()
+		h.wantRefill()
+	})
+	t.Run("the last release has aborted it", func(t *testing.T) {
+		h := hangAPage(t, hanging{})
+		h.startBroker()
+		h.noteMending()
+		h.abort()
+		h.sink.start()
+		h.wantRefill()
+	})
+}
+
+func TestRefillAbortsWhatHangsOfAnyPart(t *testing.T) {
+	t.Parallel()
+	for name, parts := range map[string]int{"the first of two": 2, "one that the sink no longer has": 3} {
+		t.Run(name, func(t *testing.T) {
+			h := hangAPage(t, hanging{parts: 2})
+			h.fence() // so nothing says how it has ended
+			h.startBroker()
+			h.configureParts(parts)
+			h.command(0, "is empty", "refill", h.name+"-topic")
+			h.run().says("ready\n")
+			h.pay("b", 1)
+			out := h.followTopic(h.out)
+			eventually(t, "[shipment/b]", func() any {
+				var keys []string
+				for _, r := range out() {
+					if r.Value != nil {
+						keys = append(keys, string(r.Key))
 					}
 				}
-				return cursor != nil
-			})
-			asOwner := func() *kgo.Client {
-				producer := must.Get(kgo.NewClient(kgo.SeedBrokers(kafka.address), kgo.TransactionalID(owner), kgo.TransactionTimeout(10*time.Minute)))
-				t.Cleanup(producer.Close)
-				_, _, err := producer.ProducerID(ctx)
-				must.Do(t, err)
-				return producer
-			}
-			producer, turn := asOwner(), record("shipment/a", "{}", "by", "test")
-			turn.Topic = out
-			must.Do(t, producer.BeginTransaction())
-			must.Do(t, producer.ProduceSync(ctx, turn, cursor).FirstErr())
-			leader := func() any {
-				asked := kmsg.NewPtrMetadataRequest()
-				asked.Topics = []kmsg.MetadataRequestTopic{{Topic: new(map[int32]string{c.records: out, c.cursors: cursors}[2])}}
-				answer, err := asked.RequestWith(ctx, kafka.client.SeedBrokers()[0])
-				if err != nil {
-					return err
-				}
-				return answer.Topics[0].Partitions[0].Leader
-			}
-			_ = second.end(syscall.SIGKILL)
-			eventually(t, -1, leader)
-			must.Do(t, producer.EndTransaction(ctx, kgo.TryCommit))
-			var last kadm.DescribedTransaction
-			eventually(t, "CompleteCommit", func() any {
-				described, _ := kafka.admin.DescribeTransactions(ctx, owner)
-				last = described[owner]
-				return last.State
-			})
-			note := fmt.Sprintf(`{"producer":%d,"epoch":%d,"state":"CompleteCommit"}`, last.ProducerID, last.ProducerEpoch)
-			if c.fenced {
-				noted := kadm.Offsets{cursors: {0: {Topic: cursors, LeaderEpoch: -1, Metadata: note}}}
-				must.Do(t, poll(func() error { return kafka.admin.CommitAllOffsets(ctx, owner, noted) }))
-				asOwner()
-			}
-			if c.cutShort {
-				second.start()
-				eventually(t, 2, leader)
-				w.abortNextTransaction(sink, owner, out, cursors)
-				sink.says("has lost the end of a transaction", "refill FILE $NAME-topic")
-				sink.stop()
-				w.command(0, "", "refill", w.name+"-topic")
-				for range 2 { // the second time with a cursor
-					sink.start()
-					sink.says("ready\n")
-					sink.stop()
-				}
-				return
-			}
-
-			if c.fewReplicas {
-				second.start()
-				eventually(t, 2, leader)
-				needsReplicas := func(n string) {
-					must.Get(kafka.admin.AlterTopicConfigs(ctx, []kadm.AlterConfig{{Name: "min.insync.replicas", Value: &n}}, out))
-				}
-				needsReplicas("2")
-				must.Do(t, must.Get(kafka.admin.AlterPartitionAssignments(ctx, kadm.AlterPartitionAssignmentsReq{out: {0: {2, 3}}})).Error())
-				for _, id := range []int{1, 2} {
-					eventually(t, 2, func() any { return len(kafka.partitionsAt(t, id, out)[0].Replicas) })
-				}
-				sink.start()
-				sink.says("too few replicas in sync")
-				needsReplicas("1")
-			} else {
-				sink.start()
-				sink.says("looking for open transactions")
-				second.start()
-				eventually(t, 2, leader)
-			}
-			sink.says("ready\n")
-			for _, topic := range []string{out, cursors} {
-				read := w.followTopic(topic)
-				eventually(t, 1, func() any {
-					return len(slices.DeleteFunc(slices.Clone(read()), func(r *kgo.Record) bool { return header(r, "by") != "test" }))
-				})
-			}
-			eventually(t, note, func() any {
-				offsets, _ := kafka.admin.FetchOffsets(ctx, owner)
-				return offsets[cursors][0].Metadata
+				return keys
 			})
 		})
 	}

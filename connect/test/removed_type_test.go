@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // nowRows is [world.wantRows] without the wait.
@@ -52,7 +54,7 @@ func TestRefillTakesNothingThatRefersToARemovedType(t *testing.T) {
 	w.wantRows("INSERT INTO notes VALUES ('a')", "[]")
 	w.configure(withoutShipments)
 	w.command(1, "no longer has", "refill", w.name+"-sql")
-	w.wantRows("DELETE FROM keelhaul._types WHERE type = 'shipment'", "[]")
+	w.wantRows("UPDATE keelhaul._types SET sink = 'kept' WHERE type = 'shipment'", "[]")
 	w.command(0, "is empty", "refill", w.name+"-sql")
 	w.nowRows("SELECT box, position FROM notes, keelhaul.shipment", "[[a 1]]")
 }
@@ -67,6 +69,59 @@ func TestRefillSparesATypeThatHasMovedToAnotherSink(t *testing.T) {
 	w.configure(withoutShipments)
 	w.command(0, "is empty", "refill", w.name+"-sql")
 	w.nowRows(paid, "[[a 1]]")
+}
+
+func TestRefillRefusesATableThatNoSinkClaims(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ remedy, left string }{
+		"it is given to the sink": {"INSERT INTO keelhaul._types VALUES ('shipment', '$NAME-sql')", "[]"},
+		"it is kept":              {"INSERT INTO keelhaul._types VALUES ('shipment', 'kept')", "[[a 1]]"},
+		"it is emptied":           {"TRUNCATE keelhaul.shipment", "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.pay("a", 1)
+			w.keelhaul("send", "gate/g", "open", "{}")
+			w.configure(servers + "sinks:\n" + toPostgres)
+			w.program = w.lastRelease()
+			old := w.run()
+			w.wantRows("SELECT s.key, g.key FROM keelhaul.shipment s, keelhaul.gate g", "[[a g]]")
+			old.stop()
+			w.wantRows("CREATE TABLE keelhaul.notes AS SELECT key, state FROM keelhaul.gate", "[]")
+			w.configure(withoutShipments)
+			w.command(1, "no sink claims the rows of shipment,", "refill", w.name+"-sql")
+			w.nowRows("SELECT key FROM keelhaul.gate", "[[g]]")
+			w.wantRows(strings.ReplaceAll(c.remedy, "$NAME", w.name), "[]")
+			for range 2 {
+				w.command(0, "is empty", "refill", w.name+"-sql")
+				w.nowRows(paid, c.left)
+			}
+		})
+	}
+}
+
+func TestRefillOfATopicRefusesActorsThatNoSinkClaims(t *testing.T) {
+	w := newWorld(t)
+	kept := w.keptKeys()
+	both := servers + "sinks:\n" + strings.Replace(toTopic, "shipment", "shipment, gate", 1)
+	w.pay("a", 1)
+	w.keelhaul("send", "gate/g", "open", "{}")
+	w.configure(both)
+	w.program = w.lastRelease()
+	c := w.run()
+	eventually(t, "[gate/g shipment/a]", kept)
+	c.stop()
+	foreign := record("note/n", `{"text": "of another producer"}`)
+	foreign.Topic = w.topic("out")
+	must.Do(t, w.kafka.client.ProduceSync(t.Context(), foreign).FirstErr())
+	w.configure(servers + "sinks:\n" + toTopic)
+	w.command(1, "has actors of gate that name no sink", "refill", w.name+"-topic")
+	eventually(t, "[gate/g note/n shipment/a]", kept)
+	for _, file := range []string{both, servers + "sinks:\n" + toTopic} {
+		w.configure(file)
+		w.command(0, "is empty", "refill", w.name+"-topic")
+		eventually(t, "[note/n]", kept)
+	}
 }
 
 // keptKeys follows those that compaction would keep of the sinks' topic.

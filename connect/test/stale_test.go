@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -105,6 +106,39 @@ func TestRefillSeesAnErasureAtAPositionThatARestoreHasFreed(t *testing.T) {
 	w.wantRows("SELECT count(*) FROM keelhaul._former WHERE asked", "[[2]]")
 	w.wantRows(paid, "[[reborn 10]]")
 	w.nowRows("SELECT key FROM keelhaul._erased", "[]")
+}
+
+func TestRefillSeesAnErasureThatHasOutlivedTheRetention(t *testing.T) {
+	w := newWorld(t)
+	node := w.Nodes[0]
+	node.Kill()
+	must.Do(t, node.EmptyDisk())
+	must.Do(t, node.Start())
+	must.Do(t, poll(func() error { return node.Get(t.Context(), "/healthz", nil) }))
+	w.keelhaul("init", "--nodes", "1", "--replicas", "1", "--shards", "2", "--retention", "7s")
+	w.keelhaul("erase", "shipment/reborn", "--yes")
+	w.pay("reborn", 10)
+	w.pay("erased", 10)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.wantRows(paid, "[[erased 10] [reborn 10]]")
+	c.stop()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK ((state->'paid_cents')::int % 10 = 0)", "[]")
+	w.wantRows("CREATE TABLE notes (box text REFERENCES keelhaul.shipment ON DELETE CASCADE)", "[]")
+	w.wantRows("INSERT INTO notes VALUES ('erased'), ('reborn')", "[]")
+	w.keelhaul("erase", "shipment/erased", "--yes")
+	eventually(t, "<nil> 0 2", func() any {
+		var page api.History
+		err := node.Get(t.Context(), "/v1/actors/shipment/erased/history", &page)
+		return fmt.Sprint(err, len(page.Turns), page.LastErasure)
+	})
+	w.pay("erased", 1)
+	w.pay("reborn", 1)
+	w.command(0, "is empty", "refill", w.name+"-sql")
+	c.start()
+	w.wantRows("SELECT count(*) FROM keelhaul._former WHERE asked", "[[2]]")
+	w.wantRows(paid, "[[reborn 10]]")
+	c.says("with the position 0")
 }
 
 // Such a row may be from before an erasure that is older than the retention.

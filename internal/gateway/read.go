@@ -102,9 +102,11 @@ func (g *Gateway) history(x *exchange) error {
 	defer cancel()
 
 	body := parts{last: []byte(`{"turns":[`)}
+	var erasure ident.Position
 	for n, size, large := 0, 0, false; n < limit && size < maxHistoryBytes; {
 		want := min(limit-n, api.MaxHistory)
 		page, err := g.historyAfter(ctx, x.actor, from-1, token, want)
+		erasure = max(erasure, page.LastErasure)
 		// Large turns may take longer to gather than any attempt has, and their reader knows to read on.
 		if err != nil && !large && (n == 0 || problemOf(err).Code != api.CodeOverloaded) {
 			return err
@@ -125,7 +127,11 @@ func (g *Gateway) history(x *exchange) error {
 			break
 		}
 	}
-	x.respondInParts(body, "]}\n")
+	body.last = append(body.last, ']')
+	if erasure > 0 {
+		body.last = strconv.AppendUint(append(body.last, `,"last_erasure":`...), uint64(erasure), 10)
+	}
+	x.respondInParts(body, "}\n")
 	return nil
 }
 

@@ -163,11 +163,15 @@ var outcomes = map[pb.Outcome]api.Outcome{
 func (h *Host) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error) {
 	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (_ api.History, size int, _ error) {
 		past, err := s.History(ctx, a, from, limit)
+		if err != nil {
+			return api.History{}, 0, err
+		}
+		erasure, err := journal.LastErasure(s, a)
 		turns := make([]api.Turn, len(past))
 		for i, p := range past {
 			turns[i], size = showTurn(p.Position, p.Record), size+p.SizeVT()
 		}
-		return api.History{Turns: turns, Full: journal.Full(past)}, size, err
+		return api.History{Turns: turns, Full: journal.Full(past), LastErasure: erasure}, size, err
 	})
 }
 

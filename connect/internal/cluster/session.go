@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/connect/internal/config"
 	"github.com/keelhaul/keelhaul/connect/internal/job"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // setupFaults are rejections that say nothing of a record: every record would get the same. They
@@ -36,7 +37,7 @@ type Session struct {
 	http     *http.Client
 	answered atomic.Int64              // which URL last did
 	until    atomic.Pointer[time.Time] // see [Session.SendUntil]
-	fences   atomic.Bool               // see [Session.FencesProducers]
+	version  atomic.Uint32             // the highest cluster version that a node has told
 	watching sync.WaitGroup
 	stop     context.CancelCauseFunc
 }
@@ -74,7 +75,17 @@ func Open(ctx context.Context, settings *config.Keelhaul, status *job.Status) (c
 func (s *Session) Fail(err error) { s.stop(err) }
 
 // FencesProducers reports whether the cluster has reached the version in which a send may have an [api.Producer].
-func (s *Session) FencesProducers() bool { return s.fences.Load() }
+func (s *Session) FencesProducers() bool { return s.version.Load() >= api.ProducerVersion }
+
+// LastErasure returns the position of the turn that last erased an actor, as [api.History] has it.
+func (s *Session) LastErasure(ctx context.Context, actor ident.Actor) (uint64, error) {
+	if s.version.Load() < api.LastErasureVersion {
+		return 0, fmt.Errorf("not every node can tell before cluster version %d", api.LastErasureVersion)
+	}
+	var page api.History
+	err := s.Get(ctx, api.ActorPath(actor)+"/history?limit=1", func(answer []byte) error { return json.Unmarshal(answer, &page) })
+	return uint64(page.LastErasure), err
+}
 
 // Close fails whatever is unanswered.
 func (s *Session) Close() {
@@ -106,8 +117,8 @@ func (s *Session) view(ctx context.Context) (view api.Cluster, err error) {
 			return err
 		} else if !view.InMajority || view.Waiting != "" || view.History == "" {
 			return fmt.Errorf("it is not ready: %s", view.Waiting)
-		} else if view.Version >= api.ProducerVersion {
-			s.fences.Store(true)
+		} else if view.Version > s.version.Load() {
+			s.version.Store(view.Version)
 		}
 		return nil
 	})

@@ -20,7 +20,8 @@ type decision struct {
 	Producer int64  `json:"producer"`
 	Epoch    int16  `json:"epoch"`
 	State    string `json:"state"`
-	// Mending is the [digest] of what hung when a transaction began that was to commit it. If that one is aborted, so is what hung.
+	// Mending is noted only by release 5002eb52. It is the [digest] of what hung when a transaction began that was
+	// to commit it. If that one is aborted, so is what hung.
 	Mending string `json:"mending,omitempty"`
 }
 

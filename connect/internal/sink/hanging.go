@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelhaul/keelhaul/connect/internal/job"
-	"github.com/keelhaul/keelhaul/connect/internal/topics"
 )
 
 // A broker that ends a transaction while a partition has no leader takes that for deleted, and writes no marker there. The
@@ -25,46 +24,73 @@ import (
 // markersWithin is how long a transaction's markers may take before the part is claimed anew, which mends one that hangs.
 const markersWithin = 3 * time.Second
 
-// succeed fences the part's last owner, and ends its transaction everywhere as the coordinator has decided.
+// succeed fences the part's last owner, and ends its transaction everywhere. It leaves the cursors read.
 //
-// The fence wipes that decision out, so it waits until every partition answers and the decision is noted. If there is none, a page
-// whose cursor hangs is aborted and written again. If only its records do, nothing shows whether the cursor has passed them, and [topic.prepare] fails.
-// So it does if the transaction that was to commit a hanging page has been aborted, and has taken some of the page with it.
+// What hangs is always aborted, and written again if the coordinator has committed it (rewrite.go). If there is no
+// decision, a page whose cursor hangs is aborted and comes again from the feed. If only its records do, nothing shows
+// whether the cursor has passed them, and [topic.prepare] fails.
 func (t *topic) succeed(ctx context.Context) error {
-	described, err := t.admin.DescribeTransactions(ctx, t.owner)
-	last := described[t.owner]
-	if err := cmp.Or(err, last.Err); err != nil && !errors.Is(err, kerr.TransactionalIDNotFound) {
-		return fmt.Errorf("asking for the last transaction of %s: %w", t.owner, err)
-	} else if strings.HasPrefix(last.State, "Prepare") {
-		return fmt.Errorf("the last transaction of %s is still ending", t.owner)
-	}
-	noted, err := t.noted(ctx)
-	if err != nil {
-		return err
-	}
-	decided := decision{Producer: last.ProducerID, Epoch: last.ProducerEpoch, State: last.State}
-	open, err := t.openOf(ctx, last.ProducerID, t.allPartitions())
-	if err != nil {
-		return err
-	} else if last.State == "Empty" || noted.Mending != "" && last.State != "CompleteCommit" {
-		decided = noted
-	} else if noted.Mending != "" || len(open) > 0 && decided.covers(open) {
-		err = t.note(ctx, decided)
-	}
+	decided, err := t.lastDecision(ctx)
 	if err != nil {
 		return err
 	} else if err := t.takeOver(ctx); err != nil {
 		return err
-	} else if t.spoilt = decided.Mending != "" && decided.Mending != digest(t.hanging); t.spoilt {
-		return t.abortHanging(ctx)
-	} else if decided.Mending != "" || decided.State == "CompleteCommit" && decided.covers(t.hanging) {
-		return t.commitHanging(ctx, decided)
-	} else if decided.covers(t.hanging) {
-		return t.abortHanging(ctx)
-	} else if slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic }) {
-		return t.abortHanging(ctx)
 	}
-	return nil
+	committed := decided.State == "CompleteCommit" && decided.covers(t.hanging)
+	if decided.Mending != "" {
+		committed = decided.Mending == digest(t.hanging)
+		t.spoilt = !committed
+	}
+	var copies hungRecords
+	if committed && len(t.hanging) > 0 {
+		if copies, err = t.listHanging(ctx, decided); err != nil {
+			return err
+		}
+	}
+	cursorHangs := slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic })
+	if committed || t.spoilt || cursorHangs || decided.covers(t.hanging) {
+		if err := t.abortHanging(ctx); err != nil {
+			return err
+		}
+	}
+	if err := t.readCursors(ctx); err != nil {
+		return err
+	} else if len(t.hanging) > 0 {
+		if !t.listed.hasAll(t.part, t.hanging) {
+			return nil
+		} else if err := t.abortHanging(ctx); err != nil { // an earlier try was cut short
+			return err
+		} else if err := t.readCursors(ctx); err != nil { // only what is read after the latest fence is sure
+			return err
+		}
+	}
+	return t.rewrite(ctx, copies)
+}
+
+// lastDecision says how the part's last transaction has ended. A fence wipes that out at the coordinator,
+// so this fails unless every partition answers, and notes the decision if anything hangs.
+func (t *topic) lastDecision(ctx context.Context) (decision, error) {
+	described, err := t.admin.DescribeTransactions(ctx, t.owner)
+	last := described[t.owner]
+	if err := cmp.Or(err, last.Err); err != nil && !errors.Is(err, kerr.TransactionalIDNotFound) {
+		return decision{}, fmt.Errorf("asking for the last transaction of %s: %w", t.owner, err)
+	} else if strings.HasPrefix(last.State, "Prepare") {
+		return decision{}, fmt.Errorf("the last transaction of %s is still ending", t.owner)
+	}
+	noted, err := t.noted(ctx)
+	if err != nil {
+		return decision{}, err
+	}
+	decided := decision{Producer: last.ProducerID, Epoch: last.ProducerEpoch, State: last.State}
+	open, err := t.openOf(ctx, last.ProducerID, t.allPartitions())
+	if err != nil {
+		return decision{}, err
+	} else if last.State == "Empty" || noted.Mending != "" && last.State != "CompleteCommit" {
+		return noted, nil
+	} else if noted.Mending != "" || len(open) > 0 && decided.covers(open) {
+		return decided, t.note(ctx, decided)
+	}
+	return decided, nil
 }
 
 func (t *topic) allPartitions() kadm.TopicsSet {
@@ -122,33 +148,17 @@ func (t *topic) awaitMarkers(ctx context.Context, records []*kgo.Record) error {
 	return ctx.Err()
 }
 
-// commitHanging has only one try, so it waits until the partitions take writes. It notes that it has begun, until it is seen to have ended.
-func (t *topic) commitHanging(ctx context.Context, d decision) error {
-	if len(t.hanging) == 0 {
-		return nil
-	}
-	for _, p := range t.hanging {
-		if err := topics.TakesWrites(ctx, t.kafka, p.Topic, p.Partition); err != nil {
-			return fmt.Errorf("ending the last transaction of %s: %w", t.owner, err)
-		}
-	}
-	d.Mending = digest(t.hanging)
-	if err := t.note(ctx, d); err != nil {
-		return err
-	} else if err := t.endHanging(ctx, kgo.TryCommit); err != nil {
-		return err
-	}
-	d.Mending = ""
-	if err := t.note(ctx, d); err != nil {
-		return err
-	}
-	return t.takeOver(ctx)
-}
-
+// abortHanging writes a tombstone of no actor wherever a transaction hangs, since one without a record gets no marker.
 func (t *topic) abortHanging(ctx context.Context) error {
 	if len(t.hanging) == 0 {
 		return nil
-	} else if err := t.endHanging(ctx, kgo.TryAbort); err != nil {
+	}
+	var records []*kgo.Record
+	for _, p := range t.hanging {
+		records = append(records, &kgo.Record{Topic: p.Topic, Partition: p.Partition, Key: []byte("/")})
+	}
+	slog.Warn("aborting a transaction that a broker has left hanging", "transactional_id", t.owner)
+	if err := t.transact(ctx, records, kgo.TryAbort); err != nil {
 		return err
 	}
 	return t.takeOver(ctx)
@@ -161,14 +171,4 @@ func (t *topic) forgetSpoilt(ctx context.Context) error {
 	}
 	t.spoilt = false
 	return t.note(ctx, decision{})
-}
-
-// endHanging writes a tombstone of no actor wherever a transaction hangs, since one without a record gets no marker.
-func (t *topic) endHanging(ctx context.Context, end kgo.TransactionEndTry) error {
-	var records []*kgo.Record
-	for _, p := range t.hanging {
-		records = append(records, &kgo.Record{Topic: p.Topic, Partition: p.Partition, Key: []byte("/")})
-	}
-	slog.Warn("ending a transaction that a broker has left hanging", "transactional_id", t.owner, "commit", end)
-	return t.transact(ctx, records, end)
 }

@@ -300,6 +300,9 @@ func latest(page client.FeedPage) []*api.FeedActor {
 // empty keeps the tables, with the indexes, views and grants that users have added.
 func (t *tables) empty(ctx context.Context) error {
 	return t.alone(ctx, func(tx pgx.Tx) error {
+		if err := t.refuseUnclaimed(ctx, tx); err != nil {
+			return err
+		}
 		for _, name := range t.Types {
 			// The SELECT fails for a table that is no sink's.
 			if _, err := tx.Exec(ctx, t.create(name)+`; SELECT key, position, state FROM `+t.table(name)+` LIMIT 0`); err != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -212,19 +213,29 @@ func Refill(ctx context.Context, f *config.File, s *config.Sink, status *job.Sta
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var w writer
+	var writers []writer
 	for _, part := range Parts(s) {
-		var err error
-		if w, err = connect(ctx, nil, f, s, part, status, fail); err != nil {
+		w, err := connect(ctx, nil, f, s, part, status, fail)
+		if err != nil {
 			return err
 		}
 		defer w.close()
-		busy := time.AfterFunc(20*time.Second, func() { fail(errors.New("the sink is running; stop its connectors first")) })
-		_, err = w.claim(ctx)
-		if busy.Stop(); err != nil {
-			fail(err)
-			return context.Cause(ctx)
-		}
+		writers = append(writers, w)
 	}
-	return w.empty(ctx)
+	// All at once, since a part cannot read the cursors past another's transaction that hangs.
+	var claims sync.WaitGroup
+	for _, w := range writers {
+		claims.Go(func() {
+			if _, err := w.claim(ctx); err != nil {
+				fail(err)
+			}
+		})
+	}
+	busy := time.AfterFunc(20*time.Second, func() { fail(errors.New("the sink is running; stop its connectors first")) })
+	claims.Wait()
+	busy.Stop()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return writers[0].empty(ctx)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -39,7 +38,7 @@ type topic struct {
 	name, cursorsTopic string
 	shape              topics.Shape // a cursor is for one id and one number of partitions
 	sink, part, owner  string
-	types              []string
+	types, parts       []string
 	lost               func(error)
 
 	ctx      context.Context // of all the clients
@@ -49,7 +48,8 @@ type topic struct {
 	member   *kgo.Client
 	producer *kgo.Client
 	hanging  []kadm.DescribedProducer
-	spoilt   bool // some of a committed page has been aborted
+	listed   hungList
+	spoilt   bool // see [decision.Mending]
 	cursors  map[string]string
 	divided  map[string]string // each cursor's [partitionsHeader]
 	had      map[string]string // each part's [typesHeader]
@@ -58,7 +58,7 @@ type topic struct {
 func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, part string, lost func(error)) (writer, error) {
 	t := &topic{
 		settings: settings, name: string(s.Topic), cursorsTopic: s.Name.Group() + ".cursors",
-		sink: string(s.Name), part: part, owner: s.Name.Group() + "." + strings.Replace(part, "/", "-of-", 1), types: s.Types, lost: lost,
+		sink: string(s.Name), part: part, owner: ownerOf(s.Name, part), types: s.Types, parts: Parts(s), lost: lost,
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	kafka, err := t.client()
@@ -71,6 +71,11 @@ func connectTopic(ctx context.Context, settings *config.Kafka, s *config.Sink, p
 		return nil, err
 	}
 	return t, nil
+}
+
+// ownerOf is a part's transactional id, and the name of its group.
+func ownerOf(sink config.Name, part string) string {
+	return sink.Group() + "." + strings.Replace(part, "/", "-of-", 1)
 }
 
 func (t *topic) client(options ...kgo.Opt) (*kgo.Client, error) {
@@ -97,12 +102,18 @@ func (t *topic) claim(ctx context.Context) (_ map[string]string, err error) {
 	} else if err := t.succeed(ctx); err != nil {
 		return nil, err
 	}
-	t.cursors, t.divided, t.had = map[string]string{}, map[string]string{}, map[string]string{}
-	return t.cursors, t.readCursors(ctx)
+	return t.cursors, nil
 }
 
 func (t *topic) readCursors(ctx context.Context) error {
-	return topics.ReadOwn(ctx, t.settings, t.cursorsTopic, func(r *kgo.Record) {
+	t.cursors, t.divided, t.had = map[string]string{}, map[string]string{}, map[string]string{}
+	t.listed = newHungList(t.shape.ID.String())
+	var malformed error
+	err := topics.ReadOwn(ctx, t.settings, t.cursorsTopic, func(r *kgo.Record) {
+		if taken, err := t.listed.take(r); taken {
+			malformed = cmp.Or(malformed, err)
+			return
+		}
 		if cursor, ok := strings.CutPrefix(string(r.Value), t.shape.ID.String()+" "); ok {
 			t.cursors[string(r.Key)], t.divided[string(r.Key)] = cursor, topics.Header(r, partitionsHeader)
 		} else {
@@ -112,6 +123,7 @@ func (t *topic) readCursors(ctx context.Context) error {
 			t.had[string(r.Key)] = topics.Header(r, typesHeader)
 		}
 	})
+	return cmp.Or(err, malformed)
 }
 
 func (t *topic) awaitTurn(ctx context.Context) (err error) {
@@ -142,59 +154,14 @@ func (t *topic) awaitTurn(ctx context.Context) (err error) {
 	}
 }
 
-// placedKey is a key in one partition. Compaction knows nothing of the others.
-type placedKey struct {
-	partition int32
-	key       string
-}
-
-func (p placedKey) actorType() string {
-	name, _, _ := strings.Cut(p.key, "/")
-	return name
-}
-
-// liveKeys are those that compaction would keep, of the sink's types and of any that it was the last to write.
-func (t *topic) liveKeys(ctx context.Context) (map[placedKey]struct{}, error) {
-	live, writers := map[placedKey]struct{}{}, map[placedKey]string{}
-	err := topics.ReadAll(ctx, t.settings, t.name, func(r *kgo.Record) {
-		at := placedKey{r.Partition, string(r.Key)}
-		delete(live, at)
-		if delete(writers, at); r.Value == nil {
-			return
-		} else if slices.Contains(t.types, at.actorType()) {
-			live[at] = struct{}{}
-		} else if writer := topics.Header(r, sinkHeader); writer == t.sink || writer == "" {
-			writers[at] = writer
-		}
-	})
-	// Records that name no sink go with the others of their type: any sink that had taken that over would have begun by emptying it.
-	removed := map[string]bool{}
-	for _, types := range t.had {
-		for name := range strings.FieldsSeq(types) {
-			removed[name] = true
-		}
-	}
-	for at, writer := range writers {
-		if writer == t.sink {
-			removed[at.actorType()] = true
-		}
-	}
-	for at := range writers {
-		if removed[at.actorType()] {
-			live[at] = struct{}{}
-		}
-	}
-	return live, err
-}
-
 func (t *topic) prepare(ctx context.Context) (string, error) {
 	if err := t.forgetSpoilt(ctx); err != nil {
 		return "", err
-	} else if len(t.hanging) > 0 || t.spoilt {
+	} else if len(t.hanging) > 0 || t.spoilt || len(t.listed.next(t.part, t.cursorsTopic)) > 0 {
 		return "", outOfStep{fmt.Errorf("a broker has lost the end of a transaction in %s", t.name)}
 	}
 	if len(t.cursors) == 0 {
-		if live, err := t.liveKeys(ctx); err != nil || len(live) == 0 {
+		if live, _, err := t.liveKeys(ctx); err != nil || len(live) == 0 {
 			return "", err
 		} else if err := t.readCursors(ctx); err != nil { // another part may have just begun
 			return "", err
@@ -250,11 +217,19 @@ func (t *topic) commit(ctx context.Context, records []*kgo.Record) error {
 	return t.transact(ctx, records, kgo.TryCommit)
 }
 
-func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.TransactionEndTry) error {
+// writing bounds a write. Only the client's end stops the wait for a record that has left.
+func (t *topic) writing(ctx context.Context) (_ context.Context, done func()) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	// Only the client's end stops the wait for a record that has left.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(3*time.Second, t.stop) })()
+	spare := context.AfterFunc(ctx, func() { time.AfterFunc(3*time.Second, t.stop) })
+	return ctx, func() {
+		spare()
+		cancel()
+	}
+}
+
+func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.TransactionEndTry) error {
+	ctx, done := t.writing(ctx)
+	defer done()
 	if err := t.producer.BeginTransaction(); err != nil {
 		return err
 	}
@@ -280,41 +255,4 @@ func (t *topic) transact(ctx context.Context, records []*kgo.Record, end kgo.Tra
 		return err
 	}
 	return t.awaitMarkers(ctx, records)
-}
-
-// empty writes a tombstone for each actor in the topic, since a new copy says nothing of those that are gone.
-func (t *topic) empty(ctx context.Context) error {
-	// The cursors go first, so that no part goes on after a refill that was cut short. Their types stay until the actors are gone.
-	var cursors, types, actors []*kgo.Record
-	for part, had := range t.had {
-		cursors = append(cursors, &kgo.Record{
-			Topic: t.cursorsTopic, Key: []byte(part), Value: []byte(t.shape.ID.String()), Headers: []kgo.RecordHeader{{Key: typesHeader, Value: []byte(had)}},
-		})
-		types = append(types, &kgo.Record{Topic: t.cursorsTopic, Key: []byte(part)})
-	}
-	if err := t.commitAll(ctx, cursors); err != nil {
-		return err
-	} else if err := t.abortHanging(ctx); err != nil {
-		return err
-	}
-	live, err := t.liveKeys(ctx)
-	if err != nil {
-		return err
-	}
-	for at := range live {
-		actors = append(actors, &kgo.Record{Topic: t.name, Partition: at.partition, Key: []byte(at.key)})
-	}
-	if err := t.commitAll(ctx, actors); err != nil {
-		return err
-	}
-	return t.commitAll(ctx, types)
-}
-
-func (t *topic) commitAll(ctx context.Context, records []*kgo.Record) error {
-	for some := range slices.Chunk(records, api.MaxFeedLimit) {
-		if err := t.commit(ctx, some); err != nil {
-			return err
-		}
-	}
-	return nil
 }

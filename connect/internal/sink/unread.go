@@ -4,19 +4,18 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A refill skips the turns that the sink had not read, and a copy does not show erasures. If the copy's state is refused, the stale
 // row that stays may thus be an erased one. So [formerTable] keeps each stale row's position, and when the sink last wrote
-// before the refill, and the actor's history says whether an erasure has followed.
+// before the refill, and the cluster says whether an erasure has followed.
 
 // keepPositions comes before the rows of a type lose theirs. Those that are still stale from an earlier refill keep their entries.
 func (t *tables) keepPositions(batch *pgx.Batch, name string) {
@@ -69,26 +68,27 @@ func (t *tables) findErasures(ctx context.Context, name string) (gotOn bool, _ e
 	})
 }
 
+// erasedSince is false also where nothing can tell: the cluster keeps no position of an erasure from before its
+// version 12, and no time of one from before the retention. The row then stays stale, and is reported.
 func (t *tables) erasedSince(ctx context.Context, name string, row formerRow) (bool, error) {
+	actor := ident.Actor{Type: name, Key: row.Key}
+	if len(row.Key) > ident.MaxKeyBytes { // see [storableKey]
+		raw, _ := hex.DecodeString(strings.TrimSpace(row.Key[2:]))
+		actor.Key = string(raw)
+	}
+	erasure, err := t.session.LastErasure(ctx, actor)
+	if err != nil || erasure == 0 {
+		return false, err
+	} else if erasure > row.Position {
+		return true, nil
+	}
 	// A restore or a recovery gives positions to other turns, so after one it is the time that tells.
-	from, brokenMs := row.Position+1, int64(math.MaxInt64)
-	for _, ms := range t.session.BreaksMs {
-		if ms > row.Written.UnixMilli() {
-			from, brokenMs = 1, min(brokenMs, ms)
-		}
+	first := slices.IndexFunc(t.session.BreaksMs, func(ms int64) bool { return ms > row.Written.UnixMilli() })
+	if first < 0 {
+		return false, nil
 	}
-	key := row.Key
-	if len(key) > ident.MaxKeyBytes { // see [storableKey]
-		raw, _ := hex.DecodeString(strings.TrimSpace(key[2:]))
-		key = string(raw)
-	}
-	for turn, err := range t.session.Client.History(ctx, name, key, from) {
-		later := uint64(turn.Position) > row.Position || turn.TimeMs >= brokenMs
-		if err != nil || !turn.Erased && !turn.Erases { // an erasure marks all the turns before it
-			return false, err
-		} else if later && (turn.Erases || turn.Outcome == api.Applied) { // one that is skipped may be marked without that
-			return true, nil
-		}
+	for turn, err := range t.session.Client.History(ctx, actor.Type, actor.Key, erasure) {
+		return uint64(turn.Position) == erasure && turn.TimeMs >= t.session.BreaksMs[first], err
 	}
 	return false, nil
 }

@@ -42,7 +42,7 @@ func ReadOwn(ctx context.Context, settings *config.Kafka, name string, each func
 	if err != nil {
 		return fmt.Errorf("writing to the topic %s: %w", name, err)
 	}
-	return read(ctx, reader, name, func(end kadm.ListedOffset) bool { return end.Offset <= fence.Offset }, each)
+	return read(ctx, reader, name, nil, func(end kadm.ListedOffset) bool { return end.Offset <= fence.Offset }, each)
 }
 
 // ReadAll gives each committed record that a topic now has, and writes nothing. It fails if any broker knows of a later leader than the one that answers.
@@ -52,11 +52,26 @@ func ReadAll(ctx context.Context, settings *config.Kafka, name string, each func
 		return err
 	}
 	defer reader.Close()
+	return readFromLeaders(ctx, reader, name, nil, each)
+}
+
+// ReadUncommitted is like [ReadAll] for some partitions, each from an offset on.
+// It also gives the records of transactions that are open or aborted.
+func ReadUncommitted(ctx context.Context, settings *config.Kafka, name string, from map[int32]int64, each func(*kgo.Record)) error {
+	reader, err := newReader(ctx, settings, kgo.FetchIsolationLevel(kgo.ReadUncommitted()))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return readFromLeaders(ctx, reader, name, from, each)
+}
+
+func readFromLeaders(ctx context.Context, reader *kgo.Client, name string, from map[int32]int64, each func(*kgo.Record)) error {
 	if _, err := Describe(ctx, reader, name); err != nil { // which also finds the brokers
 		return err
 	}
 	epochs := latestEpochs(ctx, reader, name)
-	return read(ctx, reader, name, func(end kadm.ListedOffset) bool {
+	return read(ctx, reader, name, from, func(end kadm.ListedOffset) bool {
 		return 0 <= end.LeaderEpoch && end.LeaderEpoch < epochs[end.Partition]
 	}, each)
 }
@@ -81,27 +96,31 @@ func latestEpochs(ctx context.Context, kafka *kgo.Client, name string) map[int32
 	return epochs
 }
 
-func newReader(ctx context.Context, settings *config.Kafka) (*kgo.Client, error) {
-	return settings.Client(kgo.WithContext(ctx), kgo.KeepControlRecords()) // a transaction ends with one
+func newReader(ctx context.Context, settings *config.Kafka, options ...kgo.Opt) (*kgo.Client, error) {
+	return settings.Client(append(options, kgo.WithContext(ctx), kgo.KeepControlRecords())...) // a transaction ends with one
 }
 
-func read(ctx context.Context, reader *kgo.Client, name string, stale func(end kadm.ListedOffset) bool, each func(*kgo.Record)) error {
+// read takes all of the topic if from is nil.
+func read(ctx context.Context, reader *kgo.Client, name string, from map[int32]int64, stale func(end kadm.ListedOffset) bool, each func(*kgo.Record)) error {
 	admin := kadm.NewClient(reader)
 	firsts, err1 := admin.ListStartOffsets(ctx, name)
 	ends, err2 := admin.ListEndOffsets(ctx, name)
 	if err := cmp.Or(err1, err2, firsts.Error(), ends.Error()); err != nil {
 		return fmt.Errorf("reading %s: %w", name, err)
 	}
-	left := map[int32]int64{}
+	left, starts := map[int32]int64{}, map[int32]kgo.Offset{}
 	for number, end := range ends[name] {
 		if stale(end) {
 			return fmt.Errorf("reading %s: a broker answers from an old log, and may be cut off from the others", name)
-		} else if end.Offset > firsts[name][number].Offset {
-			left[number] = end.Offset
+		}
+		asked, wanted := from[number]
+		start := max(asked, firsts[name][number].Offset)
+		if (wanted || from == nil) && start < end.Offset {
+			left[number], starts[number] = end.Offset, kgo.NewOffset().At(start)
 		}
 	}
 	if len(left) > 0 {
-		reader.AddConsumeTopics(name)
+		reader.AddConsumePartitions(map[string]map[int32]kgo.Offset{name: starts})
 	}
 	for len(left) > 0 {
 		polling, cancel := context.WithTimeout(ctx, patience)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -61,25 +60,6 @@ func Setting(ctx context.Context, kafka *kgo.Client, name, setting string) *stri
 				return c.Value
 			}
 		}
-	}
-	return nil
-}
-
-// TakesWrites fails if a partition has fewer replicas in sync than its topic asks for. If the brokers do not tell how many that is, it must have all.
-func TakesWrites(ctx context.Context, kafka *kgo.Client, name string, partition int32) error {
-	topic, err := metadata(ctx, kafka, name)
-	if err != nil {
-		return fmt.Errorf("asking Kafka for the topic %s: %w", name, err)
-	}
-	for _, p := range topic.Partitions {
-		if p.Partition != partition || len(p.ISR) >= len(p.Replicas) {
-			continue
-		} else if setting := Setting(ctx, kafka, name, "min.insync.replicas"); setting != nil {
-			if least, err := strconv.Atoi(*setting); err == nil && len(p.ISR) >= least {
-				continue
-			}
-		}
-		return fmt.Errorf("partition %d of %s has too few replicas in sync", partition, name)
 	}
 	return nil
 }

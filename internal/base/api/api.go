@@ -249,7 +249,13 @@ type History struct {
 	Turns []Turn `json:"turns"`
 	// Full says that a host ended the page for its size. Clients do not see it.
 	Full bool `json:"full,omitempty"`
+	// LastErasure is the position of the latest turn that erased the actor, even if that has outlived the retention.
+	// Erasures from before cluster version 12 have left none.
+	LastErasure ident.Position `json:"last_erasure,omitempty"`
 }
+
+// LastErasureVersion is the first cluster version in which every node tells [History.LastErasure].
+const LastErasureVersion = 13
 
 // Encode writes a document as one line of JSON. Unlike [json.Marshal] it does not
 // escape for HTML, which can make a body six times the size that limits allow for.
