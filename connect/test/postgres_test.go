@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -374,4 +376,24 @@ func TestSinkReadsCommittedRowsWhateverTheDatabasesDefault(t *testing.T) {
 	w.wantRows("ALTER TABLE keelhaul.shipment ADD level text DEFAULT current_setting('transaction_isolation')", "[]")
 	w.pay("a", 1)
 	w.wantRows("SELECT level FROM keelhaul.shipment", "[[read committed]]")
+}
+
+// A row's xmin is the subtransaction that wrote it.
+func TestRefusedRowCostsItsPageFewSubtransactions(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, sharedBroker(), cluster.Config{Nodes: 1, Shards: 1})
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	c.says("ready\n")
+	c.stop()
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK (key <> '150')", "[]")
+	sender := w.client()
+	defer sender.Close()
+	for box := 100; box < 300; box++ {
+		must.Get(sender.Send(t.Context(), client.Message{Type: "shipment", Key: fmt.Sprint(box), Name: "payment", Body: []byte(`{"cents":1}`)}))
+	}
+	c.start()
+	w.wantRows("SELECT count(*) FROM keelhaul.shipment", "[[199]]")
+	w.nowRows("SELECT key FROM keelhaul._refused", "[[150]]")
+	w.nowRows("SELECT count(DISTINCT xmin::text) < 10 FROM keelhaul.shipment", "[[true]]")
 }

@@ -1,5 +1,8 @@
 -- Takes the rows of {refused} that have no reason yet to their table, one by one, and gives the rest their reasons.
 --
+-- A run of rows shares one subtransaction, since a transaction with over 64 of those slows other sessions down.
+-- A run that fails is written again up to the row at fault.
+--
 -- Rows that swap the values of a unique index each clash with another's old state. So later passes blank the rows that
 -- have clashed, and write them again. Such a pass is undone unless all get through, and the next goes without those that did not.
 -- If the table takes no blank state, the rows are deleted instead, provided that nothing of the user's would go with them.
@@ -9,6 +12,10 @@ DECLARE
 	failed text[];
 	clashed text[];
 	one record;
+	ordered text[];
+	run_from int;
+	run_to int;
+	reached int;
 	deleting boolean := false;
 	began timestamptz := clock_timestamp();
 BEGIN
@@ -23,22 +30,35 @@ BEGIN
 			ELSIF pass > 0 THEN
 				UPDATE {table} SET state = '{}' WHERE key = ANY (keys);
 			END IF;
-			FOR one IN SELECT key, position, state FROM {refused} WHERE type = {type} AND key = ANY (keys) ORDER BY key LOOP
+			ordered := ARRAY(SELECT key FROM {refused} WHERE type = {type} AND key = ANY (keys) ORDER BY key);
+			run_from := 1;
+			run_to := cardinality(ordered);
+			WHILE run_from <= cardinality(ordered) LOOP
 				BEGIN
-					IF one.state = '' THEN
-						DELETE FROM {table} WHERE key = one.key;
-						DELETE FROM {samples} WHERE type = {type} AND key = one.key;
-					ELSE
-						INSERT INTO {table} AS saved (key, position, state) VALUES (one.key, one.position, convert_from(one.state, 'UTF8')::jsonb) {ifNewer};
-					END IF;
-					DELETE FROM {refused} WHERE type = {type} AND key = one.key;
+					FOR i IN run_from..run_to LOOP
+						reached := i;
+						SELECT key, position, state INTO one FROM {refused} WHERE type = {type} AND key = ordered[i];
+						IF one.state = '' THEN
+							DELETE FROM {table} WHERE key = one.key;
+							DELETE FROM {samples} WHERE type = {type} AND key = one.key;
+						ELSIF one.key IS NOT NULL THEN
+							INSERT INTO {table} AS saved (key, position, state) VALUES (one.key, one.position, convert_from(one.state, 'UTF8')::jsonb) {ifNewer};
+						END IF;
+						DELETE FROM {refused} WHERE type = {type} AND key = one.key;
+					END LOOP;
 				EXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN
+					IF reached > run_from THEN
+						run_to := reached - 1;
+						CONTINUE;
+					END IF;
 					UPDATE {refused} SET reason = SQLERRM WHERE type = {type} AND key = one.key;
 					failed := array_append(failed, one.key);
 					IF SQLSTATE IN ('23505', '23P01') THEN
 						clashed := array_append(clashed, one.key);
 					END IF;
 				END;
+				run_from := reached + 1;
+				run_to := cardinality(ordered);
 			END LOOP;
 			IF pass > 0 AND failed <> '{}' THEN
 				RAISE unique_violation;

@@ -74,8 +74,8 @@ func Provide(ctx context.Context, kafka *kgo.Client, name, about string) error {
 	admin := kadm.NewClient(kafka)
 	own, err := Describe(ctx, kafka, name)
 	if errors.Is(err, kerr.UnknownTopicOrPartition) {
-		// Small segments, since the newest is never compacted and every start reads it.
-		settings := map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("4194304")}
+		// The newest segment is never compacted, and every start reads it. 50 MiB is the least that Confluent Cloud allows.
+		settings := map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("52428800")}
 		if least := Setting(ctx, kafka, about, "min.insync.replicas"); least != nil {
 			settings["min.insync.replicas"] = least
 		}
