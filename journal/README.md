@@ -331,6 +331,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [324](324-parking-calls-in-doubt.md) A call that may be wrong either way is parked.
 - [325](325-checking-the-books-against-the-calls.md) The services' keys are checked against the cluster's.
 - [336](336-sources-that-do-not-guess.md) Kafka sources refuse or park where they cannot know.
+- [337](337-abort-and-write-again.md) A hanging page is aborted and written again, and a refill leaves nothing unclaimed.
 - [340](340-nothing-below-a-bad-line.md) `import` sends nothing below a bad CSV line.
 - [341](341-a-webhook-before-its-look-up.md) What a webhook may say before its look-up.
 - [342](342-a-lobby-that-never-waits.md) The port for peers never waits.

@@ -15,3 +15,5 @@
 **Test.** `TestRefillEmptiesARemovedType`, which was `TestBugRefillKeepsARemovedType`, and the others in `connect/test/removed_type_test.go`.
 
 **Cost.** A header in each record of a topic.
+
+**Since.** `refill` refuses, by name, tables and records that no sink claims. See [337](337-abort-and-write-again.md).

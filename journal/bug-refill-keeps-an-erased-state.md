@@ -19,3 +19,5 @@
 **Test.** `TestRefillKeepsNoErasedStateThoughTheNextIsRefused`, `TestRefillSeesAnErasureAtAPositionThatARestoreHasFreed` and `TestRefillKeepsNoRowOfARefusedStateThatNothingRefersTo`.
 
 **Cost.** A refill of tables that others refer to writes a second row for each key, until the stale rows are gone.
+
+**Since.** The sink asks for the position of the last erasure, which outlasts the retention. See [337](337-abort-and-write-again.md).

@@ -16,3 +16,5 @@ A run that finds the note, with no commit after it, mends again if the page stil
 **The cost.** One more question to the group's coordinator when a part is claimed. A sink that may not describe its topic's settings mends only when all replicas are in sync.
 
 **Test.** The last two cases of `TestPageThatWasCommittedWithoutALeaderCountsOnce`.
+
+**Since.** A page that hangs is aborted and written again, which can be repeated, so a fault during the mending loses nothing. See [337](337-abort-and-write-again.md).
