@@ -17,4 +17,5 @@ That shows that it cannot look back, so the reader gets 503 if its start has tak
 
 **What is left.** On such a host a reader may begin up to 0.4 s late. One that asks a node of the last release begins when each shard answers.
 
-**Test of what is open.** `feed_from_now_starts_late_on_an_old_host`: `TestBugFeedFromNowStartsLateOnAnOldHost` shows the late start, with a stand-in for such a host, and is expected to fail.
+**The end.** A host of that release can no longer run beside this one, so the allowance of 0.4 s, the late start
+(`feed_from_now_starts_late_on_an_old_host`) and their tests are gone.

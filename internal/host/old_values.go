@@ -79,15 +79,10 @@ func (h *Host) Sweeps(tell func(slices ident.Range, epoch uint32, ended bool)) {
 }
 
 // Leftovers returns a page of the old values that the sweep has left. It ends no later than the shard that it begins in.
-// A node of an earlier release gives only a slice, and no cursor.
 func (h *Host) Leftovers(ctx context.Context, from ident.Slice, at journal.Cursor) (page []api.Leftover, next journal.Cursor, err error) {
 	page, err = readFrom(ctx, h, from, func(s *journal.Session) (page []api.Leftover, size int, err error) {
 		var found []*journal.Leftover
-		if at.Slice() == from {
-			found, next, err = s.Leftovers(ctx, at, parkedPage)
-		} else {
-			found, next, err = s.NamedLeftovers(ctx, from, parkedPage)
-		}
+		found, next, err = s.Leftovers(ctx, at, parkedPage)
 		for _, l := range found {
 			page, size = append(page, api.Leftover{Actor: l.Actor, What: l.What, Cause: l.Cause, Waits: l.Waits}), size+l.SizeVT()
 		}

@@ -78,8 +78,6 @@ func (e IDExpiry) pass(actorType string) error {
 	before := s.age() - s.slack() - min(max(s.Keeping[actorType].IDsAfterEnd, s.Retention), s.age())
 	if before.Milliseconds() <= int64(s.restored.GetAgeMs()) { // a backup's rows have the ages of other shards
 		return nil
-	} else if len(s.inherited) > 0 && !s.mayWrite(erasureVersion) { // an actor's ids go together
-		return nil
 	}
 	for from := s.desc.Range.Start; ; {
 		visits, err := e.due(actorType, before, from)

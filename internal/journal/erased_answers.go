@@ -21,16 +21,11 @@ const (
 
 // noteErasure is for the turn that erases.
 func (d *Draft) noteErasure(position uint64) {
-	var erased pb.Count
+	erased := pb.Count{Position: position}
 	if d.actor.s.Hold().AfterLoss {
 		erased.Last = position
 	}
-	if d.actor.s.mayWrite(erasureVersion) {
-		erased.Position = position
-	}
-	if erased.Last != 0 || erased.Position != 0 {
-		d.put(kindSent, erasedMark, &erased)
-	}
+	d.put(kindSent, erasedMark, &erased)
 }
 
 // erasedSince reports whether the turn at a position, or a later one, has erased the actor.

@@ -3,7 +3,6 @@ package journal_test
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,10 +155,8 @@ func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
 	inWorld(t, 3, func(t *testing.T, w world) {
 		w.bequeath(box)
 		first, log := w.host(w.Nodes[0], sevenEras)
-		var version atomic.Uint32
-		version.Store(journal.Baseline)
 		config := first.Config
-		config.Log, config.ClusterVersion, config.Keeping = log.Lead, version.Load, map[string]app.Keeping{box.Type: {IDsAfterEnd: era}}
+		config.Log, config.Keeping = log.Lead, map[string]app.Keeping{box.Type: {IDsAfterEnd: era}}
 		s, err := journal.Fence(t.Context(), config)
 		w.Must(err)
 		defer s.Close()
@@ -171,13 +168,15 @@ func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
 				ids = append(ids, oldID(e, i))
 			}
 		}
-		for _, v := range []uint32{journal.Baseline, journal.Version} { // an older replica could not delete them
-			version.Store(v)
-			time.Sleep(sevenEras + era)
-			for _, id := range ids {
-				if r, err := w.activate(s, box).Receipt(id); (r != nil) != (v == journal.Baseline) || err != nil {
-					t.Fatalf("at version %d, %s has the receipt %v, %v", v, id, r, err)
-				}
+		for _, id := range ids {
+			if r, err := w.activate(s, box).Receipt(id); r == nil || err != nil {
+				t.Fatalf("at first, %s has the receipt %v, %v", id, r, err)
+			}
+		}
+		time.Sleep(sevenEras + era)
+		for _, id := range ids {
+			if r, err := w.activate(s, box).Receipt(id); r != nil || err != nil {
+				t.Fatalf("%s still has the receipt %v, %v", id, r, err)
 			}
 		}
 	})

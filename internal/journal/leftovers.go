@@ -14,22 +14,6 @@ import (
 // Leftover is an old value that the sweep has not rewritten.
 type Leftover = pb.Leftover
 
-// NamedLeftovers lists only those whose causes the shard's slices keep, from one slice on, and says at which the next page begins.
-// It is for a node of an earlier release, which cannot go on within a slice.
-func (s *Session) NamedLeftovers(ctx context.Context, from ident.Slice, limit int) (page []*Leftover, next Cursor, err error) {
-	end := s.desc.Range.End
-	list := func(slice ident.Slice, row *pb.Swept) bool {
-		if len(page) >= limit {
-			end = slice
-			return false
-		}
-		page = append(page, row.Leftovers...)
-		return true
-	}
-	err = s.read(ctx, func() error { return s.progressOf(sweepOldValues).each(ident.Range{Start: from, End: end}, list) })
-	return page, CursorAt(end), err
-}
-
 // Leftovers lists every old value in the slices that the sweep has come to and not left clean, and says where the next page begins.
 // It reads the values' own rows, since a row of progress has room for only a few names.
 func (s *Session) Leftovers(ctx context.Context, from Cursor, limit int) (page []*Leftover, next Cursor, err error) {

@@ -152,7 +152,7 @@ func (s *Session) finishErasures() error {
 
 func (s *Session) finishErasure(o owner, upTo uint64) error {
 	commit := func(r *pb.Redaction) error {
-		r.Actor, r.Position, r.Outlasts = o.address, upTo, s.mayWrite(erasureVersion)
+		r.Actor, r.Position, r.Outlasts = o.address, upTo, true
 		return s.commitRedaction(r)
 	}
 	step := redactionStep{owner: o, upTo: upTo}

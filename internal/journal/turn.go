@@ -79,7 +79,7 @@ func (d *Draft) consume(t *Turn) error {
 			receipt.Refused, receipt.Reply = true, []byte(r.Reason)
 		}
 		if t.Output.Erases { // its repeat would erase later turns
-			t.KeepID, receipt.Erases = true, d.actor.s.mayWrite(erasureVersion)
+			t.KeepID, receipt.Erases = true, true
 		}
 		t.Receipt = receipt
 		d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID

@@ -37,10 +37,9 @@ func (s *Session) dueBodyExpiry() *bodyExpiry {
 		// The disk has all the turns of an era once a later one is committed.
 		if kept > 0 && kept < s.Retention && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
 			e := &bodyExpiry{s, actorType, era, []disk.Span{span(historyRing.at(era), s.desc.Range), span(kindRefused, s.desc.Range)}}
-			if receipts := s.receiptKinds(); s.mayWrite(erasureVersion) {
-				for _, k := range receipts {
-					e.rest = append(e.rest, span(k, s.desc.Range))
-				}
+			receipts := s.receiptKinds()
+			for _, k := range receipts {
+				e.rest = append(e.rest, span(k, s.desc.Range))
 			}
 			return e
 		}

@@ -72,14 +72,3 @@ func TestActorRefusesAProducersEarlierEpochs(t *testing.T) {
 		check("after an erasure")
 	})
 }
-
-func TestProducerWaitsForItsVersion(t *testing.T) {
-	memcluster.Run(t, []actor.Definition{actor.Define("slate", actor.On[chalk]("chalk"))}, func(t *testing.T, c *memcluster.Cluster) {
-		n := c.Add()
-		n.Config.ClusterVersion = api.ProducerVersion - 1
-		c.Found(1, `"shards": 1, "replicas": 1`)
-		if got := chalkAs(c, n, true, "id", "1-1"); !strings.Contains(got, "needs cluster version") {
-			t.Errorf("got %s", got)
-		}
-	})
-}

@@ -2,13 +2,11 @@ package memcluster_test
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -47,31 +45,6 @@ func TestVersionRisesOnceEveryMemberSpeaksTheNext(t *testing.T) {
 		if err := last.Stop(); err == nil || !strings.Contains(err.Error(), refusal) {
 			t.Errorf("a member that went back ended with %v", err)
 		}
-	})
-}
-
-func TestSendForActorsWithStateWaitsForItsVersion(t *testing.T) {
-	memcluster.Run(t, []actor.Definition{actor.Define("slate", actor.On[chalk]("chalk"))}, func(t *testing.T, c *memcluster.Cluster) {
-		n := c.Add()
-		n.Config.ClusterVersion = api.IfStateVersion - 1
-		c.Found(1, `"shards": 1, "replicas": 1`)
-		want := func(status int) {
-			t.Helper()
-			request, err := http.NewRequestWithContext(t.Context(), "POST", n.URL+"/v1/actors/slate/a/chalk", strings.NewReader("{}"))
-			c.Must(err)
-			request.Header = http.Header{api.HeaderID: {"id"}, api.HeaderIfState: {"true"}}
-			response, err := c.HTTP.Do(request)
-			c.Must(err)
-			if response.Body.Close(); response.StatusCode != status {
-				t.Errorf("got %d, want %d", response.StatusCode, status)
-			}
-		}
-		want(http.StatusServiceUnavailable)
-		n.Kill()
-		n.Config.ClusterVersion = api.IfStateVersion
-		n.Start()
-		time.Sleep(20 * time.Second)
-		want(http.StatusNotFound)
 	})
 }
 

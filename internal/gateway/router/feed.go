@@ -46,22 +46,7 @@ func (f Feeds) NextAgo(ctx context.Context, slice ident.Slice, ago time.Duration
 		return 0, errLateStart(ago)
 	}
 	answer, err := f.ask(ctx, slice, &pb.Feed{AgoMs: uint32(ago.Milliseconds())})
-	if err != nil {
-		return 0, err
-	}
-	return nextAgoIn(answer.GetFeedPage(), ago)
-}
-
-// unmarkedStart is how late a reader may begin on a host of an earlier release, which cannot look back.
-// Sound shards need some of that to answer, and a failover takes far longer.
-const unmarkedStart = 400 * time.Millisecond
-
-// nextAgoIn reads a host's answer. One of an earlier release skips the question's only field, and so gives its bounds.
-func nextAgoIn(page *pb.FeedPage, ago time.Duration) (uint64, error) {
-	if page.GetBounds() != nil && ago > unmarkedStart {
-		return 0, errLateStart(ago)
-	}
-	return page.GetNext(), nil
+	return answer.GetFeedPage().GetNext(), err
 }
 
 func errLateStart(ago time.Duration) error {
@@ -74,15 +59,12 @@ func (f Feeds) Await(ctx context.Context, slice ident.Slice, known api.FeedBound
 	return boundsFrom(answer.GetFeedPage().GetBounds()), err
 }
 
-// noLargeStateVersion brought [api.FeedRead]'s NoLargeState.
-const noLargeStateVersion = 12
-
 // Turns returns the turns that follow a place.
 func (f Feeds) Turns(ctx context.Context, q api.FeedRead) (api.FeedTurns, error) {
 	answer, err := f.ask(ctx, q.From.Range.Start, &pb.Feed{
 		Types: q.Types, End: uint32(q.From.Range.End), Recoveries: q.From.Recoveries, Next: q.From.Next,
 		States: q.States, Limit: uint32(q.Limit), Bytes: uint32(q.Bytes),
-		NoLargeState: q.NoLargeState && f.Router.speaks(noLargeStateVersion),
+		NoLargeState: q.NoLargeState,
 	})
 	page := answer.GetFeedPage()
 	return api.FeedTurns{FeedRecords: recordsOf(answer), Next: page.GetNext(), Bounds: boundsFrom(page.GetBounds())}, err

@@ -21,12 +21,6 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	for i, s := range sends {
 		if s == nil {
 			continue
-		} else if s.IfState && !r.speaks(api.IfStateVersion) { // an older host would apply it to any actor
-			done(i, api.Result{Err: cmp.Or(r.Ready(), errIfStateTooEarly)})
-			continue
-		} else if s.Producer.Epoch != 0 && !r.speaks(api.ProducerVersion) {
-			done(i, api.Result{Err: cmp.Or(r.Ready(), errProducerTooEarly)})
-			continue
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
 		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
@@ -41,15 +35,6 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	if len(local) > 0 {
 		r.intake.admit(r.Self, local, deadline)
 	}
-}
-
-var (
-	errIfStateTooEarly  = errHeaderTooEarly(api.HeaderIfState, api.IfStateVersion)
-	errProducerTooEarly = errHeaderTooEarly(api.HeaderProducer, api.ProducerVersion)
-)
-
-func errHeaderTooEarly(header string, version uint32) *api.Error {
-	return api.Errorf(api.CodeUnavailable, "%s needs cluster version %d, so the message is not applied; finish the upgrade, and retry", header, version)
 }
 
 // speaks reports whether every member knows a cluster version.
