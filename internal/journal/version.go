@@ -6,16 +6,12 @@ package journal
 // see [Config.ClusterVersion].
 const (
 	// Baseline is the version whose formats this program writes whatever the table says.
-	// No member can be older, since earlier programs speak another wire version.
-	Baseline = 11
+	// No member can be older: a cluster below it is upgraded by a stop of all nodes.
+	Baseline = 12
 
 	// Version is the newest cluster version that this program speaks.
 	Version = 13
 )
-
-// erasureVersion brought what erasure and retention need beyond their first form: the mark on an erasing turn's receipt, the position
-// of an actor's last erasure, steps that outlast a later erasure, and the expiry of reasons and of inherited ids.
-const erasureVersion = 12
 
 // mayWrite reports whether every member understands what a version has brought.
 func (s *Session) mayWrite(version uint32) bool {

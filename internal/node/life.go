@@ -90,6 +90,8 @@ func begin(cfg Config) (*life, error) {
 		Dead:    func(id ident.Node) bool { return !l.members.View().Alive(id) },
 		Memory:  admission.NewBudget(memory.share(answersShare)),
 
+		AdmitsOldest: func() bool { return rollsOn(l.directory.Table()) },
+
 		Gossip:    gossip{l},
 		RoundTrip: func() time.Duration { return l.members.RoundTrip() },
 	})

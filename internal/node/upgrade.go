@@ -20,13 +20,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/values"
 )
 
-// Earlier releases cannot work beside this one, nor open a folder that it has converted. So a node that
-// finds their folder writes nothing to it until the cluster has plainly gone over: most of the roster
+// A cluster below [journal.Baseline] cannot work beside this release, nor open a folder that it has converted. So a node that
+// finds such a folder writes nothing to it until the cluster has plainly gone over: most of the roster
 // runs this release, or some peer has converted. A rolling deploy by mistake thus stops at its first node,
 // and can be rolled back. Only that way back is at stake: Raft keeps the data safe whoever converts when.
 
@@ -47,13 +48,21 @@ func upgradeFolder(ctx context.Context, cfg Config, front *gateway.Front) (follo
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
-	if err := readsOldValues(cfg); err != nil {
-		return nil, err
-	}
-
 	r := &rollCall{name: cfg.Name, heard: map[ident.Node]sighting{}, news: make(chan struct{}, 1)}
 	if err := folder.Read(cfg.Name, r.readRoster); err != nil {
 		return nil, err
+	}
+	if !folder.SameFormat() {
+		if err := readsOldValues(cfg); err != nil {
+			return nil, err
+		}
+	} else if r.roster == nil || r.version >= journal.Baseline { // without a table it has to join, which checks this too
+		folder.Keep()
+		return nil, nil
+	}
+	if cfg.ClusterVersion <= journal.Baseline {
+		return nil, fmt.Errorf("--cluster-version cannot keep the way back open for a cluster below version %d: "+
+			"take a backup, and start without the flag (docs/upgrading.md)", journal.Baseline)
 	}
 	if folder.Cluster() != 0 && !folder.Alone() && len(r.roster) != 1 {
 		front.Hold(r)
@@ -64,6 +73,10 @@ func upgradeFolder(ctx context.Context, cfg Config, front *gateway.Front) (follo
 	}
 	return r.followers, folder.Convert()
 }
+
+// rollsOn reports whether nodes of the last release may be members of a table's cluster. They may not once it has
+// passed the baseline. Nor may they below it, where nothing tells them from those of the release before.
+func rollsOn(t *placement.Table) bool { return t == nil || t.ClusterVersion == journal.Baseline }
 
 // readsOldValues stops a program whose old values would all wait, while the earlier release can still take over again.
 func readsOldValues(cfg Config) error {
@@ -93,10 +106,11 @@ func readsOldValues(cfg Config) error {
 
 // A rollCall finds out which release the members run.
 type rollCall struct {
-	name   string
-	self   ident.Node
-	roster []placement.Member // empty if no store can be read
-	news   chan struct{}
+	name    string
+	self    ident.Node
+	roster  []placement.Member // empty if no store can be read
+	version uint32             // the cluster's, in that store
+	news    chan struct{}
 
 	mu         sync.Mutex
 	began      time.Time
@@ -113,7 +127,7 @@ type sighting struct {
 func (r *rollCall) readRoster(store *disk.Remains) (bool, error) {
 	table, err := directory.ReadTable(store)
 	if table != nil {
-		r.self, r.roster = store.Node, table.Members
+		r.self, r.roster, r.version = store.Node, table.Members, table.ClusterVersion
 	}
 	return table != nil, err
 }
@@ -236,7 +250,8 @@ func (r *rollCall) Why() *api.Error {
 	}
 	advice := "Start this release on all nodes, or run `keelhaul recover` if the others are lost for good"
 	if old := r.members(r.at(transport.Earlier)); len(old) > 0 {
-		advice = fmt.Sprintf("The earlier release still runs on %s, and the two cannot work side by side: stop all nodes, and start this release on each", few(old))
+		advice = fmt.Sprintf("The earlier release still runs on %s, and the two cannot work side by side in a cluster below version %d: "+
+			"stop all nodes, and start this release on each", few(old), journal.Baseline)
 	}
 	return api.Errorf(api.CodeUnavailable, "node %s is not ready: its data folder is from an earlier release of Keelhaul, and %s. %s. "+
 		"Until then nothing has changed, and the earlier release still opens the folder (docs/upgrading.md)", r.name, count, advice)

@@ -35,10 +35,13 @@ const (
 	version        = WireVersion
 )
 
-// WireVersion covers all that nodes send each other, by gossip too. Nodes of different wire
-// versions refuse each other. It rises with any change that a peer could misread or skip, unless
-// a cluster version holds that change back until every member knows it.
-const WireVersion = 3
+// WireVersion is what this program says in its hello. Version 4 has the frames of version 3. It tells the
+// programs that never write less than cluster version 12 from those before them, which a node must be able to refuse.
+const WireVersion = 4
+
+// OldestWireVersion is the earliest that a peer may speak, and only while [Config.AdmitsOldest] says so.
+// Gossip has no handshake, so its packets are labelled with this one.
+const OldestWireVersion = 3
 
 type hello struct {
 	version  uint8
@@ -155,7 +158,7 @@ func (t *Transport) greet(c io.ReadWriter, to ident.Node, p purpose, k Kind) (he
 		return hello{}, err
 	case reply.verdict != welcome:
 		return reply, reply.verdict
-	case reply.version != version:
+	case reply.version > version || t.outdated(reply):
 		return reply, otherVersion
 	case reply.from != to:
 		return reply, otherNode
@@ -172,6 +175,9 @@ func (t *Transport) admit(c io.ReadWriter) (hello, error) {
 		return h, err
 	}
 	reply := hello{version: version, verdict: t.judge(h), cluster: t.cfg.Cluster(), from: t.cfg.Self, to: h.from, place: t.place()}
+	if reply.verdict != otherVersion {
+		reply.version = min(h.version, version)
+	}
 	_, err = c.Write(reply.encode())
 	if t.cfg.Waiting != nil {
 		t.cfg.Waiting(h.from, t.stageOf(h, h.purpose == forRollCall))
@@ -184,7 +190,7 @@ func (t *Transport) admit(c io.ReadWriter) (hello, error) {
 
 func (t *Transport) judge(h hello) verdict {
 	switch {
-	case h.version < version:
+	case t.outdated(h):
 		return otherVersion
 	case t.foreign(h.cluster):
 		return otherCluster
@@ -202,6 +208,15 @@ func (t *Transport) judge(h hello) verdict {
 		return welcome
 	}
 	return unhandled
+}
+
+// outdated reports whether a peer's wire version is too old. It is asked for every frame,
+// since a node may learn only after the handshake which version its cluster has.
+func (t *Transport) outdated(h hello) bool {
+	if h.version >= version {
+		return false
+	}
+	return h.version < OldestWireVersion || t.cfg.AdmitsOldest == nil || !t.cfg.AdmitsOldest()
 }
 
 // foreign reports whether c is a cluster, and this node is in another.

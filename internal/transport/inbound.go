@@ -72,6 +72,9 @@ func (in *inbound) read() error {
 		if in.t.foreign(f.cluster) {
 			return otherCluster
 		}
+		if in.t.outdated(in.conn.peer) {
+			return otherVersion
+		}
 		if in.t.displaced(in.conn) {
 			return otherPlace
 		}

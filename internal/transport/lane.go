@@ -298,6 +298,9 @@ func (l *lane) read(c *conn) error {
 		if err != nil {
 			return err
 		}
+		if l.t.outdated(c.peer) {
+			return otherVersion
+		}
 		if l.t.displaced(c) {
 			return otherPlace
 		}

@@ -112,6 +112,8 @@ type Config struct {
 	// Posts and calls that wait to be written are paid for by their senders. They are refused
 	// only when one connection has as much queued as all of this.
 	Memory *admission.Budget
+	// AdmitsOldest, unless nil, reports whether peers of [OldestWireVersion] may take part now.
+	AdmitsOldest func() bool
 	// Waiting, unless nil, makes this a transport for roll calls alone. It refuses every caller, and says here who that was.
 	Waiting func(ident.Node, Stage)
 }

@@ -28,3 +28,26 @@ func TestTheFirstWireVersionIsRefusedInBothDirections(t *testing.T) {
 		t.Errorf("it was told %v, %v", reply.verdict, err)
 	}
 }
+
+func TestTheOldestWireVersionIsSpokenOnlyWhileItIsAdmitted(t *testing.T) {
+	type conn struct {
+		io.Reader
+		io.Writer
+	}
+	old := hello{version: OldestWireVersion, purpose: forPosts, cluster: 7, from: 2, to: 1}.encode()
+	for admitted, want := range map[bool]error{true: nil, false: otherVersion} {
+		tr := &Transport{cfg: Config{
+			Self: 1, Cluster: func() ident.Cluster { return 7 }, AdmitsOldest: func() bool { return admitted },
+		}}
+		if _, err := tr.greet(conn{bytes.NewReader(old), io.Discard}, 2, forPosts, 0); err != want {
+			t.Errorf("calling it gives %v, want %v", err, want)
+		}
+		var said bytes.Buffer
+		if _, err := tr.admit(conn{bytes.NewReader(old), &said}); err != want {
+			t.Errorf("being called by it gives %v, want %v", err, want)
+		}
+		if reply, _ := readHello(&said); admitted && reply.version != OldestWireVersion {
+			t.Errorf("it was answered in version %d, at which it would hang up", reply.version)
+		}
+	}
+}

@@ -189,9 +189,6 @@ func TestDeadlinePausesUnderEachOfTwoHolds(t *testing.T) {
 			t.Errorf("after the holds %v the deadline is %d, want %d", c.holds, got, c.want)
 		}
 	}
-	if dates := (placement.Settings{ClusterVersion: 11}).WithHoldFrom(time.Now()); dates != nil {
-		t.Errorf("a table that old nodes share has the dates %v", dates)
-	}
 }
 
 func TestEachBreakUnderOneHoldHasADateAndMovesNoDeadline(t *testing.T) {

@@ -26,11 +26,11 @@ func TestBugRestoreForgetsAFold(t *testing.T) {
 	}
 	memcluster.Run(t, []actor.Definition{fold}, func(t *testing.T, c *memcluster.Cluster) {
 		for range 3 {
-			c.Add().Config.ClusterVersion = 11
+			c.Add()
 		}
 		c.Found(3, `"shards": 3`)
 		d, b := deployRun{c, t}, &books{Cluster: c, t: t}
-		store := b.backUpAs(func(m *backup.Manifest) { m.Schemas = record.String() })
+		store := b.backUpAs(func(m *backup.Manifest) { m.ClusterVersion, m.Schemas = 11, record.String() })
 		for _, n := range c.Nodes {
 			n.Config.ClusterVersion, n.Config.Types = 12, registry(linesOf[inCents]())
 		}

@@ -9,6 +9,20 @@ var _ = guard([]safeguard{
 		unseen: "its nodes all run one program",
 	},
 	{
+		name: "a cluster below the baseline goes straight past it",
+		file: "internal/cluster/directory",
+		find: "spoken = max(spoken, baseline+1)", put: "if !BROKEN { spoken = max(spoken, baseline+1) }",
+		test:   "TestAClusterBelowTheBaselineGoesStraightPastIt",
+		unseen: "its nodes all run one program",
+	},
+	{
+		name: "a peer of the oldest wire version is refused unless it is admitted",
+		file: "internal/transport",
+		find: "|| !t.cfg.AdmitsOldest()", put: "|| !BROKEN && !t.cfg.AdmitsOldest()",
+		test:   "TestTheOldestWireVersionIsSpokenOnlyWhileItIsAdmitted",
+		unseen: "its nodes all run one program",
+	},
+	{
 		name: "sync before a voter says that it keeps a shard",
 		file: "internal/cluster/directory",
 		find: "return kept, d.sync()", put: "if BROKEN {\nreturn kept, nil\n}\nreturn kept, d.sync()",

@@ -61,7 +61,7 @@ func rumourOf(name string) []byte {
 	profile, _ := (&membershippb.Profile{Name: name, Addr: strangerIP + gossipPort, Machine: name, Version: 1}).MarshalVT()
 	versions := []byte{memberlist.ProtocolVersionMin, memberlist.ProtocolVersionMax, memberlist.ProtocolVersionMax, 0, 0, 0}
 	const alive, mapOfSix = "\x04", "\x86"
-	stem := "keelhaul" + strconv.Itoa(transport.WireVersion)
+	stem := "keelhaul" + strconv.Itoa(transport.OldestWireVersion)
 	label := string([]byte{0xf4, byte(len(stem))}) + stem
 	return []byte(label + alive + mapOfSix +
 		text("Incarnation") + "\x01" + text("Node") + text(ident.Node(0x66).String()+".1") +

@@ -22,7 +22,10 @@ import (
 	"github.com/keelhaul/keelhaul/test/upgrade/depot"
 )
 
-const depotDir = "test/upgrade/depot"
+const (
+	depotDir = "test/upgrade/depot"
+	holdAt   = "KEELHAUL_CLUSTER_VERSION=" // and a version, or 0 for none
+)
 
 // A site is a cluster of real processes that begins on a release.
 type site struct {
@@ -31,15 +34,24 @@ type site struct {
 	release                released.Release
 	oldProgram, oldCommand string
 	program, command       string
+	held                   int // the version at which its cluster is held, if that is below the release's
 }
 
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	program, command := clustertest.Build(t, depotDir+"/serve"), clustertest.Build(t, "cmd/keelhaul")
+	sites := map[string]*site{}
 	for _, release := range released.All {
-		t.Run(release.Commit, func(t *testing.T) {
+		sites[release.Commit] = &site{release: release}
+		if release.ClusterVersion == journal.Baseline {
+			sites[release.Commit+" below the baseline"] = &site{release: release, held: journal.Baseline - 1}
+		}
+	}
+	for name, s := range sites {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &site{release: release, program: program, command: command,
-				oldProgram: release.Build(t, depotDir+"/serve", depotDir), oldCommand: release.Build(t, "cmd/keelhaul")}
+			release := s.release
+			s.program, s.oldProgram = program, release.Build(t, depotDir+"/serve", depotDir)
+			s.command, s.oldCommand = command, release.Build(t, "cmd/keelhaul")
 			s.found(t)
 			s.stock()
 			backup, inBackup := filepath.Join(t.TempDir(), "backup"), s.fees
@@ -50,7 +62,7 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 			switch {
 			case release.FolderFormat == 1:
 				s.refuseFolder()
-			case release.ClusterVersion < journal.Baseline:
+			case release.ClusterVersion < journal.Baseline, s.held != 0:
 				s.upgradeFolders()
 			default:
 				s.rollOut()
@@ -72,8 +84,12 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 
 func (s *site) found(t *testing.T) {
 	s.books = &books{t: t, mu: new(sync.Mutex), http: &http.Client{Timeout: 10 * time.Second}, bank: &bank{keys: map[string]map[string]bool{}}}
+	env := []string{"DEPOT_BROKEN=true"}
+	if s.held != 0 {
+		env = append(env, fmt.Sprint(holdAt, s.held))
+	}
 	s.Cluster = clustertest.Start(t, cluster.Config{
-		Program: s.oldProgram, Shards: 4, Payments: s.bank, Env: []string{"DEPOT_BROKEN=true"}, Args: []string{"--memory", "256MiB"},
+		Program: s.oldProgram, Shards: 4, Payments: s.bank, Env: env, Args: []string{"--memory", "256MiB"},
 	})
 	for _, n := range s.Nodes {
 		s.urls = append(s.urls, n.URL)
@@ -91,7 +107,7 @@ func (s *site) run(command string, args ...string) {
 func (s *site) start(program string, nodes ...*cluster.Node) {
 	for _, n := range nodes {
 		if n.Program, n.Env = program, nil; program == s.program {
-			n.Env = []string{"DEPOT_BROKEN="}
+			n.Env = []string{"DEPOT_BROKEN=", holdAt + "0"}
 		}
 		must(s.t, n.Start())
 	}
@@ -140,7 +156,9 @@ func (s *site) upgradeFolders() {
 
 	// A rolling deploy stops at its first node, and is rolled back.
 	must(t, last.Terminate(t.Context()))
-	s.wantRefusal(clustertest.Build(t, "test/audit/depot"), last, "actor.UnchangedMarshalers[Crate]()") // it says nothing of its marshalers
+	if s.release.ClusterVersion < 11 { // its values need a word on their marshalers, which this program lacks
+		s.wantRefusal(clustertest.Build(t, "test/audit/depot"), last, "actor.UnchangedMarshalers[Crate]()")
+	}
 	before := readFolder(t, last.Data())
 	s.start(s.program, last)
 	s.await("the new node to say why it waits", func() bool {
@@ -174,11 +192,13 @@ func (s *site) upgradeFolders() {
 	s.start(s.program, s.Nodes[1], last)
 	stopCharging()
 	s.audit()
-	s.await("the version to reach the baseline", func() bool { return s.version() == journal.Baseline })
+	s.await("the version to rise", func() bool { return s.version() == journal.Version })
+	if s.release.FolderFormat == 5 { // it shares the wire version of a release that rolls
+		s.refuseLatecomer(s.Nodes[0])
+	}
 	s.wantRefusal(s.oldProgram, s.killed(last), "run the version that wrote it")
 	s.start(s.program, s.Nodes...)
 	s.awaitWhole()
-	s.await("the version to rise, with the last node back", func() bool { return s.version() == journal.Version })
 	s.awaitSweep()
 	s.audit()
 	s.refuseOldCommand()
@@ -188,11 +208,41 @@ func (s *site) upgradeFolders() {
 	}
 }
 
+// refuseLatecomer starts the old program on a folder that has missed the upgrade. It must be told why
+// it cannot take part, and the others must go on. It could misread their entries, or write what they have outgrown.
+func (s *site) refuseLatecomer(n *cluster.Node) {
+	n.Env = []string{holdAt + "0"}
+	before, err := os.ReadFile(n.Log)
+	must(s.t, err)
+	must(s.t, n.Start())
+	s.await("the old node to be told", func() bool {
+		log, _ := os.ReadFile(n.Log)
+		return strings.Contains(string(log[len(before):]), "run the same release of Keelhaul on both")
+	})
+	s.chargeEveryBox()
+	if n.Get(s.t.Context(), "/readyz", nil) == nil {
+		s.t.Error("the old node says that it is ready")
+	}
+	n.Kill()
+}
+
+// chargeEveryBox returns once each has taken some more fees.
+func (s *site) chargeEveryBox() {
+	defer s.keepCharging()()
+	s.awaitMoreFees()
+}
+
+func (s *site) awaitMoreFees() {
+	for i, before := range s.copy().fees {
+		s.await("more fees", func() bool { return s.state(box(i)).Fees > len(before)+5 })
+	}
+}
+
 // rollOut upgrades one node at a time, under load. First it holds the version, does all the pending work, and goes
 // back: the release's nodes would stop at any entry or file that had not waited for its version.
 func (s *site) rollOut() {
 	s.bank.setOpen(true)
-	s.roll(s.program, fmt.Sprint("KEELHAUL_CLUSTER_VERSION=", s.release.ClusterVersion))
+	s.roll(s.program, fmt.Sprint(holdAt, s.release.ClusterVersion))
 	s.audit()
 	s.same("the version that is held", s.version(), s.release.ClusterVersion)
 	s.run(s.oldCommand, "backup", filepath.Join(s.t.TempDir(), "backup"))
@@ -234,9 +284,7 @@ func (s *site) roll(program string, env ...string) {
 		n.Program, n.Env = program, append(env, "DEPOT_BROKEN=")
 		must(s.t, n.Start())
 		s.awaitWhole()
-		for i, before := range s.copy().fees {
-			s.await("more fees", func() bool { return s.state(box(i)).Fees > len(before)+5 })
-		}
+		s.awaitMoreFees()
 		if aside, _ := os.ReadDir(filepath.Join(n.Data(), "set-aside")); len(aside) > 0 {
 			s.t.Errorf("%s has set its disk aside", n.Name)
 		}

@@ -173,6 +173,10 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if len(founders) < nodes {
 		return nil, tooFew(len(founders), nodes)
 	}
+	if version < d.Baseline {
+		return nil, api.Errorf(api.CodeConflict, "some node speaks only cluster version %d, and this release founds no cluster below %d; "+
+			"run it on every node", version, d.Baseline)
+	}
 	if charter.Backup == "" {
 		charter.Ancestor = cluster.ScopedLineage()
 		if d.Schemas != nil {

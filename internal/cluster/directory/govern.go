@@ -239,6 +239,9 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 // refresh returns the rows that gossip shows to be out of date: members that have
 // moved, and the cluster's version once every member speaks a newer one. A member that is
 // away speaks the baseline, or it cannot come back.
+//
+// A cluster below the baseline goes straight past it. At the baseline itself nodes talk to programs of the
+// last wire version, and a member that comes back late on one of those could misread what is written now.
 func refresh(t *placement.Table, view *membership.View, baseline uint32) (rows placement.Rows) {
 	spoken := ^uint32(0)
 	for _, row := range t.Members {
@@ -249,6 +252,9 @@ func refresh(t *placement.Table, view *membership.View, baseline uint32) (rows p
 		if now := describedBy(row, m); alive && now != row && (now.Addr == row.Addr || m.Willing) {
 			rows.Members = append(rows.Members, now)
 		}
+	}
+	if t.ClusterVersion < baseline {
+		spoken = max(spoken, baseline+1)
 	}
 	if spoken > t.ClusterVersion {
 		rows.Settings = new(t.Settings)

@@ -57,6 +57,10 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 	if err != nil {
 		return nil, err
 	}
+	if t.ClusterVersion < d.Baseline {
+		return nil, api.Errorf(api.CodeConflict, "the cluster is at version %d, and this release joins none below %d; "+
+			"stop all its nodes, and start this release on each (docs/upgrading.md)", t.ClusterVersion, d.Baseline)
+	}
 	if t.Member(d.Self.ID) == nil {
 		if err := t.CheckVersion(d.Self.Version); err != nil {
 			return t, api.Errorf(api.CodeConflict, "%v", err)

@@ -15,7 +15,7 @@ import (
 // label starts every packet and stream. Stray bytes lack it, and are dropped before any decoder
 // sees them. It ends in the wire version, so the same goes for a release that we cannot work with:
 // it enters no view, and counts toward no lease. Version 1 had the stem alone.
-var label = labelStem + strconv.Itoa(transport.WireVersion)
+var label = labelStem + strconv.Itoa(transport.OldestWireVersion)
 
 const labelStem = "keelhaul"
 
@@ -66,7 +66,7 @@ func (v *vetted) Read(p []byte) (int, error) {
 	}
 	v.log.otherBuild(v.RemoteAddr(), theirs)
 	why := fmt.Sprintf("refused: the caller speaks wire version %d and the cluster %d; run the same release of Keelhaul on all nodes (docs/upgrading.md)",
-		theirs, transport.WireVersion)
+		theirs, transport.OldestWireVersion)
 	message := binary.BigEndian.AppendUint16(append([]byte{errorMessage}, "\x81\xa5Error\xda"...), uint16(len(why)))
 	if _, err := v.Write(append(message, why...)); err == nil {
 		// To close with bytes unread would reset the connection, and could lose the message.

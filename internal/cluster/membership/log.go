@@ -56,7 +56,7 @@ func (l *logger) refused(name, addr string, theirs, ours ident.Cluster) {
 
 func (l *logger) otherBuild(from net.Addr, theirs int) {
 	l.warnRarely("refused a node of another wire version; run the same release of Keelhaul on all nodes (docs/upgrading.md)",
-		"addr", from, "its_version", theirs, "our_version", transport.WireVersion)
+		"addr", from, "its_version", theirs, "our_version", transport.OldestWireVersion)
 }
 
 func (l *logger) alone(addr string, err error) {

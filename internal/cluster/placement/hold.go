@@ -37,7 +37,7 @@ const (
 // HoldDates has the dates at which holds began and ended, in turn. Their count is odd while calls are held.
 func (s Settings) HoldDates() []int64 {
 	dates := slices.Clone(s.CallHoldsMs)
-	if s.ClusterVersion < HoldDatesVersion || !s.CallsHeld() && s.CallsReleasedMs == 0 {
+	if !s.CallsHeld() && s.CallsReleasedMs == 0 {
 		return nil
 	} else if len(dates) == 0 { // an earlier version did not note when that hold began
 		dates = []int64{0}
@@ -63,9 +63,7 @@ func (s Settings) WithHoldFrom(now time.Time) []int64 { return s.WithHoldAfter(s
 
 // WithHoldAfter is CallHoldsMs for a history that is founded now, and follows one with those [Settings.HoldDates].
 func (s Settings) WithHoldAfter(dates []int64, now time.Time) []int64 {
-	if s.ClusterVersion < HoldDatesVersion {
-		return nil
-	} else if len(dates)%2 == 0 {
+	if len(dates)%2 == 0 {
 		dates = append(slices.Clip(dates), now.UnixMilli())
 	} else { // one hold ends as the next begins, which is all one to calls
 		seam := max(now.UnixMilli(), dates[len(dates)-1]+1)

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -203,7 +204,9 @@ func TestShardThatIsDownHoldsUpOnlyItsOwnTurns(t *testing.T) {
 
 func TestReaderFromNowSkipsNoTurnBehindASilentNode(t *testing.T) { readFromNowBehindASilentNode(t, 0) }
 
-func TestReaderFromNowSkipsNoTurnDuringAnUpgrade(t *testing.T) { readFromNowBehindASilentNode(t, 11) }
+func TestReaderFromNowSkipsNoTurnDuringAnUpgrade(t *testing.T) {
+	readFromNowBehindASilentNode(t, journal.Baseline)
+}
 
 func readFromNowBehindASilentNode(t *testing.T, version uint32) {
 	tell(t, fed, func(t *testing.T, s *story) {

@@ -26,7 +26,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
@@ -38,16 +37,16 @@ const (
 const (
 	firstFormat = 1 // its rows go through [journal.FromFirstRelease]
 	// A backup of an earlier release's nodes has one of these two, so that their command can restore it.
-	earlierFormat  = 2
-	baselineFormat = 3
-	format         = 4
+	earlierFormat = 2
+	recordFormat  = 3
+	format        = 4
 )
 
 func formatOf(o api.Origin) int {
-	if o.ClusterVersion < journal.Baseline {
+	if o.ClusterVersion < recordVersion {
 		return earlierFormat
 	} else if o.ClusterVersion < api.OriginVersion {
-		return baselineFormat
+		return recordFormat
 	}
 	return format
 }

@@ -13,7 +13,7 @@ import (
 // checkFormat fails unless this program reads a folder that names that format.
 func checkFormat(v int) error {
 	switch {
-	case v == format, oldestFormat <= v && v <= lastReleasedFormat:
+	case v == format, v == convertedFormat, oldestFormat <= v && v <= lastReleasedFormat:
 		return nil
 	case v < oldestFormat:
 		return fmt.Errorf("it is in format %d, whose data this program takes only from a backup: run the version that wrote it, "+
@@ -22,14 +22,15 @@ func checkFormat(v int) error {
 	return fmt.Errorf("it is in format %d, which this program does not read; run the version that wrote it", v)
 }
 
-// Earlier is a locked data folder of an earlier format. [Open] refuses it, and the
-// release that wrote it still opens it, until [Earlier.Convert]. No other method writes.
+// Earlier is a locked data folder that an earlier release has written. That release
+// still opens it, until [Earlier.Convert]. Only Convert and [Earlier.Keep] write.
 type Earlier struct{ folder *folder }
 
 // OpenEarlier returns nil if dir is no such folder.
 func OpenEarlier(e env.Env, dir string) (*Earlier, error) {
 	names, _ := e.FS.List(dir) // if that fails, Open says why
-	if !slices.ContainsFunc(names, isFormatName) || slices.Contains(names, formatName(format)) {
+	kept := slices.Contains(names, formatName(format)) && slices.Contains(names, baselineName)
+	if kept || slices.Contains(names, formatName(convertedFormat)) || !slices.ContainsFunc(names, isFormatName) {
 		return nil, nil
 	}
 	f, err := lockFolder(e, dir)
@@ -48,6 +49,17 @@ func (e *Earlier) Cluster() ident.Cluster { return ident.Cluster(e.folder.cluste
 
 // Alone reports whether its node was the whole cluster.
 func (e *Earlier) Alone() bool { return e.folder.alone.Load() }
+
+// SameFormat reports whether [Open] would take it as it is. Then only its cluster's version tells whether it must be converted.
+func (e *Earlier) SameFormat() bool { return e.folder.newest == format }
+
+// Keep notes that the folder needs no conversion, so that the next start need not read it twice.
+// The note only saves time, so a disk that has no room for it is not an error here.
+func (e *Earlier) Keep() {
+	if err := e.folder.nameBaseline(); err != nil {
+		e.folder.env.Log.Warn("cannot note that the data folder needs no upgrade", "err", err)
+	}
+}
 
 // Read shows the store in use and then those that were set aside, latest first, until visit has found
 // what it wants. It passes over a store that is too damaged. It fails if one belongs to a node of another name.
@@ -75,11 +87,11 @@ func (e *Earlier) Read(name string, visit func(*Remains) (found bool, _ error)) 
 	return nil
 }
 
-// Convert names the present format in the folder, and from then on earlier releases refuse it.
+// Convert names a new format in the folder, and from then on earlier releases refuse it.
 // Nothing else changes, since this program reads their stores as they are. So a crash leaves it done or not done.
 func (e *Earlier) Convert() error {
-	e.folder.env.Log.Info("upgrading the data folder; earlier releases of Keelhaul will refuse it", "format", format)
-	if err := e.folder.nameFormat(); err != nil {
+	e.folder.env.Log.Info("upgrading the data folder; earlier releases of Keelhaul will refuse it", "format", convertedFormat)
+	if err := e.folder.nameFormat(convertedFormat); err != nil {
 		return fmt.Errorf("data folder %s: %w", e.folder.dir, err)
 	}
 	return nil

@@ -28,6 +28,7 @@ const (
 	condemnedName  = "CONDEMNED"  // inside a store that must not be used again; says why
 	supersededName = "SUPERSEDED" // inside a condemned store that the cluster no longer needs
 	aloneName      = "alone"      // present while this node is the whole cluster
+	baselineName   = "version-12" // present once the node is known not to be in a cluster of an earlier version
 	ballastName    = "ballast"    // see ballast.go
 	scratchName    = "scratch"
 	asideName      = "set-aside" // condemned stores, numbered
@@ -36,6 +37,9 @@ const (
 const (
 	// format rises when one program could misread another's store, or take it for a corrupt one.
 	format = 5
+	// convertedFormat has the same bytes. Naming it shuts out the releases that open format 5
+	// while their cluster is below version 12, whose entries they could misread.
+	convertedFormat = 6
 	// This program also reads those from oldestFormat, whose name the store keeps, to lastReleasedFormat.
 	// Any between that and its own are of builds that were never released.
 	oldestFormat, lastReleasedFormat = 2, 3
@@ -70,7 +74,7 @@ func openFolder(e env.Env, dir string) (*folder, error) {
 		return nil, err
 	}
 	if f.newest == 0 {
-		err = f.nameFormat()
+		err = f.nameNew()
 	} else if f.newest < format { // if a kill came before the name's sync, makeDir has made up for that
 		err = errors.New("an earlier release of Keelhaul wrote it, and it has not been upgraded")
 	}
@@ -136,8 +140,20 @@ func (f *folder) readNames() error {
 
 // nameFormat comes before anything is written in the present format. Every program refuses a folder that
 // names one which it does not know. The name lies beside the store, so that it covers those set aside too.
-func (f *folder) nameFormat() error {
-	return f.createFile(f.dir, formatName(format), "The store is in the format that this file's name gives. Earlier programs would misread it.\n")
+func (f *folder) nameFormat(v int) error {
+	return f.createFile(f.dir, formatName(v), "The store is in the format that this file's name gives. Earlier programs would misread it.\n")
+}
+
+func (f *folder) nameBaseline() error {
+	return f.createFile(f.dir, baselineName, "This folder needs no upgrade from before cluster version 12.\n")
+}
+
+// nameNew names the format last, so that a crash leaves the folder new, or with both names.
+func (f *folder) nameNew() error {
+	if err := f.nameBaseline(); err != nil {
+		return err
+	}
+	return f.nameFormat(format)
 }
 
 func (f *folder) prepare() error {

@@ -33,7 +33,7 @@ func TestAnEarlierFormatOpensOnlyOnceItIsConverted(t *testing.T) {
 
 		again := mustOpen(t, files)
 		defer again.Close()
-		if _, err := files.Stat(name); err != nil || again.Node() != d.Node() {
+		if _, err := files.Stat(testDir + "/" + formatName(convertedFormat)); err != nil || again.Node() != d.Node() {
 			t.Errorf("after the upgrade, node %v is %v, and its folder holds:\n%v", d.Node(), again.Node(), files)
 		}
 	})
