@@ -3,8 +3,8 @@ CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 .PHONY: clients client-tools build run test seeds race bench lint generate golden seal chaos audit sim sabotage bugs fuzz
 
-build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul chaos
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/testbed
+build: ## Build bin/parcelwise and bin/keelhaul, and for the tests under faults bin/lab and bin/testbed
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/lab ./test/testbed
 
 run: build ## Start a cluster, and see a fee sent twice and charged once
 	@sh examples/parcelwise/tour.sh
@@ -85,7 +85,7 @@ seal: golden ## Seal the golden files, so that the next change of a format needs
 	for dir in test/golden internal/transport; do (cd $$dir/testdata && sha256sum *-v[0-9]* > sealed.txt); done
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
-	bin/keelhaul chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))
+	bin/lab chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))
 
 audit: build ## Check the documents' promises from the outside; needs root, nft, Python and Node.js
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/audit ./test/audit/depot

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -49,7 +48,7 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 				defer file.Close()
 				config.Ledger = file
 			}
-			result, err := runBench(cmd.Context(), config)
+			result, err := bench.RunAlone(cmd.Context(), config)
 			if err != nil {
 				return err
 			}
@@ -92,14 +91,6 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	records = newRecorder(cmd)
 	cmd.AddCommand(c.benchPreloadCommand(), c.benchMergeCommand(), c.benchCheckCommand(), c.benchLocalCommand())
 	return cmd
-}
-
-// runBench trades memory for fewer collections, which would show as latency.
-func runBench(ctx context.Context, config bench.Config) (*bench.Result, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
-	return bench.Run(ctx, config)
 }
 
 func (c *cli) benchPreloadCommand() *cobra.Command {
@@ -208,7 +199,7 @@ Each other --form is harsher in one way: see bench/README.md.`,
 			var results [2]*bench.Result
 			for i, workload := range []bench.Workload{form.Open, form.Saturated} {
 				fmt.Fprintf(c.log, "\n%s\n", describe(workload))
-				results[i], err = runBench(ctx, bench.Config{Workload: workload, URLs: cluster.URLs, Credentials: cluster.Credentials, Progress: c.log})
+				results[i], err = bench.RunAlone(ctx, bench.Config{Workload: workload, URLs: cluster.URLs, Credentials: cluster.Credentials, Progress: c.log})
 				if err != nil {
 					return err
 				}

@@ -8,7 +8,6 @@ func TestBugMistypedSubcommandExits0(t *testing.T) {
 		"token remove keys feed":   `unknown command "remove"`,
 		"keys rotat keys":          `unknown command "rotat"`,
 		"disk inspec data":         `unknown command "inspec"`,
-		"drill bogus":              `no scenario "bogus"`,
 		"watch a/b --last-token 5": "needs --from",
 	} {
 		expect(t, line, exitUsage, pattern)

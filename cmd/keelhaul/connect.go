@@ -6,19 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
-	"strings"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/node/program"
 )
 
 const (
 	defaultAddress = "127.0.0.1:7700"
-	// tokenVariable has no flag, since other users can read a command line.
-	tokenVariable = "KEELHAUL_TOKEN"
 	// offline annotates a command that calls no node, and so needs no credentials.
 	offline = "offline"
 )
@@ -28,17 +24,8 @@ var errUnreachable = errors.New("no answer")
 // connect turns the global settings into credentials and a client, and puts each
 // address in the form scheme://host:port.
 func (c *cli) connect() (err error) {
-	c.credentials = api.Credentials{Token: strings.TrimSpace(os.Getenv(tokenVariable))}
-	if c.tokenFile != "" {
-		if c.credentials.Token, err = keys.ReadToken(c.tokenFile); err != nil {
-			return fmt.Errorf("--token-file: %w", err)
-		}
-	}
-	if c.caFile != "" {
-		var err error
-		if c.credentials.TLS, err = api.Trusting(c.caFile); err != nil {
-			return fmt.Errorf("--ca: %w", err)
-		}
+	if c.credentials, err = program.Credentials(c.caFile, c.tokenFile); err != nil {
+		return err
 	}
 	if len(c.urls) == 0 {
 		c.urls = []string{defaultAddress}

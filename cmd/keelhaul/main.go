@@ -106,8 +106,6 @@ func (c *cli) commands() []*cobra.Command {
 		c.diskCommand(),
 		c.keysCommand(),
 		c.tokenCommand(),
-		c.chaosCommand(),
-		c.drillCommand(),
 		c.benchCommand(),
 		program.VersionCommand(),
 	}
@@ -136,7 +134,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&c.urls, "url", nil, "a node's HTTP address, or several (default "+defaultAddress+")")
 	flags.StringVar(&c.caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
-	flags.StringVar(&c.tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+tokenVariable+")")
+	flags.StringVar(&c.tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+program.TokenVariable+")")
 	flags.BoolVar(&c.json, "json", false, "print JSON, for scripts")
 	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying a request")
 	program.AddConfigFlag(flags)

@@ -1,43 +1,16 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"io"
-	"text/tabwriter"
+
+	"github.com/keelhaul/keelhaul/internal/node/program"
 )
 
-// print writes a command's result: the document with --json, and otherwise
-// what human writes, with its tab-separated cells lined up.
+// print writes a command's result, for people or with --json.
 func (c *cli) print(document any, human func(w io.Writer)) error {
-	if c.json {
-		encoder := json.NewEncoder(c.out)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(document)
-	}
-	w := tabwriter.NewWriter(c.out, 0, 0, 2, ' ', 0)
-	human(w)
-	return w.Flush()
+	return program.Print(c.out, c.json, document, human)
 }
 
-// row writes one line of a table.
-func row(w io.Writer, cells ...any) {
-	for i, cell := range cells {
-		if i > 0 {
-			fmt.Fprint(w, "\t")
-		}
-		if cell == "" {
-			cell = "-"
-		}
-		fmt.Fprint(w, cell)
-	}
-	fmt.Fprintln(w)
-}
+func row(w io.Writer, cells ...any) { program.Row(w, cells...) }
 
-// count writes a number with its noun: "1 node", "3 nodes".
-func count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
+func count(n int, noun string) string { return program.Count(n, noun) }

@@ -1,5 +1,5 @@
 // Package chaos puts clusters of real processes through faults while they are
-// under load, and judges what their clients saw. It is `keelhaul chaos`.
+// under load, and judges what their clients saw. It is `lab chaos`.
 //
 // A run is one fresh cluster and one shuffled deck of scenarios. A scenario is
 // a short story of one fault, or of several that overlap. It never destroys

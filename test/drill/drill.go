@@ -1,5 +1,5 @@
 // Package drill rehearses the failures that only a large cluster has, and holds
-// it to a figure for each. It is `keelhaul drill`.
+// it to a figure for each. It is `lab drill`.
 //
 // Package chaos asks whether a fault can cost a right answer, and needs only five
 // nodes to find out. A drill asks that too, with the same recorded workload and

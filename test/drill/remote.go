@@ -69,6 +69,13 @@ func (r *remote) survey(ctx context.Context) (*chart, error) {
 	return &chart{view.Nodes, routes.Shards}, err
 }
 
+// Nodes lists those of the running cluster at url.
+func Nodes(ctx context.Context, url string, credentials api.Credentials) ([]api.Node, error) {
+	var view api.Cluster
+	err := newRemote(url, nil, credentials).getJSON(ctx, "/v1/cluster", &view)
+	return view.Nodes, err
+}
+
 // reading is one node's metrics, without their common prefix.
 type reading map[string]float64
 

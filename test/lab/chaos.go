@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/test/chaos"
 	"github.com/keelhaul/keelhaul/test/checker"
 )
@@ -34,7 +35,7 @@ nftables. Without those it plays the other scenarios and says what it left out.
 Ctrl-C finishes the scenarios under way and still gives a verdict.
 
 Scenarios: ` + strings.Join(chaos.Scenarios(), ", ") + ".",
-		Example: "  keelhaul chaos\n  keelhaul chaos --faults 1000 --clusters 8\n  keelhaul chaos --seed 7 --only amnesia,cut",
+		Example: "  lab chaos\n  lab chaos --faults 1000 --clusters 8\n  lab chaos --seed 7 --only amnesia,cut",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := completeChaos(&config); err != nil {
@@ -43,7 +44,7 @@ Scenarios: ` + strings.Join(chaos.Scenarios(), ", ") + ".",
 			config.Progress = func(seed uint64, scenario string, faults int) {
 				fmt.Fprintf(c.log, "%4d of %d faults   seed %d played %s\n", faults, config.Faults, seed, scenario)
 			}
-			fmt.Fprintf(c.log, "Starting %s from seed %d, in %s\n", count(config.Clusters, "cluster"), config.Seed, config.Dir)
+			fmt.Fprintf(c.log, "Starting %s from seed %d, in %s\n", program.Count(config.Clusters, "cluster"), config.Seed, config.Dir)
 			summary, err := chaos.Campaign(cmd.Context(), config)
 			if err != nil {
 				return err
@@ -85,24 +86,8 @@ func completeChaos(config *chaos.Config) (err error) {
 	if self, err := os.Executable(); err == nil && config.Program == "" {
 		config.Program, _ = exec.LookPath(filepath.Join(filepath.Dir(self), "testbed")) // empty if it is not there
 	}
-	config.Program, err = findParcelwise(config.Program)
+	config.Program, err = findProgram(config.Program, "parcelwise")
 	return err
-}
-
-// findParcelwise looks for the program that was named, or else beside this one.
-func findParcelwise(program string) (string, error) {
-	if program == "" {
-		self, err := os.Executable()
-		if err != nil {
-			return "", err
-		}
-		program = filepath.Join(filepath.Dir(self), "parcelwise")
-	}
-	program, err := exec.LookPath(program)
-	if err != nil {
-		return "", usagef("%w; build it with `make build`, or name it with --program", err)
-	}
-	return program, nil
 }
 
 func printChaos(w io.Writer, s *chaos.Summary) {
@@ -112,7 +97,7 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 	for _, k := range byKind {
 		kinds = append(kinds, fmt.Sprint(k.Faults, " ", k.Kind))
 	}
-	fmt.Fprintf(w, "\n%s on %s in %v: %s.\n", count(total, "fault"), count(len(s.Runs), "cluster"), s.Took.Round(time.Second), strings.Join(kinds, ", "))
+	fmt.Fprintf(w, "\n%s on %s in %v: %s.\n", program.Count(total, "fault"), program.Count(len(s.Runs), "cluster"), s.Took.Round(time.Second), strings.Join(kinds, ", "))
 	if len(s.LeftOut) > 0 {
 		fmt.Fprintf(w, "Left out %s, because %s.\n", strings.Join(s.LeftOut, ", "), s.Because)
 	}
@@ -123,12 +108,12 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 }
 
 func printVerdicts(w io.Writer, verdicts checker.Verdicts) {
-	row(w, "PROMISE", "CHECK", "VERDICT", "CHECKED", "WORST DELAY")
+	program.Row(w, "PROMISE", "CHECK", "VERDICT", "CHECKED", "WORST DELAY")
 	for _, v := range verdicts {
 		worst := ""
 		if v.WorstMs > 0 {
 			worst = fmt.Sprintf("%.1f s", float64(v.WorstMs)/1000)
 		}
-		row(w, v.Promise, v.Claim, v.Result(), fmt.Sprint(v.Checked, " ", v.Unit), worst)
+		program.Row(w, v.Promise, v.Claim, v.Result(), fmt.Sprint(v.Checked, " ", v.Unit), worst)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/drill"
 )
@@ -31,7 +31,7 @@ split-narrow and split-starved have sizes of their own.
 See bench/README.md.
 
 Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
-		Example: "  keelhaul drill pause storm split\n  keelhaul drill grow --nodes 48",
+		Example: "  lab drill pause storm split\n  lab drill grow --nodes 48",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) (err error) {
 			if site.Nodes < 5 || site.Nodes > 1000 {
@@ -42,7 +42,7 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 					return usagef("there is no scenario %q", name)
 				}
 			}
-			if site.Program, err = findParcelwise(site.Program); err != nil {
+			if site.Program, err = findProgram(site.Program, "parcelwise"); err != nil {
 				return err
 			}
 			if site.Data == "" {
@@ -76,7 +76,7 @@ func (c *cli) drillPlanCommand(seed *uint64) *cobra.Command {
 		Short: "Say, as JSON, what a scenario would do to which nodes of a running cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			orders, err := drill.Plan(cmd.Context(), c.urls[0], c.credentials, args[0], *seed)
+			orders, err := drill.Plan(cmd.Context(), c.url, c.credentials, args[0], *seed)
 			if err != nil {
 				return err
 			}
@@ -94,13 +94,13 @@ func (c *cli) drillObserveCommand(config *drill.Config) *cobra.Command {
 		Long: `Observe harms no node. Have the victims' machines do what 'drill plan' says at the
 time given with --at, and undo it hold_s later. Leave half a minute for getting
 ready, and more for a large crowd or many timers.`,
-		Example: "  keelhaul drill observe pause --victims n17 --at $(($(date +%s) + 30))",
+		Example: "  lab drill observe pause --victims n17 --at $(($(date +%s) + 30))",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if at != 0 {
 				a.At = time.Unix(at, 0)
 			}
-			outcome, err := drill.Observe(cmd.Context(), c.urls[0], c.credentials, *config, args[0], a)
+			outcome, err := drill.Observe(cmd.Context(), c.url, c.credentials, *config, args[0], a)
 			if err != nil {
 				return err
 			}
@@ -124,14 +124,14 @@ or through a node that the flood leaves alone. The last line has every figure.
 It needs Linux with taskset, and is best with eight idle cores.
 
 Routes: ` + strings.Join(drill.Routes(), ", ") + ".",
-		Example: "  keelhaul drill flood http\n  keelhaul drill flood batch --no-retry --through 2 --cores 8,9,10,11,12,13,14,15",
+		Example: "  lab drill flood http\n  lab drill flood batch --no-retry --through 2 --cores 8,9,10,11,12,13,14,15",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			f.Route, f.Dir, f.Progress = args[0], *dir, c.log
-			if f.Program, err = findParcelwise(f.Program); err != nil {
+			if f.Program, err = findProgram(f.Program, "parcelwise"); err != nil {
 				return err
 			}
-			if f.Tool, err = os.Executable(); err != nil {
+			if f.Tool, err = findProgram("", "keelhaul"); err != nil {
 				return err
 			}
 			outcome, err := f.Play(cmd.Context())
@@ -157,7 +157,7 @@ Routes: ` + strings.Join(drill.Routes(), ", ") + ".",
 
 func (c *cli) reportDrill(o *drill.Outcome) error {
 	err := c.print(o, func(w io.Writer) {
-		fmt.Fprintf(w, "\n%s: %s, %s\n", o.Scenario, count(o.Nodes, "node"), count(o.Shards, "shard"))
+		fmt.Fprintf(w, "\n%s: %s, %s\n", o.Scenario, program.Count(o.Nodes, "node"), program.Count(o.Shards, "shard"))
 		for _, f := range o.Findings {
 			verdict := ""
 			if f.Bound != drill.Noted {
@@ -166,7 +166,7 @@ func (c *cli) reportDrill(o *drill.Outcome) error {
 			if f.Missed() {
 				verdict = fmt.Sprintf("%s %g: MISSED", f.Bound, f.Limit)
 			}
-			row(w, "  "+f.Name, fmt.Sprintf("%.7g%s", f.Value, f.Unit), verdict)
+			program.Row(w, "  "+f.Name, fmt.Sprintf("%.7g%s", f.Value, f.Unit), verdict)
 		}
 		byResult := map[checker.Result][]string{}
 		for _, v := range o.Verdicts {

@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/ops/bench"
 	"github.com/keelhaul/keelhaul/test/drill"
 )
 
 func (c *cli) drillPeakCommand(config *drill.Config) *cobra.Command {
-	p := drill.Peak{Run: runBench}
+	p := drill.Peak{Run: bench.RunAlone}
 	cmd := &cobra.Command{
 		Use:   "peak INCIDENT",
 		Short: "Lose a zone, or deploy, under the whole load, and judge by every event's wait",
@@ -20,7 +21,7 @@ them through the Go client with random ids and uneven keys. The incident begins 
 It needs Linux with taskset. See bench/README.md.
 
 Incidents: ` + strings.Join(drill.Incidents(), ", ") + ".",
-		Example: "  keelhaul drill peak zone --load 100000    # on 32 idle cores\n  keelhaul drill peak zone --load 3000 --nodes 3 --cores 0,1,2,3",
+		Example: "  lab drill peak zone --load 100000    # on 32 idle cores\n  lab drill peak zone --load 3000 --nodes 3 --cores 0,1,2,3",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			p.Incident, p.Dir, p.Rate, p.Hold, p.Progress = args[0], config.Dir, config.Load, config.Hold, c.log
@@ -30,7 +31,7 @@ Incidents: ` + strings.Join(drill.Incidents(), ", ") + ".",
 			if err := p.Check(); err != nil {
 				return usageError{err}
 			}
-			if p.Program, err = findParcelwise(p.Program); err != nil {
+			if p.Program, err = findProgram(p.Program, "parcelwise"); err != nil {
 				return err
 			}
 			outcome, err := p.Play(cmd.Context())

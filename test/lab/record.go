@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/test/chaos"
+	"github.com/keelhaul/keelhaul/test/drill"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
 
@@ -31,21 +33,21 @@ the cluster before the time is up. The faults are read at the end, so the file m
 grow meanwhile, or be given to 'chaos check' later.
 
 ` + faultsHelp,
-		Example: "  keelhaul chaos record history.jsonl.gz --duration 5m --faults faults.jsonl",
+		Example: "  lab chaos record history.jsonl.gz --duration 5m --faults faults.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if r.Rate < 1 || r.Rate > 100_000 {
 				return usagef("--rate must be from 1 to 100000")
 			}
-			view, err := c.view(cmd.Context())
+			nodes, err := drill.Nodes(cmd.Context(), c.url, c.credentials)
 			if err != nil {
 				return err
 			}
-			for _, n := range view.Nodes {
+			for _, n := range nodes {
 				r.Nodes = append(r.Nodes, workload.Node{Name: n.Name, URL: n.URL})
 			}
 			r.Seed, r.Credentials = rand.Uint64N(1e12), c.credentials
-			fmt.Fprintf(c.log, "Loading %s for %v\n", count(len(r.Nodes), "node"), r.Duration)
+			fmt.Fprintf(c.log, "Loading %s for %v\n", program.Count(len(r.Nodes), "node"), r.Duration)
 			return errors.Join(chaos.Record(cmd.Context(), r, args[0]), c.recheck(args[0], faults))
 		},
 	}
