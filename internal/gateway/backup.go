@@ -14,10 +14,6 @@ import (
 
 // Backups is this node's part in backups and restores. Its errors are [*api.Error].
 type Backups interface {
-	// NeedsLineage reports whether a backup must name its lineage, since that is not the cluster's id.
-	NeedsLineage() bool
-	// ClusterVersion is zero until the node is in a cluster.
-	ClusterVersion() uint32
 	Mark(context.Context, api.Mark) (api.Marked, error)
 	Hold(holder string, h api.Hold) (api.Held, error)
 	ReadCut(api.CutPage) (api.Rows, error)
@@ -41,11 +37,9 @@ func (g *Gateway) markShard(x *exchange) error {
 	if mark.Slice >= ident.Slices || mark.Epoch >= maxEpoch {
 		return invalid("slice must be below %d, and epoch below 2^53", ident.Slices)
 	}
-	// The first release's command leaves the lineage out of its manifest. A command says that it does not,
-	// or, if it is too old for that, shows it by naming the cluster, which came later than the lineage.
-	keepsLineage := x.r.URL.Query().Get("lineage") == "true" || x.r.Header.Get(api.HeaderCluster) != ""
+	// A command drops what it does not know from its manifest. So it says which version's origin it keeps.
 	keepsOrigin, _ := strconv.Atoi(x.r.URL.Query().Get("origin"))
-	if !keepsLineage && g.Backups.NeedsLineage() || keepsOrigin < api.OriginVersion && g.Backups.ClusterVersion() >= api.OriginVersion {
+	if keepsOrigin < api.OriginVersion {
 		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, and would leave out what a restore needs; "+
 			"use the command of the nodes' release")
 	}

@@ -23,18 +23,6 @@ func newBackups(l *life) *backups {
 	return &backups{life: l, cuts: journal.NewCuts(l.disk.DB, l.disk.Fail)}
 }
 
-func (b *backups) NeedsLineage() bool {
-	t := b.directory.Table()
-	return t != nil && t.Lineage() != t.Cluster
-}
-
-func (b *backups) ClusterVersion() uint32 {
-	if t := b.directory.Table(); t != nil {
-		return t.ClusterVersion
-	}
-	return 0
-}
-
 func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 	if err := b.answering(); err != nil {
 		return api.Marked{}, err
