@@ -96,14 +96,15 @@ func (r Record) misreadings(recorded, own Entry) []values.Misfit {
 }
 
 // refoldings refuses a release that would begin to convert the values from before a recorded entry's fold.
-// One that is recorded itself is refused only if it has lost the declaration, so that no upgrade is.
+// That holds for a recorded release too, which cluster version 11 may have admitted without asking what it meant.
 func (r Record) refoldings(recorded, own Entry) []values.Misfit {
-	same, isNew := recorded.Meaning == Same, !slices.ContainsFunc(r.Schemas, own.equals)
-	if len(values.IDs(recorded.Schema)) < 2 || !same && !isNew {
+	if len(values.IDs(recorded.Schema)) < 2 {
 		return nil
 	}
+	same, isRecorded := recorded.Meaning == Same, slices.ContainsFunc(r.Schemas, own.equals)
 	for _, earlier := range r.before(recorded) {
-		if from, to, refolds := own.codec.Refolds(earlier.Schema, recorded.Schema, same); refolds && (isNew || !values.SameMeaning(from, to)) {
+		from, to, refolds := own.codec.Refolds(earlier.Schema, recorded.Schema, same)
+		if refolds && !(isRecorded && same && values.SameMeaning(from, to)) { // which is a rollback between two that have declared it
 			return []values.Misfit{{Refused: true, Why: "has an actor.Convert that this release would begin to apply to the values from before a field that it folds in: " + values.AskRefold(from, to)}}
 		}
 	}
