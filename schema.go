@@ -137,9 +137,9 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 	if err := verdict.Err(fmt.Sprintf("schema forget --file %s", f)); err != nil {
 		return err
 	}
-	lacking := record.Lacks(release)
-	for _, e := range lacking {
-		fmt.Fprintln(w, "New:", e.Name())
+	lacking := record.Missing(release)
+	for _, name := range lacking {
+		fmt.Fprintln(w, "New:", name)
 	}
 	switch {
 	case update:

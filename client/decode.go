@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,15 +23,14 @@ const outlineTries = 6
 // outlines has what each host last said of its types. That counts only for the answers which had
 // arrived when it was asked, since a deploy may come at any time. Those share one request.
 type outlines struct {
-	asked   atomic.Uint64 // counts the requests
-	byHost  sync.Map      // of *hostOutlines, by URL
-	tenures sync.Map      // of tenure, by the slice at which a shard begins
+	asked  atomic.Uint64 // counts the requests
+	byHost sync.Map      // of *hostOutlines, by URL
 }
 
 type hostOutlines struct {
 	lock    chan struct{}
-	request uint64           // the number of the one that got program
-	program *members.Program // nil if the node is from before cluster version 11, and cannot say
+	request uint64 // the number of the one that got program
+	program *members.Program
 }
 
 // arrival is how many requests for outlines had begun when an answer came.
@@ -59,9 +56,7 @@ func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) 
 	}
 	if h.request <= uint64(at) {
 		request, fresh := c.outlines.asked.Add(1), new(members.Program)
-		if err := c.persist(ctx, of.Slice(), "asking for the nodes' types", c.fetch(members.Path, nil, fresh)); api.HasCode(err, api.CodeNotFound) {
-			fresh = nil
-		} else if err != nil {
+		if err := c.persist(ctx, of.Slice(), "asking for the nodes' types", c.fetch(members.Path, nil, fresh)); err != nil {
 			return nil, err
 		}
 		h.request, h.program = request, fresh
@@ -78,7 +73,6 @@ func outlineHeader[T any]() http.Header {
 type origin struct {
 	at      arrival
 	writers []members.Outline // nil stands for hosts that have not said, and must be asked
-	token   ident.Token       // of a reply
 }
 
 // originOf is for an answer that has just come, with these outlines or none.
@@ -93,23 +87,20 @@ func (c *Client) originOf(outlines []byte) origin {
 // decode is the one way from a state, a reply or an item to a Go type. It fails rather than leave
 // a field zero whose value the node keeps under another name: see package members.
 func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, outline string, data []byte, into *T) error {
-	own := members.Of(reflect.TypeFor[T]())
 	if err := clientjson.DecodeResponse(data, into); err != nil {
 		return err
 	}
-	if !own.Lacking(data) && !own.Hides() {
+	reading := members.Read(data, into, shownAgain)
+	if reading == nil {
 		return nil
 	}
-	check, suspect := checkFor(own, data, shownAgain(into))
 	err := members.ErrOtherWriter
 	for _, writer := range o.writers { // a page of the feed does not say which has written which state
 		var verdict error
 		if writer != nil {
-			verdict = check(writer)
-		} else if suspect {
-			verdict = c.checkByAsking(ctx, o.at, from, outline, check)
-		} else if o.token != 0 {
-			verdict = c.checkByTenure(ctx, o, from, outline, check)
+			verdict = reading.Check(writer)
+		} else if reading.Suspect() {
+			verdict = c.checkByAsking(ctx, o.at, from, outline, reading.Check)
 		}
 		if errors.Is(verdict, members.ErrOtherWriter) {
 			continue
@@ -124,33 +115,11 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 	return err
 }
 
-// checkFor returns the check of some JSON against its writer's outline. again is what the reader's type
-// writes for it, whose own marshaler may add members. The JSON is suspect if it shows by itself that the types differ.
-func checkFor(own members.Outline, data, again []byte) (check func(writer members.Outline) error, suspect bool) {
-	var ambiguous, passedOver bool
-	if !bytes.Equal(data, again) {
-		ambiguous, passedOver = own.Ambiguous(data) && !members.Within(data, again), !members.NamesWithin(data, again)
-		suspect = ambiguous || own.Hides() && passedOver || again != nil && !members.NamesWithin(again, data)
-	}
-	return func(writer members.Outline) error {
-		switch err := own.CheckZeros(data, writer); {
-		case err != nil:
-			return err
-		case !suspect:
-			return own.CheckOmitted(data, writer)
-		case ambiguous && passedOver:
-			return cmp.Or(own.CheckHidden(writer), own.Check(data, writer))
-		default:
-			return cmp.Or(own.CheckHidden(writer), own.CheckReplaced(data, writer))
-		}
-	}, suspect
-}
-
-// checkByAsking is for a reply, and for the values of a host that gave no outline with them.
+// checkByAsking is for a reply, and for the values of a host that gave no outline with them, as it has the reader's own.
 func (c *Client) checkByAsking(ctx context.Context, at arrival, from ident.Actor, outline string, check func(members.Outline) error) error {
 	for range outlineTries {
 		p, err := c.outlinesAfter(ctx, at, from)
-		if p == nil {
+		if err != nil {
 			return err
 		} else if writer := p.Outlines[outline]; writer != nil {
 			if err := check(writer); !errors.Is(err, members.ErrOtherWriter) {

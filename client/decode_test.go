@@ -179,11 +179,12 @@ type respelt[Fields any] struct{ Is Fields }
 func (respelt[Fields]) MarshalJSON() ([]byte, error) { return []byte(`{"Is":{"kept":1}}`), nil }
 func (*respelt[Fields]) UnmarshalJSON([]byte) error  { return nil }
 
-func TestRenameBeneathTheSameJSONIsNoMove(t *testing.T) {
+// Its marshaler might as well have left out both the cents and the balance.
+func TestRenameBeneathTheSameJSONFailsTheRead(t *testing.T) {
 	actor.ByFields[respelt[int]]()
-	if _, err := readFrom[respelt[firstLedger]](t, nodeTelling(respelt[movedLedger]{})); err != nil {
-		t.Error(err)
-	}
+	wantRead[respelt[firstLedger]](t, respelt[movedLedger]{}, `no field "cents"`)
+	wantRead[respelt[firstLedger]](t, respelt[doubleLedger]{}, "")
+	wantRead[respelt[firstLedger]](t, respelt[noted]{}, "")
 }
 
 func TestNewerClientTakesNoDerivedMemberForAMovedField(t *testing.T) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"reflect"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -41,9 +42,7 @@ func TestMethodsHideNoMovedField(t *testing.T) {
 	actor.ByMethods[sealedAmount]("money-2")
 	actor.ByMethods[sealedBalance]("money-3")
 	followReleases[sealedCents](t, sealedCents{900}, sealedAmount{900}, sealedBalance{900})
-	if got, err := readFrom[sealedCents](t, nodeTelling(sealedAmount{900})); err != nil || got.cents != 900 {
-		t.Errorf("a rename beneath the same JSON gives %+v, %v", got, err)
-	}
+	wantRead[sealedCents](t, sealedAmount{}, `no field "cents"`)
 }
 
 func TestEmbeddingHidesNoMovedField(t *testing.T) {
@@ -100,4 +99,98 @@ func TestMarshalerHidesNoMoveBetweenOmittedFields(t *testing.T) {
 			t.Errorf("the true 0 of a %T gives %v", node, err)
 		}
 	}
+}
+
+// spelt has the same fields for any Name, which only its methods use.
+type (
+	spelt[Name any] struct {
+		cents int `store:"cents"`
+	}
+	asCents   struct{}
+	asBalance struct{}
+)
+
+func (s spelt[Name]) MarshalJSON() ([]byte, error) {
+	if s.cents == 0 {
+		return []byte("{}"), nil
+	}
+	return json.Marshal(map[string]int{reflect.TypeFor[Name]().Name(): s.cents})
+}
+
+func (s *spelt[Name]) UnmarshalJSON(data []byte) error {
+	var all map[string]int
+	defer func() { s.cents = all[reflect.TypeFor[Name]().Name()] }()
+	return json.Unmarshal(data, &all)
+}
+
+func TestMemberThatAMarshalerRenamesFailsTheRead(t *testing.T) {
+	const doubt = "may have been renamed"
+	actor.ByFields[spelt[asCents]]()
+	wantRead[spelt[asCents]](t, spelt[asBalance]{900}, doubt)
+	wantRead[within[[]spelt[asCents]]](t, within[[]spelt[asBalance]]{[]spelt[asBalance]{{}, {900}}}, doubt)
+	wantRead[within[map[string]*spelt[asCents]]](t, within[map[string]*spelt[asBalance]]{map[string]*spelt[asBalance]{"a": {900}}}, doubt)
+	wantRead[firstLedger](t, renaming{Cents: 900}, doubt)
+
+	wantRead[spelt[asCents]](t, spelt[asCents]{900}, "")
+	wantRead[spelt[asCents]](t, spelt[asBalance]{}, "")
+	wantRead[within[spelt[asCents]]](t, beside[spelt[asCents]]{Duty: 900}, "")
+}
+
+// renaming has gained a marshaler, which gives its cents another name.
+type renaming firstLedger
+
+func (r renaming) MarshalJSON() ([]byte, error) { return showBalance(r.Cents) }
+
+// signed has a member that only a node can make.
+type (
+	signed[Where any] firstLedger
+	onNode            struct{}
+)
+
+func (s signed[Where]) MarshalJSON() ([]byte, error) {
+	if reflect.TypeFor[Where]() == reflect.TypeFor[onNode]() {
+		return json.Marshal(map[string]any{"cents": s.Cents, "note": s.Note, "signature": "abc"})
+	}
+	return json.Marshal(firstLedger(s))
+}
+
+func (s *signed[Where]) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*firstLedger)(s))
+}
+
+func TestMemberThatIsPassedOverFailsTheReadOnlyBesideAZero(t *testing.T) {
+	actor.ByFields[signed[int]]()
+	wantRead[signed[int]](t, signed[onNode]{Cents: 900, Note: "n"}, "")
+	wantRead[beside[signed[int]]](t, beside[signed[onNode]]{In: signed[onNode]{Cents: 900, Note: "n"}}, "")
+	wantRead[signed[int]](t, signed[onNode]{Note: "n"}, "may have been renamed")
+	wantRead[signed[int]](t, spellingOut{Note: "n"}, "")
+}
+
+// spellingOut writes its empty fields too.
+type spellingOut firstLedger
+
+func (a spellingOut) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"cents": a.Cents, "note": a.Note})
+}
+
+func TestFieldThatLeavesAnOmittedMarshalerFailsTheRead(t *testing.T) {
+	type untagged struct{ Cents int }
+	wantRead[within[deriving[untagged]]](t, beside[deriving[noted]]{Duty: 900}, `no field "cents"`)
+}
+
+// These have marshalers that leave out a zero, which no tag says.
+type (
+	quiet[T any] struct{ Is T }
+	leftCents    struct{ Cents int }
+	spentCents   struct{ Spent int }
+)
+
+func (quiet[T]) MarshalJSON() ([]byte, error) { return []byte("{}"), nil }
+func (*quiet[T]) UnmarshalJSON([]byte) error  { return nil }
+
+func TestMarshalerThatOmitsByItselfHidesNothing(t *testing.T) {
+	actor.ByFields[quiet[int]]()
+	wantRead[quiet[leftCents]](t, quiet[spentCents]{}, `no field "cents"`)
+	wantRead[quiet[mode[bookedFirst]]](t, quiet[mode[draftFirst]]{}, "another name for 0")
+	wantRead[quiet[mode[bookedFirst]]](t, quiet[mode[draftLast]]{}, "")
 }

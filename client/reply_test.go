@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,15 +26,14 @@ type asker struct {
 	showing // the release, or nil if the outlines are forbidden
 	t       *testing.T
 	c       *client.Client
-	token   atomic.Uint64
 }
 
 func askerOf(t *testing.T, reply string, outlined any) *asker {
 	a, node := &asker{t: t}, http.NewServeMux()
-	a.deploy(outlined)
+	a.value.Store(&outlined)
 	node.Handle("/", nodeShowing(firstLedger{}))
 	node.HandleFunc("/v1/batch", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"results":[{"status":200,"position":1,"token":%d,"duplicate":false,"reply":%s}]}`, a.token.Load(), reply)
+		fmt.Fprintf(w, `{"results":[{"status":200,"position":1,"token":1,"duplicate":false,"reply":%s}]}`, reply)
 	})
 	node.HandleFunc(members.Path, func(w http.ResponseWriter, _ *http.Request) {
 		a.fetches.Add(1)
@@ -54,11 +52,6 @@ func askerOf(t *testing.T, reply string, outlined any) *asker {
 	return a
 }
 
-func (a *asker) deploy(release any) {
-	a.value.Store(&release)
-	a.token.Add(1)
-}
-
 func (a *asker) ask() (firstLedger, error) {
 	got, err := client.Ask(a.t.Context(), a.c, "1", actor.Key[firstLedger]("a"), askLedger{})
 	if err != nil && !errors.Is(err, client.ErrBadReply) {
@@ -67,18 +60,18 @@ func (a *asker) ask() (firstLedger, error) {
 	return got, err
 }
 
-func TestReplyHidesNoMoveBetweenOmittedFields(t *testing.T) {
-	a := askerOf(t, `{}`, nil)
-	for _, release := range []any{firstLedger{}, doubleLedger{}, nil, spentLedger{}, firstLedger{}} {
-		a.deploy(release)
-		moved := release == spentLedger{}
-		for range 3 {
-			if _, err := a.ask(); (err != nil) != moved {
-				t.Errorf("the empty reply of a %T gives the error %v", release, err)
-			}
-		}
-		if asked := a.fetches.Swap(0); !moved && asked != 1 {
-			t.Errorf("for one host of a %T the outlines are fetched %d times", release, asked)
+// The gate on deploys sees to it that what a reply omits keeps its meaning.
+func TestReplyThatOnlyOmitsFieldsNeedsNoOutline(t *testing.T) {
+	a := askerOf(t, `{}`, firstLedger{})
+	if _, err := a.ask(); err != nil || a.fetches.Load() > 0 {
+		t.Errorf("it gives %v, after %d requests for outlines", err, a.fetches.Load())
+	}
+}
+
+func TestReplyWithAnUnknownMemberIsReadOnlyIfAnOutlineAccountsForIt(t *testing.T) {
+	for release, sound := range map[any]bool{doubleLedger{}: true, movedLedger{}: false, firstLedger{}: false, nil: false} {
+		if got, err := askerOf(t, `{"balance":900}`, release).ask(); (err == nil) != sound {
+			t.Errorf("by the outline of a %T it gives %+v, %v", release, got, err)
 		}
 	}
 }

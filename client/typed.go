@@ -42,9 +42,7 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	} else if ack.Erased {
 		return reply, ErrErased
 	}
-	origin := c.originOf(nil)
-	origin.token = ack.Token
-	if err := decode(ctx, c, origin, ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
+	if err := decode(ctx, c, c.originOf(nil), ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return reply, nil

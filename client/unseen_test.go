@@ -181,22 +181,25 @@ func (minorAmount) MarshalJSON() ([]byte, error)   { return []byte(`{"Units":0,"
 func (*amount[Parts]) UnmarshalJSON([]byte) error  { return nil }
 func (*splitAmount) UnmarshalJSON([]byte) error    { return nil }
 
-func wantReadWhileOmitted[Mine, Theirs any](t *testing.T) {
+func wantReadWhileOmitted[Mine, Theirs any](t *testing.T, want string) {
 	t.Helper()
-	wantRead[within[Mine]](t, within[Theirs]{}, "")
-	wantRead[within[Mine]](t, beside[Theirs]{Duty: 900}, "")
-	wantRead[within[within[Mine]]](t, beside[within[Theirs]]{Duty: 900}, "")
-	wantRead[within[*Mine]](t, beside[*Theirs]{Duty: 900}, "")
-	wantRead[within[*Mine]](t, nullBeside[*Theirs]{Duty: 900}, "")
-	wantRead[within[[]Mine]](t, nullBeside[[]Theirs]{[]Theirs{}, 900}, "")
+	wantRead[within[Mine]](t, within[Theirs]{}, want)
+	wantRead[within[Mine]](t, beside[Theirs]{Duty: 900}, want)
+	wantRead[within[within[Mine]]](t, beside[within[Theirs]]{Duty: 900}, want)
+	wantRead[within[*Mine]](t, beside[*Theirs]{Duty: 900}, want)
+	wantRead[within[*Mine]](t, nullBeside[*Theirs]{Duty: 900}, want)
+	wantRead[within[[]Mine]](t, nullBeside[[]Theirs]{[]Theirs{}, 900}, want)
 }
 
-func TestOmittedMarshalerMayHaveOtherGoFields(t *testing.T) {
+// Nothing says that their JSON is the same, so a field may have moved out of such a struct.
+func TestOmittedMarshalerWithOtherGoFieldsFailsTheRead(t *testing.T) {
 	actor.ByFields[splitAmount]()
 	actor.ByFields[amount[unitsAndCents]]()
-	wantReadWhileOmitted[splitAmount, amount[minorUnits]](t)
-	wantReadWhileOmitted[amount[unitsAndCents], amount[minorUnits]](t)
-	wantReadWhileOmitted[unitsAndCents, minorAmount](t)
+	wantReadWhileOmitted[splitAmount, amount[minorUnits]](t, "has no field")
+	wantReadWhileOmitted[amount[unitsAndCents], amount[minorUnits]](t, "has no field")
+	wantReadWhileOmitted[unitsAndCents, minorAmount](t, "has no field")
+	wantReadWhileOmitted[splitAmount, splitAmount](t, "")
+	wantReadWhileOmitted[unitsAndCents, splitAmount](t, "")
 
 	wantRead[within[deriving[firstLedger]]](t, beside[deriving[noted]]{Duty: 900}, `no field "cents"`)
 }

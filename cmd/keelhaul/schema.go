@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,8 +19,10 @@ func (c *cli) schemaCommand() *cobra.Command {
 		Use:   "schema",
 		Short: "List or retire the schemas that releases were admitted with",
 		Long: `The cluster records the schema of each state, message, collection and request, and
-refuses a new release that could not read one of them. To ask that before a
-deploy, run the program's own "schema check".`,
+refuses a new release that could not read one of them. It also records the JSON
+of each body and reply of clients, and refuses a release that would give another
+meaning to what that leaves out. To ask before a deploy, run the program's own
+"schema check".`,
 	}
 	cmd.AddCommand(c.schemaListCommand(), c.schemaForgetCommand())
 	return cmd
@@ -44,6 +45,9 @@ func (c *cli) schemaListCommand() *cobra.Command {
 						row(w, escapeControls(e.Name()), escapeControls(e.Build), escapeControls(e.Fields))
 					}
 				}
+				for _, f := range record.Clients {
+					row(w, escapeControls(f.Name()), escapeControls(f.Build), escapeControls(f.Fields))
+				}
 			})
 		},
 	}
@@ -59,7 +63,10 @@ func (c *cli) schemaForgetCommand() *cobra.Command {
 		Short: "Retire a schema, so that later releases need not be able to read it",
 		Long: `Forget takes a schema out of the record. That lets a release drop its actor.Convert or
 actor.Dropped. It changes no value: if one has the schema, and its host cannot
-read it, it waits. So it is refused if a sample finds such a value.`,
+read it, it waits. So it is refused if a sample finds such a value.
+
+Nothing can show whether the form of a body or a reply is still in use. Forget
+one only if no client has it, and no id of its time will be sent again.`,
 		Example: "  keelhaul schema forget shipment/message/customs_fee@5e2f91ac",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -72,8 +79,8 @@ read it, it waits. So it is refused if a sample finds such a value.`,
 			record, err := c.schemas(ctx, http.MethodGet, "/v1/schemas", nil)
 			if err != nil {
 				return err
-			} else if i := slices.IndexFunc(record.Schemas, func(e gate.Entry) bool { return !e.ReadOnly && e.Name() == request.Schema }); i >= 0 {
-				return fmt.Errorf("a node with build %s still writes %s, and has recorded it again; finish the deploy first", record.Schemas[i].Build, request.Schema)
+			} else if build, has := record.BuildOf(request.Schema); has {
+				return fmt.Errorf("a node with build %s still writes %s, and has recorded it again; finish the deploy first", build, request.Schema)
 			}
 			return c.print(map[string]string{"forgotten": request.Schema}, func(w io.Writer) { fmt.Fprintf(w, "Forgot %s.\n", request.Schema) })
 		},

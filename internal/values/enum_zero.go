@@ -33,3 +33,19 @@ func ZeroOfEnum(t reflect.Type) *EnumZero {
 	}
 	return &EnumZero{Name: string(text), Unset: n.zeroMeansUnset()}
 }
+
+// Renumbered reports whether a reader's enum, whose 0 this is, has another value there than a writer's.
+// One type may spell its 0 in two ways, as by the local time zone, so it is asked to read the writer's.
+func (z EnumZero) Renumbered(reader reflect.Type, writer EnumZero) bool {
+	return !z.Means(writer) && !readsAsZero(reader, writer.Name)
+}
+
+// readsAsZero is false for a type that takes any name, of which that proves nothing.
+func readsAsZero(t reflect.Type, name string) bool {
+	defer func() { _ = recover() }()
+	read := reflect.New(t)
+	if json.Unmarshal([]byte(name), read.Interface()) != nil || !read.Elem().IsZero() {
+		return false
+	}
+	return json.Unmarshal([]byte(`"no such name"`), read.Interface()) != nil
+}

@@ -161,6 +161,53 @@ func (c *Codec) CompareLeaves(stored []byte, written, ever LeafTypes) (misfits [
 	return misfits
 }
 
+// Renumbered returns the first path to an enum whose 0 is none of those that have written a schema, if that or the
+// codec's own leaves the 0 out of its JSON.
+func (c *Codec) Renumbered(stored []byte, written LeafTypes) (path, was, is string) {
+	s, err := parseSchema(stored)
+	if err != nil {
+		return "", "", "" // which Compare reports
+	}
+	omitted := slices.Concat(c.forms[0].omittedWords(), s.forms[0].omittedWords())
+	c.forms[0].eachLeaf(func(at string, leaf *node) {
+		own := leaf.leafType()
+		if path != "" || !slices.Contains(omitted, at) || !own.hasNewZero(written[at]) {
+			return
+		}
+		if i := slices.IndexFunc(written[at], leaf.renumbers); i >= 0 {
+			path, was, is = at, written[at][i].Zero, own.Zero
+		}
+	})
+	return path, was, is
+}
+
+// renumbers reports whether a word and an earlier type are both enums, with other values at 0.
+func (n *node) renumbers(earlier LeafType) bool {
+	zero := ZeroOfEnum(n.typ)
+	wasEnum := strings.HasPrefix(earlier.Zero, `"`) || earlier.Zero == "" && earlier.Fields == n.leafType().Fields
+	return zero != nil && wasEnum && zero.Renumbered(n.typ, EnumZero{Name: earlier.Zero, Unset: earlier.Zero == ""})
+}
+
+// omittedWords lists the paths to those whose zero a tag leaves out, by itself or with its struct.
+func (n *node) omittedWords() (paths []string) {
+	var omit func(path string, n *node)
+	omit = func(path string, n *node) {
+		if n.kind == kindWord {
+			paths = append(paths, path)
+		} else if n.kind == kindStruct || n.kind == kindArray || n.embedded != nil {
+			n.eachPart(path, omit)
+		}
+	}
+	n.each(func(n *node) bool { return n.kind == kindStruct }, func(path string, owner *node) {
+		for _, f := range owner.fields {
+			if f.omits {
+				omit(path+"."+f.name, f.node)
+			}
+		}
+	})
+	return paths
+}
+
 // retyped says why a leaf is not of the type that it was, if so. A word may get another name or other fields, but not both at once.
 func (n *node) retyped(was []LeafType, is LeafType) string {
 	named := slices.ContainsFunc(was, func(t LeafType) bool { return t.Name == is.Name })

@@ -2,6 +2,7 @@ package members
 
 import (
 	"cmp"
+	"encoding"
 	"maps"
 	"reflect"
 	"slices"
@@ -11,7 +12,7 @@ import (
 )
 
 // A MarshalJSON may write unexported fields, under any names and in any shape. So no member can be matched with one
-// of those, and the two types are compared instead: if the reader has passed over a member, any that the writer lacks may have moved there.
+// of those, and the two types are compared instead.
 
 // hidden describes a struct's unexported fields that are stored, with those of the structs that it embeds. It is never nil, which is left for a node that does not say.
 func (d *describer) hidden(t, beneath reflect.Type) map[string]int {
@@ -54,55 +55,8 @@ func (d *describer) kinds(union, beneath reflect.Type) (found map[string]int) {
 	return found
 }
 
-// Hides reports whether a marshaler within the type may write such a field.
-func (o Outline) Hides() bool {
-	return slices.ContainsFunc(o, func(p Part) bool { return len(p.Hidden) > 0 })
-}
-
-// CheckHidden fails if the writer lacks such a field, or one within it, and has some field that the reader lacks.
-func (o Outline) CheckHidden(writer Outline) error {
-	if name := o.lackedBy(writer, false); name != "" && writer.lackedBy(o, true) != "" {
-		return errMoved(name)
-	}
-	return nil
-}
-
-// lackedBy names a field that the other has not. Unless all count, it must be hidden or lie within one that is, and is lacking too if the other drops it.
-func (o Outline) lackedBy(other Outline, all bool) string {
-	type pair struct {
-		mine, theirs int
-		counts       bool
-	}
-	queue := []pair{{counts: all}}
-	for i := 0; i < len(queue); i++ {
-		mine, theirs := o.part(queue[i].mine), other.part(queue[i].theirs)
-		own, others := mine.inner(), theirs.inner()
-		if theirs.Hidden == nil && theirs.Members == nil && theirs.Elem == nil {
-			continue
-		}
-		for _, name := range slices.Sorted(maps.Keys(own)) {
-			_, hidden := mine.Hidden[name]
-			namesake, has := others[name]
-			switch next := (pair{own[name], namesake, queue[i].counts || hidden}); {
-			case o.part(next.mine).Dropped:
-			case next.counts && name != "" && (!has || !all && other.part(namesake).Dropped):
-				return name
-			case has && !slices.Contains(queue, next):
-				queue = append(queue, next)
-			}
-		}
-	}
-	return ""
-}
-
-// inner has all that lies directly within a part. An element has no name.
-func (p Part) inner() map[string]int {
-	parts := map[string]int{}
-	for _, some := range []map[string]int{p.Hidden, p.Fields, p.Members} {
-		maps.Copy(parts, some)
-	}
-	if p.Elem != nil {
-		parts[""] = *p.Elem
-	}
-	return parts
+// marshals reports whether a part has a MarshalJSON that may write members, or lies beneath one. A time has none to write.
+func (p Part) marshals() bool {
+	isWord := p.typ == nil || has[encoding.TextMarshaler](p.typ)
+	return len(p.Fields)+len(p.Hidden) > 0 || p.Hidden != nil && !isWord && !p.Dropped
 }

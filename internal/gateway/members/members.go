@@ -3,18 +3,17 @@
 // An answer is JSON, which leaves out empty fields. So when it has a member that the client's type
 // lacks, and lacks a field that the type has, it may be of a release that has added one field, or of one
 // that has renamed or moved it. To show a zero is right in the first case and wrong in the second, and
-// the answer looks the same in both. Only the [Outline] of the node's own type can say.
+// the answer looks the same in both. Only the [Outline] of the node's own type can say: see [Reading].
+//
+// A message comes with no outline, nor does a reply, which a repeat gets as its first release wrote it.
+// For those the gate on deploys keeps each release's [Form], and admits none that another's client would misread.
 package members
 
 import (
-	"bytes"
 	"cmp"
 	"encoding"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 	"sync"
 
@@ -58,11 +57,15 @@ var outlines sync.Map // by reflect.Type
 func Of(t reflect.Type) Outline {
 	o, known := outlines.Load(t)
 	if !known {
-		d := describer{at: map[placed]int{}}
-		d.describe(t, nil)
-		o, _ = outlines.LoadOrStore(t, d.parts)
+		o, _ = outlines.LoadOrStore(t, describe(t))
 	}
 	return o.(Outline)
+}
+
+func describe(t reflect.Type) Outline {
+	d := describer{at: map[placed]int{}}
+	d.describe(t, nil)
+	return d.parts
 }
 
 type describer struct {
@@ -145,92 +148,4 @@ func (o Outline) part(i int) Part {
 		return Part{}
 	}
 	return o[i]
-}
-
-// Ambiguous reports whether some valid JSON both has a member that the type lacks, and lacks one of its fields.
-func (o Outline) Ambiguous(data []byte) bool {
-	w := walk(data, o, nil)
-	return w.surplus && w.absent
-}
-
-// Lacking reports whether some valid JSON lacks one of the type's fields, or has nothing in a place from which another member may have come.
-func (o Outline) Lacking(data []byte) bool {
-	w := walk(data, o, nil)
-	return w.absent || w.hollow && w.surplus
-}
-
-// CheckReplaced is [Outline.Check] for JSON whose members the type all writes itself. The field that has taken another's place may be omitted.
-func (o Outline) CheckReplaced(data []byte, writer Outline) error {
-	if w := walk(data, o, writer); w.moved != "" && writer.lackedBy(o, true) != "" {
-		return errMoved(w.moved)
-	}
-	return nil
-}
-
-// CheckOmitted is [Outline.CheckReplaced] for JSON that is just what the type writes for what it has read. A marshaler's fields need
-// not be its members, and may have been renamed beneath the same JSON. So one counts only if its tag omits it, and the JSON there is not wholly of other names.
-func (o Outline) CheckOmitted(data []byte, writer Outline) error {
-	if w := walk(data, o, writer); w.omitted != "" && writer.lackedBy(o, true) != "" {
-		return errMoved(w.omitted)
-	}
-	return o.withoutMarshalers().CheckReplaced(data, writer.withoutMarshalers())
-}
-
-func (o Outline) withoutMarshalers() Outline {
-	plain := slices.Clone(o)
-	for i := range plain {
-		plain[i].Fields, plain[i].Hidden = nil, nil
-	}
-	return plain
-}
-
-// Within reports whether some JSON differs from another only by lacking members, at any depth.
-func Within(data, other []byte) bool { return within(data, other, true) }
-
-// NamesWithin is [Within] whatever texts and numbers the members have.
-func NamesWithin(data, other []byte) bool { return within(data, other, false) }
-
-func within(data, other []byte, exact bool) bool {
-	parse := func(data []byte, into *any) bool {
-		dec := json.NewDecoder(bytes.NewReader(data))
-		dec.UseNumber()
-		return dec.Decode(into) == nil
-	}
-	var a, b any
-	return bytes.Equal(data, other) || parse(data, &a) && parse(other, &b) && valueWithin(a, b, exact)
-}
-
-func valueWithin(a, b any, exact bool) bool {
-	switch a := a.(type) {
-	case map[string]any:
-		others, isObject := b.(map[string]any)
-		for name, member := range a {
-			if namesake, has := others[name]; !has || !valueWithin(member, namesake, exact) {
-				return false
-			}
-		}
-		return isObject
-	case []any:
-		others, isList := b.([]any)
-		return isList && slices.EqualFunc(a, others, func(a, b any) bool { return valueWithin(a, b, exact) })
-	}
-	return !exact || a == b
-}
-
-// ErrOtherWriter means that an outline is not that of the type that wrote the JSON.
-var ErrOtherWriter = errors.New("it has a field that neither this program's type nor the node's has, and so a field that it lacks may have been renamed")
-
-// Check fails if some valid JSON lacks one of the type's fields because its writer has no such field.
-func (o Outline) Check(data []byte, writer Outline) error {
-	switch w := walk(data, o, writer); {
-	case w.moved != "":
-		return errMoved(w.moved)
-	case w.foreign:
-		return ErrOtherWriter
-	}
-	return nil
-}
-
-func errMoved(field string) error {
-	return fmt.Errorf("the node's type has no field %q, and has others that this program's lacks, so it may have moved: build this program with the nodes' types", field)
 }

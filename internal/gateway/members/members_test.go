@@ -1,12 +1,14 @@
 package members
 
 import (
+	"encoding/json"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/values"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 type (
@@ -23,6 +25,13 @@ type (
 )
 
 func outline[T any]() Outline { return Of(reflect.TypeFor[T]()) }
+
+// read decodes some JSON as the type of an outline.
+func read(reader Outline, data string) *Reading {
+	into := reflect.New(reader[0].typ).Interface()
+	_ = json.Unmarshal([]byte(data), into)
+	return Read([]byte(data), into, func(pointer any) []byte { return must.Get(json.Marshal(pointer)) })
+}
 
 func TestAMovedFieldIsToldFromAnAddedOne(t *testing.T) {
 	type renamedTree struct {
@@ -69,10 +78,11 @@ func TestAMovedFieldIsToldFromAnAddedOne(t *testing.T) {
 			Extra fee
 		}](), `{"Fees":[],"Extra":{"Cents":900}}`, ErrOtherWriter.Error()},
 	} {
-		if !c.reader.Ambiguous([]byte(c.data)) {
-			t.Errorf("%s: the answer passes without a look at its writer", c.name)
+		reading := read(c.reader, c.data)
+		if reading == nil || !reading.Suspect() {
+			t.Fatalf("%s: the answer passes without a look at its writer", c.name)
 		}
-		if err := c.reader.Check([]byte(c.data), c.writer); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+		if err := reading.Check(c.writer); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", c.name, err, c.want)
 		}
 	}
@@ -86,11 +96,11 @@ func TestMostAnswersNeedNoOutline(t *testing.T) {
 		Fax  values.Dropped `json:"fax,omitzero"`
 	}
 	for _, data := range []string{
-		`{"Fees":[{"Kind":"toll"}],"more":{"any":{"thing":1}}}`,
+		`{"Fees":[{"Kind":"toll"}],"when":"2027-01-08T00:00:00Z","more":{"any":{"thing":1}}}`,
 		`{"cents":1,"Fees":[{"Kind":"toll","Added":1}],"when":"2027-01-08T00:00:00Z","more":null,"added":2}`,
 		`null`,
 	} {
-		if outline[state]().Ambiguous([]byte(data)) {
+		if reading := read(outline[state](), data); reading != nil && reading.Suspect() {
 			t.Errorf("%s counts as ambiguous", data)
 		}
 	}
@@ -98,7 +108,7 @@ func TestMostAnswersNeedNoOutline(t *testing.T) {
 
 func TestAnOutlineThatLeadsNowhereIsHarmless(t *testing.T) {
 	broken := Outline{{Members: map[string]int{"fees": 7, "cents": -1, "note": 1}}, {Elem: new(99)}}
-	if err := outline[invoice]().Check([]byte(`{"Fees":[{"Kind":"toll"}],"Note":[[1]]}`), broken); err != nil {
+	if err := read(outline[invoice](), `{"Fees":[{"Kind":"toll"}],"Note":[[1]]}`).Check(broken); err != nil {
 		t.Error(err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 const none = -1
 
 // walker goes through JSON beside the outlines of its reader and its writer.
+// It enters no part for which either has a MarshalJSON, since the members there need not be the fields.
 type walker struct {
 	dec            *jsontext.Decoder
 	reader, writer Outline
@@ -22,7 +23,6 @@ type walker struct {
 	hollow          bool   // it has a null, or an empty list or map, in the place of some part
 	foreign         bool   // some member is not the writer's either
 	moved           string // an absent field that the writer lacks
-	omitted         string // such a field that counts for [Outline.CheckOmitted]
 	vacated         string // such a field behind a nil pointer, or in an empty list or map
 	renumbered      string // an absent enum whose 0 is another value for the writer
 }
@@ -30,17 +30,13 @@ type walker struct {
 func walk(data []byte, reader, writer Outline) *walker {
 	w := &walker{dec: jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)), reader: reader, writer: writer}
 	_ = w.value(0, 0) // the JSON has been decoded, so its syntax is sound
-	if w.surplus {    // otherwise the reader shows no value, and has passed over none
-		w.moved = cmp.Or(w.moved, w.vacated)
-	}
 	return w
 }
 
 func (w *walker) value(i, j int) error {
 	mine, theirs := w.reader.part(i), w.writer.part(j)
-	if len(mine.Fields)+len(theirs.Fields) > 0 { // such a field may have moved, but no member is foreign here
-		defer func(was bool) { w.foreign = was }(w.foreign)
-		mine, theirs = mine.byFields(), theirs.byFields()
+	if mine.marshals() || theirs.marshals() {
+		return w.dec.SkipValue()
 	}
 	open := w.dec.PeekKind()
 	if open == 'n' && (mine.Members != nil || mine.Elem != nil) {
@@ -82,7 +78,7 @@ func (w *walker) value(i, j int) error {
 		w.hollow = true
 		w.enter(gap{mine: i, theirs: j, vacant: true})
 	}
-	w.lacks(mine, theirs, given, gap{byName: empty || len(given) > 0})
+	w.lacks(mine, theirs, given, gap{})
 	_, err := w.dec.ReadToken()
 	return err
 }
@@ -92,9 +88,6 @@ type gap struct {
 	mine, theirs int
 	name         string // of the nearest field
 	vacant       bool   // the reader has a nil pointer, or an empty list or map, on the way to it
-	omits        bool   // a tag on the way says so
-	byName       bool   // the JSON around it is not wholly of other names than the fields'
-	marshaled    bool   // a marshaler lies on the way, whose fields may have changed beneath the same JSON
 }
 
 // lacks notes those of a struct's fields that were not given.
@@ -104,18 +97,14 @@ func (w *walker) lacks(mine, theirs Part, given map[string]bool, at gap) {
 			continue
 		}
 		w.absent = w.absent || !at.vacant
-		tag, omits := mine.tags[name], at.omits || mine.tags[name].omits
+		tag := mine.tags[name]
 		switch j, written := theirs.within(name); {
 		case written && !w.writer.part(j).Dropped:
-			w.enter(gap{i, j, name, at.vacant || tag.pointer || tag.embedded && !tag.omits, omits, at.byName, at.marshaled})
-		case at.marshaled && !tag.omits: // nothing says that it was ever a member
+			w.enter(gap{i, j, name, at.vacant || tag.pointer || tag.embedded && !tag.omits})
 		case at.vacant:
 			least(&w.vacated, name)
 		default:
 			least(&w.moved, name)
-			if _, hidden := theirs.Hidden[name]; omits && !hidden && at.byName {
-				least(&w.omitted, name)
-			}
 		}
 	}
 }
@@ -128,12 +117,13 @@ func (w *walker) enter(at gap) {
 		w.entered = map[gap]bool{}
 	}
 	w.entered[at] = true
-	mine, theirs := w.reader.part(at.mine).byFields(), w.writer.part(at.theirs).byFields()
-	at.marshaled = at.marshaled || len(mine.Fields)+len(theirs.Fields) > 0
+	mine, theirs := w.reader.part(at.mine), w.writer.part(at.theirs)
 	if !at.vacant && mine.renumbers(theirs) {
 		least(&w.renumbered, at.name)
 	}
-	if mine.Elem != nil && theirs.Elem != nil {
+	if mine.marshals() || theirs.marshals() {
+		return
+	} else if mine.Elem != nil && theirs.Elem != nil {
 		at.mine, at.theirs, at.vacant = *mine.Elem, *theirs.Elem, at.vacant || !mine.isArray()
 		w.enter(at)
 	} else {
@@ -148,13 +138,6 @@ func (p Part) isArray() bool { return p.typ != nil && p.typ.Kind() == reflect.Ar
 
 func (p Part) isBlank() bool {
 	return p.Members == nil && p.Elem == nil && len(p.Fields) == 0 && p.Zero == nil
-}
-
-func (p Part) byFields() Part {
-	if len(p.Fields) > 0 {
-		p.Members = p.Fields
-	}
-	return p
 }
 
 // within is the index of the part for a member or an element. It reports false only for a name that a struct lacks.

@@ -60,7 +60,8 @@ func New(release Release, cluster Cluster, log *slog.Logger) *Gate {
 
 // Founding is the record that a new cluster begins with.
 func (r Release) Founding(version uint32) string {
-	if version < LeavesVersion || len(Record{}.With(r).String()) > api.MaxSchemasBytes {
+	r = r.recordedAt(version)
+	if len(Record{}.With(r).String()) > api.MaxSchemasBytes {
 		r = r.withoutLeaves()
 	}
 	return Record{Swept: true}.With(r).String()
@@ -71,7 +72,7 @@ func (g *Gate) parse(text string) *parsedRecord {
 	if p == nil || p.text != text {
 		p = &parsedRecord{text: text}
 		if p.Record, p.err = Parse(text); p.err == nil {
-			p.knows, p.complete, p.suspects = p.Knows(g.release), len(p.Lacks(g.release)) == 0, p.Suspects(g.release)
+			p.knows, p.complete, p.suspects = p.Knows(g.release), len(p.Missing(g.release)) == 0, p.Suspects(g.release)
 		}
 		g.parsed.Store(p)
 	}
@@ -167,8 +168,12 @@ func (g *Gate) register(ctx context.Context, p *parsedRecord, swept bool) (refus
 	}
 	r := p.Record
 	r.Swept = r.Swept || swept
-	next := r.With(g.release)
-	if p.knows && len(next.String()) > api.MaxSchemasBytes || g.cluster.Version() < LeavesVersion {
+	version := g.cluster.Version()
+	if len(r.Clients) > 0 { // a restore has taken them from a file, and so they judge already
+		version = max(version, ClientsVersion)
+	}
+	next := r.With(g.release.recordedAt(version))
+	if p.knows && len(next.String()) > api.MaxSchemasBytes {
 		next = r.With(g.release.withoutLeaves())
 	}
 	if next.String() == p.text {
@@ -184,7 +189,7 @@ func (g *Gate) Record(ctx context.Context) (Record, error) {
 
 // Forget retires a schema by its [Entry.Name], unless the census finds a value that has it. That may be nil. Its errors are [*api.Error].
 func (g *Gate) Forget(ctx context.Context, name string, census Census) (Record, error) {
-	if slices.ContainsFunc(g.release, func(e Entry) bool { return !e.ReadOnly && e.Name() == name }) {
+	if _, own := (Record{}).With(g.release).BuildOf(name); own {
 		return Record{}, api.Errorf(api.CodeConflict, "%s is what this node's program writes; deploy a release that has another schema there first", name)
 	}
 	return g.change(ctx, func(r Record) (Record, error) {

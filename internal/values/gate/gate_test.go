@@ -1,6 +1,7 @@
 package gate_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,8 +56,8 @@ func items[V any]() gate.Release {
 	return releaseOf(actor.Define("t", actor.Holds(actor.Collection[none, string, V]("c"))))
 }
 
-func reply[V any]() gate.Release {
-	return releaseOf(actor.Define("t", actor.OnQuestion[ask[V]]("ask")))
+func reply[V any](options ...actor.Option) gate.Release {
+	return releaseOf(actor.Define("t", actor.OnQuestion[ask[V]]("ask", options...)))
 }
 
 func request[V any]() gate.Release {
@@ -111,7 +112,7 @@ func TestVerdicts(t *testing.T) {
 		{"a rename in a message", history(message[cents]()), message[amount](), "refused", "t/message/put@"},
 		{"a rename in an item", history(items[cents]()), items[amount](), "refused", "t/collection/c@"},
 		{"a rename in a request", history(request[cents]()), request[amount](), "refused", "service:s/request@"},
-		{"a rename in a reply that no sequel takes", history(reply[cents]()), reply[amount](), "admitted", ""},
+		{"a rename in a reply that no sequel or client takes", history(reply[cents](actor.Internal)), reply[amount](actor.Internal), "admitted", ""},
 		{"a rename with a Convert", history(message[cents]()), renamed, "admitted", ""},
 		{"a rename with a Migrate", history(state[cents]()), migrated, "admitted", ""},
 		{"a Migrate from too little", history(state[cents](), state[noted]()), migrated, "refused", "Is.Note"},
@@ -182,6 +183,8 @@ type register struct {
 	record string
 	down   bool
 	old    bool // it is held at cluster version 11
+	// version is otherwise its cluster version, unless that is the present one.
+	version uint32
 }
 
 type copyOf struct {
@@ -200,7 +203,7 @@ func (c *copyOf) Version() uint32 {
 	if c.old {
 		return gate.LeavesVersion - 1
 	}
-	return gate.LeavesVersion
+	return cmp.Or(c.version, gate.ClientsVersion)
 }
 
 func (c *copyOf) Changed() <-chan struct{} {

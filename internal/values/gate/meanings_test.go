@@ -24,7 +24,7 @@ func checkVerdicts(t *testing.T, cases []verdictCase) {
 		verdict, says, _ := strings.Cut(c.want, " ")
 		if got := summary(c.record.Judge(c.release)); !strings.HasPrefix(got, verdict) || !strings.Contains(got, says) {
 			t.Errorf("%s is %s", c.name, got)
-		} else if next := c.record.With(c.release); verdict != "refused" && (!next.Knows(c.release) || len(next.Lacks(c.release)) > 0) {
+		} else if next := c.record.With(c.release); verdict != "refused" && (!next.Knows(c.release) || len(next.Missing(c.release)) > 0) {
 			t.Errorf("%s is not known once it is recorded", c.name)
 		} else if verdict == "refused" && c.record.Knows(c.release) {
 			t.Errorf("%s would open its gate", c.name)

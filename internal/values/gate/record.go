@@ -9,6 +9,9 @@
 // No read depends on the record. Every value carries its schema, and waits if its reader would lose
 // something of it. So a record that is lost, or wrongly pruned, costs a refusal at the deploy and never a value.
 //
+// Clients get JSON, which carries no schema. So the record also has each [ClientForm], and a release is refused if it and
+// the clients of a recorded one would take what that JSON leaves out for different things.
+//
 // A [Gate] is one node's part in this. The same record, in a file, gives the same verdict without a cluster.
 package gate
 
@@ -37,6 +40,8 @@ type Record struct {
 	// none. It is kept here as well as in the table so that a restored cluster knows it before anything is hosted.
 	Swept   bool    `json:"swept"`
 	Schemas []Entry `json:"schemas"` // by place, and then oldest first
+	// Clients is in the same order. A cluster has none before [ClientsVersion].
+	Clients []ClientForm `json:"clients,omitempty"`
 }
 
 // Entry is one schema of one place.
@@ -59,6 +64,8 @@ type Entry struct {
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
 	judge, fits func(value []byte) error
+	// clients has the forms of a message that clients may send, and of its reply.
+	clients []ClientForm
 }
 
 // Name is what an operator calls a schema: its place, and the start of its id.
@@ -101,6 +108,10 @@ func (r Record) File() []byte {
 	for i := range r.Schemas {
 		r.Schemas[i].Called, r.Schemas[i].Fields = r.Schemas[i].Name(), values.Describe(r.Schemas[i].Schema)
 	}
+	r.Clients = slices.Clone(r.Clients)
+	for i := range r.Clients {
+		r.Clients[i].Called, r.Clients[i].Fields = r.Clients[i].Name(), r.Clients[i].String()
+	}
 	text, _ := json.MarshalIndent(r, "", "  ")
 	return append(text, '\n')
 }
@@ -111,6 +122,27 @@ func (r Record) Lacks(release Release) []Entry {
 		return slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { return recorded.equals(e) && recorded.Leaves.Has(e.Leaves) }) &&
 			!slices.ContainsFunc(r.at(e.Place), func(recorded Entry) bool { _, changed := r.informed(recorded, e); return changed })
 	})
+}
+
+// Missing names the schemas that it [Record.Lacks], and the forms for clients.
+func (r Record) Missing(release Release) (names []string) {
+	for _, e := range r.Lacks(release) {
+		names = append(names, e.Name())
+	}
+	for _, f := range r.lackedForms(release) {
+		names = append(names, f.Name())
+	}
+	return names
+}
+
+// BuildOf returns the first build that had a schema or a form for clients, by its name, if the record has that.
+func (r Record) BuildOf(name string) (build string, has bool) {
+	if i := slices.IndexFunc(r.Schemas, func(e Entry) bool { return !e.ReadOnly && e.Name() == name }); i >= 0 {
+		return r.Schemas[i].Build, true
+	} else if i := slices.IndexFunc(r.Clients, func(f ClientForm) bool { return f.Name() == name }); i >= 0 {
+		return r.Clients[i].Build, true
+	}
+	return "", false
 }
 
 // With is the record with a release's schemas in it. It judges nothing.
@@ -127,16 +159,18 @@ func (r Record) With(release Release) Record {
 		}
 	}
 	slices.SortStableFunc(r.Schemas, func(a, b Entry) int { return strings.Compare(string(a.Place), string(b.Place)) })
+	r.Clients = slices.Concat(r.Clients, r.lackedForms(release))
+	slices.SortStableFunc(r.Clients, func(a, b ClientForm) int { return strings.Compare(string(a.Place), string(b.Place)) })
 	return r
 }
 
-// Without is the record with no schema of that [Entry.Name].
+// Without is the record with no schema of that [Entry.Name], and no form of that [ClientForm.Name].
 func (r Record) Without(name string) (Record, error) {
-	named := func(e Entry) bool { return !e.ReadOnly && e.Name() == name }
-	if !slices.ContainsFunc(r.Schemas, named) {
+	if _, has := r.BuildOf(name); !has {
 		return r, api.Errorf(api.CodeNotFound, "no recorded schema is called %.200q; a name is a place, an @ and 8 digits, as a refusal or `keelhaul schema list` gives it", name)
 	}
-	r.Schemas = slices.DeleteFunc(slices.Clone(r.Schemas), named)
+	r.Schemas = slices.DeleteFunc(slices.Clone(r.Schemas), func(e Entry) bool { return !e.ReadOnly && e.Name() == name })
+	r.Clients = slices.DeleteFunc(slices.Clone(r.Clients), func(f ClientForm) bool { return f.Name() == name })
 	return r, nil
 }
 
@@ -170,5 +204,5 @@ func (r Record) knows(release Release, own Entry) bool {
 
 // Knows reports whether all of a release's schemas have been admitted before. It then is again.
 func (r Record) Knows(release Release) bool {
-	return !slices.ContainsFunc(release, func(e Entry) bool { return !r.knows(release, e) })
+	return !slices.ContainsFunc(release, func(e Entry) bool { return !r.knows(release, e) }) && r.knowsForms(release)
 }

@@ -34,13 +34,18 @@ func (p Place) isShown() bool {
 type Release []Entry
 
 // ReleaseOf leaves out the places at which replies are written. They are judged where a sequel
-// reads them, since only that can have a conversion, and a reply to a client is not stored in this form.
+// reads them, since only that can have a conversion. A reply to a client is JSON, and has a [ClientForm].
 func ReleaseOf(types app.Registry, services app.Services, build string) (r Release) {
 	for _, name := range slices.Sorted(maps.Keys(types)) {
 		for _, p := range types[name].Places {
-			if !strings.HasPrefix(p.Name, "reply/") {
-				r = append(r, entryOf(PlaceOf(name, p.Name), p, build))
+			if strings.HasPrefix(p.Name, "reply/") {
+				continue
 			}
+			e := entryOf(PlaceOf(name, p.Name), p, build)
+			if message, is := strings.CutPrefix(p.Name, "message/"); is {
+				e.clients = clientFormsOf(types[name], message, build)
+			}
+			r = append(r, e)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(services)) {
@@ -64,9 +69,29 @@ func entryOf(place Place, p app.Place, build string) Entry {
 
 // withoutLeaves is the release as a cluster records it before [LeavesVersion].
 func (r Release) withoutLeaves() Release {
-	r = slices.Clone(r)
+	r = r.WithoutClients()
 	for i := range r {
 		r[i].Leaves, r[i].Unmarked, r[i].codec = nil, nil, nil
+	}
+	return r
+}
+
+// WithoutClients is the release as a cluster records it before [ClientsVersion].
+func (r Release) WithoutClients() Release {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].clients = nil
+	}
+	return r
+}
+
+// recordedAt is what a cluster of some version keeps of the release.
+func (r Release) recordedAt(version uint32) Release {
+	switch {
+	case version < LeavesVersion:
+		return r.withoutLeaves()
+	case version < ClientsVersion:
+		return r.WithoutClients()
 	}
 	return r
 }

@@ -14,6 +14,8 @@ type Problem struct {
 	Schema string `json:"schema"` // its [Entry.Name]
 	Build  string `json:"build,omitempty"`
 	Detail string `json:"detail"` // the field, what has become of it, and the remedy
+	// ofClients says that it is of JSON, which no conversion can mend.
+	ofClients bool
 }
 
 func (p Problem) String() string {
@@ -42,9 +44,17 @@ func (v Verdict) Err(forget string) error {
 	for _, p := range v.Refusals {
 		fmt.Fprintf(&text, "\n  %v", p)
 	}
-	text.WriteString("\nTo convert, keep the old type, and give it to actor.Migrate for a state or to actor.Convert for all else")
-	if forget != "" {
-		fmt.Fprintf(&text, ". If no value has a schema any longer, `%s %s` retires it", forget, v.Refusals[0].Schema)
+	if first := v.Refusals[0]; !first.ofClients {
+		text.WriteString("\nTo convert, keep the old type, and give it to actor.Migrate for a state or to actor.Convert for all else")
+		if forget != "" {
+			fmt.Fprintf(&text, ". If no value has a schema any longer, `%s %s` retires it", forget, first.Schema)
+		}
+	}
+	if i := slices.IndexFunc(v.Refusals, func(p Problem) bool { return p.ofClients }); i >= 0 {
+		text.WriteString("\nClients get JSON, which no conversion changes. Give the changed message a new name, or if no client sends it, mark it actor.Internal")
+		if forget != "" {
+			fmt.Fprintf(&text, ". If no node or client has that form any longer, and no id of its time will be sent again, `%s %s` retires it", forget, v.Refusals[i].Schema)
+		}
 	}
 	return fmt.Errorf("%w:%s", ErrRefused, text.String())
 }
@@ -78,7 +88,7 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 			misfits = append(misfits, unswept)
 		}
 		for _, m := range misfits {
-			list, p := &v.Warnings, Problem{recorded.Name(), recorded.Build, m.Error()}
+			list, p := &v.Warnings, Problem{Schema: recorded.Name(), Build: recorded.Build, Detail: m.Error()}
 			if m.Refused && !known(*own) {
 				list = &v.Refusals
 			}
@@ -87,19 +97,25 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 			}
 		}
 	}
+	v.Refusals = append(v.Refusals, r.clientProblems(release)...)
 	return v
 }
 
 // leafMisfits is what only the types of leaves show, of a recorded schema and the release's own at that place.
 func (r Record) leafMisfits(recorded, own Entry) []values.Misfit {
-	var ever values.LeafTypes
-	for _, e := range r.at(own.Place) {
-		ever = ever.With(e.Leaves)
-	}
+	ever := r.leavesEver(own.Place)
 	if recorded.ReadOnly || ever == nil {
 		return nil
 	}
 	return own.codec.CompareLeaves(recorded.Schema, recorded.Leaves, ever)
+}
+
+// leavesEver has the types that have written any schema of a place.
+func (r Record) leavesEver(p Place) (ever values.LeafTypes) {
+	for _, e := range r.at(p) {
+		ever = ever.With(e.Leaves)
+	}
+	return ever
 }
 
 // An old value has no schema, so the table cannot say what a changed type would make of it.

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // typedReads are the ways in which a Go client gets a state.
@@ -55,13 +56,18 @@ var (
 
 func answer(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	switch s, path := shown.Load(), r.URL.Path; {
+	s, writers := shown.Load(), api.WritersFor(r.Header)
+	outlines := ""
+	if own := members.Encode(s.typ); writers != nil && own.Hash != writers.Reader() {
+		outlines = fmt.Sprintf(`,"outlines":[%s]`, own.JSON)
+	}
+	switch path := r.URL.Path; {
 	case path == members.Path:
 		_ = json.NewEncoder(w).Encode(members.Program{Outlines: map[string]members.Outline{members.State("desk"): members.Of(s.typ)}})
 	case path == "/v1/feed":
-		fmt.Fprintf(w, `{"cursor":"c","caught_up":true,"turns":[],"actors":[{"type":"desk","key":"a","state":%s}]}`, s.state)
+		fmt.Fprintf(w, `{"cursor":"c","caught_up":true,"turns":[],"actors":[{"type":"desk","key":"a","state":%s}]%s}`, s.state, outlines)
 	case strings.HasPrefix(path, "/v1/actors/"):
-		fmt.Fprintf(w, `{"position":1,"state":%s}`, s.state)
+		fmt.Fprintf(w, `{"position":1,"state":%s%s}`, s.state, outlines)
 	default:
 		problem, _ := api.Encode(api.Errorf(api.CodeNotFound, "no such route"))
 		w.WriteHeader(http.StatusNotFound)
@@ -91,6 +97,7 @@ func (r *Report) readByClients(p Pair) {
 				continue
 			}
 			shown.Store(&onShow{state, value.Type()})
+			r.judgeAsReply(own, all[i/3], value, p.Appends && i/3 < 2 && (own.typ == p.Old.typ || own.typ == p.New.typ))
 			for how, read := range own.typedReads {
 				_, err := read(ctx, c)
 				switch moved := hasMoved(value, own.typ); {
@@ -109,8 +116,23 @@ func (r *Report) readByClients(p Pair) {
 	}
 }
 
+// judgeAsReply has the gate stand between a client and a reply, which comes with no outline.
+func (r *Report) judgeAsReply(reader, writer Release, value reflect.Value, appends bool) {
+	if reader.asReply == nil || writer.asReply == nil {
+		return
+	} else if clientjson.DecodeResponse([]byte("null"), reflect.New(reader.typ).Interface()) != nil {
+		return // no JSON can fill such a reply, so its client fails by itself
+	}
+	for _, order := range [][2]gate.Release{{reader.asReply, writer.asReply}, {writer.asReply, reader.asReply}} {
+		if err := (gate.Record{Swept: true}).With(order[0]).Judge(order[1]).Err(""); err != nil {
+			r.refuse(appends || reader.typ == writer.typ, "the gate, for a reply to clients: %v", err)
+		} else if moved := hasMoved(value, reader.typ); moved != "" {
+			r.note(SilentLoss, "the gate admits a reply of %s to a %v with no %s", show(value), reader.typ, moved)
+		}
+	}
+}
+
 // hasMoved names a field of a client's type that a value's lacks, if that has a value under a name that the client lacks.
-// It passes over a field that only a marshaler writes, and omits: that is the open bug old_client_reads_zero.
 func hasMoved(value reflect.Value, reader reflect.Type) string {
 	theirs, mine := fieldsOf(value), fieldsOf(reflect.Zero(reader))
 	lacks := func(all fields, f field) bool {
@@ -119,10 +141,8 @@ func hasMoved(value reflect.Value, reader reflect.Type) string {
 	if !slices.ContainsFunc(theirs, func(f field) bool { return lacks(mine, f) && hasPlainValue(f.value) }) {
 		return ""
 	}
-	hidden := func(f field) bool { return f.json == "" }
-	byMarshaler := slices.ContainsFunc(theirs, hidden) || slices.ContainsFunc(mine, hidden)
 	for _, f := range mine {
-		if !f.dropped() && lacks(slices.DeleteFunc(slices.Clone(theirs), field.dropped), f) && (!byMarshaler || hidden(f) && f.omit == "" && f.value.CanInt() && f.value.Type().PkgPath() == "") {
+		if !f.dropped() && lacks(slices.DeleteFunc(slices.Clone(theirs), field.dropped), f) {
 			return f.name
 		}
 	}

@@ -30,7 +30,8 @@ type Release struct {
 
 	definition actor.Definition
 	entries    gate.Release
-	typedReads typedReads // of a state
+	asReply    gate.Release // of a program that gives such a state to clients as a reply, if there can be one
+	typedReads typedReads   // of a state
 }
 
 // stored is what a cluster keeps between two releases.
@@ -165,6 +166,9 @@ func State[S any](migrations ...actor.Part[S]) Release {
 	}
 	r.migrated, r.schema = len(migrations) > 0, p.typ.Places[0].Schema
 	r.typedReads = typedReadsOf[S]()
+	if registry, err := actor.Registry(actor.Define("desk", actor.OnQuestion[question[S]]("ask"))); err == nil {
+		r.asReply = gate.ReleaseOf(registry, nil, "")
+	}
 	r.sweep = func(s stored) (_ stored, err error) {
 		s.state, err = p.typ.RewriteState(s.state)
 		return s, err
@@ -224,9 +228,9 @@ func Sequel[M actor.Sequel[Desk, int]](earlier ...actor.Conversion) Release {
 	return r
 }
 
-// Reply keeps an R as the answer to a question.
+// Reply keeps an R as the answer to a question between actors.
 func Reply[R any](earlier ...actor.Conversion) Release {
-	p, r := startDesk(reflect.TypeFor[R](), actor.OnQuestion[question[R]]("ask"), actor.OnAnswer[answered[R]]("read", earlier...))
+	p, r := startDesk(reflect.TypeFor[R](), actor.OnQuestion[question[R]]("ask", actor.Internal), actor.OnAnswer[answered[R]]("read", earlier...))
 	r.save = func(value any) (stored, error) {
 		given = value
 		out, err := p.turn("ask", stored{body: []byte("{}")})
