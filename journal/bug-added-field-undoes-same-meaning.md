@@ -16,3 +16,5 @@ unless it declares `actor.EarlierMeaning`. That also covers a release that loses
 
 **Cost.** A program whose fold an earlier Keelhaul admitted needs one of the two declarations before that type gains a field, even if the `Convert` would change no such value. The gate runs no conversion, and so cannot know that.
 A rollback that only loses `SameMeaning` is refused if it would convert such values. A program that had gained the field before its upgrade is admitted, and converts them as it did then.
+
+That last exemption [has been deleted](335-an-old-fold-declares-its-meaning.md).

@@ -1,6 +1,6 @@
 # A decimal loses its last zeros
 
-`decimal_loses_its_last_zeros`. Open.
+`decimal_loses_its_last_zeros`.
 
 **Who found it.** A review of the promises.
 
@@ -14,6 +14,7 @@
 A reader takes it only if its type has the same name, and the result equals what the text gives. So the amount never depends on it. The test is `TestDecimalWithABinaryFormKeepsItsPlaces`.
 That costs two binary marshalings at each save of such a number, and some 45 bytes if it ends in a zero. A node of cluster version 11 still trims what it saves.
 
-**What is left.** A decimal that has no binary methods, or lies within another type that is stored by its methods. Only its unexported fields could say its places, and nothing says which of those is the exponent, or that they hold no secret.
+**What was left.** A decimal that has no binary methods, or lies within another type that is stored by its methods. Only its unexported fields could say its places, and nothing says which of those is the exponent, or that they hold no secret.
 
-**Test.** `TestBugDecimalLosesItsLastZeros`, which is expected to fail.
+**Ended** for a decimal by itself: [the Go fields that differ are stored](334-storing-what-does-not-come-back.md), as `TestDecimalKeepsItsLastZeros` shows.
+One within methods is `decimal_within_methods_loses_its_zeros`, whose test `TestBugDecimalWithinMethodsLosesItsZeros` shows that both values are stored alike.

@@ -1,6 +1,6 @@
 # A first reply is read by a later numbering
 
-**Who found it.** An independent tester, on real processes. It is open, as `first_reply_is_read_by_a_later_numbering`, and 79a1140c has it too.
+**Who found it.** An independent tester, on real processes. It was `first_reply_is_read_by_a_later_numbering`, and 79a1140c has it too.
 
 **How it shows.** A turn replies `booked`, which is its enum's 0 under `omitempty`. A deploy puts `draft` first. A client with the new types repeats the `Ask`, and gets `draft` with no error.
 One with the earlier types gets `ErrBadReply`, though it would have read that reply rightly.
@@ -10,4 +10,4 @@ For the same reason an older client may get `ErrBadReply` for a first reply that
 
 **What was tried.** Nothing. The answer would have to say which name the first reply left out. To refuse each repeat that omits an enum would fail sound redeliveries with no deploy.
 
-**Test.** `test/bugs/real/first_reply_is_read_by_a_later_numbering/run.py` is expected to fail.
+**Ended.** [The gate refuses such a release](332-what-clients-omit.md): `TestReleaseThatChangesWhatClientsOmitIsRefused`.

@@ -1,6 +1,6 @@
 # An older Go client can still read 0 for a moved field
 
-**Who found it.** A review, as `old_client_reads_zero`. It is open, and `client/bug_old_client_reads_zero_test.go` shows these three cases. [A fourth](bug-omitted-new-field-hides-a-move.md) and [a fifth](bug-marshaler-hides-an-omitted-move.md) are fixed but for what their entries say.
+**Who found it.** A review, as `old_client_reads_zero`. It had these three cases. [A fourth](bug-omitted-new-field-hides-a-move.md) and [a fifth](bug-marshaler-hides-an-omitted-move.md) are fixed but for what their entries say.
 
 **Two newer releases side by side.** The answer came from one and the outline from the other. `Read`, `Items` and `Feed` now send the hash of their type's outline, and a host whose own differs gives it with the values.
 A hash in the answer would not do: the client would have to fetch that outline, and may reach only nodes of another release.
@@ -17,3 +17,6 @@ A node could find its members by marshaling made-up values, but that would run t
 Each read of such a type costs one more marshaling.
 
 **What is left of that case** is a rename with the same stored fields. Answer and outline are then those of an unchanged marshaler that adds a member only on a node, as from a key that clients lack. To refuse both would leave that program no typed read. A hash of the types would be the same too.
+
+**Ended.** [The gate refuses](332-what-clients-omit.md) a reply whose field may have moved, and [doubt beneath a marshaler fails the read](333-doubt-beneath-a-marshaler.md).
+The tests are `TestReleaseThatChangesWhatClientsOmitIsRefused`, `TestMemberThatAMarshalerRenamesFailsTheRead` and `TestFieldThatLeavesAnOmittedMarshalerFailsTheRead`.

@@ -12,3 +12,5 @@
 
 **Cost.** A move of any other field out of such a struct is missed again, as a case of [`old_client_reads_zero`](bug-old-client-reads-zero.md).
 A field that has such a tag, and is renamed beneath the same JSON, still fails the read while its struct is omitted.
+
+This exemption and its test [have been replaced](333-doubt-beneath-a-marshaler.md): such a read fails again.

@@ -14,3 +14,5 @@
 
 **Both omitted.** If the old field is `omitempty` too, the answer is just what the client's own release gives for a zero. States and items now come with their host's outline, which shows it. For such a reply the client asks once for each shard and token, since another release means another host: `TestReplyHidesNoMoveBetweenOmittedFields`.
 If no node answers within one attempt's time, or the outlines are forbidden, it takes the reply as it is. To fail there would lose the replies of sound programs. That is a case of [`old_client_reads_zero`](bug-old-client-reads-zero.md).
+
+That request and its test are gone: [the gate refuses such a reply](332-what-clients-omit.md).

@@ -1,6 +1,6 @@
 # A renumbered enum changes a client's message
 
-**Who found it.** An independent tester, on real processes, as `renumbered_enum_changes_a_clients_message`. The read is fixed, and the send is open.
+**Who found it.** An independent tester, on real processes, as `renumbered_enum_changes_a_clients_message`.
 
 **How it shows.** A deploy puts `draft` before `booked` in an enum whose field has `omitempty`. An older Go client sends `booked`, and the handler gets `draft`. Its `Read` gave `booked` for a draft.
 
@@ -20,6 +20,8 @@ under members of its own, and `one_field_leaves_every_zero_unnamed`, where one s
 
 That was worse than the bug, so it was undone, and bodies are as they were. A fix must carry the names beside the body, which changes the protocol. That has not been tried.
 
-**Tests.** `TestBugRenumberedEnumChangesAClientsMessage` is expected to fail. `TestBodyLeavesOutAnOmittedEnum` pins the bodies, and `TestOmittedEnumIsNotReadByAnotherNumbering` shows the read.
+**Tests.** `TestBodyLeavesOutAnOmittedEnum` pins the bodies, and `TestOmittedEnumIsNotReadByAnotherNumbering` shows the read.
 
 **Cost.** Beneath a marshaler, a client with another 0 may fail to read a value that was not left out.
+
+**Ended.** [The gate refuses such a release](332-what-clients-omit.md): `TestEnumThatClientsOmitKeepsItsZero`.

@@ -56,7 +56,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for ; ; followers = nil {
-		l, err := begin(cfg)
+		l, err := beginHoldingBack(cfg)
 		if err != nil {
 			return err
 		}

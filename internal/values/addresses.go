@@ -108,14 +108,35 @@ func restoreLengths(v reflect.Value, lengths []byte) {
 	}
 }
 
-// Nothing can follow a binary form. So its head is padded, which leaves that number as it is: by one byte if all its addresses have 4, and by two if all have 16.
+// Nothing can follow a binary form. So its head is padded, which leaves that number as it is: by one byte if all its
+// addresses have 4, and by two if all have 16.
 var lengthsByPadding = [][]byte{nil, {fourBytes}, {sixteenBytes}}
 
-// padHead takes the lengths of the leaf whose head has just been written. If they are mixed, its unmarshaler decides them.
-func (e *encoder) padHead(lengths []byte) {
-	padding := slices.IndexFunc(lengthsByPadding, func(l []byte) bool { return bytes.Equal(l, lengths) })
-	for range max(padding, 0) {
+// mixedPadding says that the length of each address comes before the form. Cluster version 12 lacks it: see [AsVersion12].
+const mixedPadding = 3
+
+// binaryLeaf writes a binary form with the lengths of its addresses.
+func (e *encoder) binaryLeaf(form []byte, flags uint64, lengths []byte) {
+	distinct := slices.Compact(slices.Clone(lengths))
+	padding := slices.IndexFunc(lengthsByPadding, func(l []byte) bool { return bytes.Equal(l, distinct) })
+	if padding < 0 {
+		padding = mixedPadding
+		form = append(appendText(nil, string(lengths)), form...)
+	}
+	e.uvarint(leafHead(form, flags))
+	for range padding {
 		e.b[len(e.b)-1] |= 0x80
 		e.b = append(e.b, 0)
 	}
+	e.b = append(e.b, form...)
+}
+
+// cutLengths undoes [encoder.binaryLeaf].
+func cutLengths(data []byte, padding uint64) (form, lengths []byte) {
+	if padding != mixedPadding {
+		return data, lengthsByPadding[padding]
+	}
+	d := decoder{b: data}
+	lengths = d.bytes()
+	return data[d.at:], lengths
 }

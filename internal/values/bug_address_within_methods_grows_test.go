@@ -82,7 +82,31 @@ func mixedPeers(t *testing.T) (saved, back packedPeers) {
 
 // A program that makes only one length still gets the other, from a value that an earlier release saved.
 func TestBinaryFormTakesAddressesOfBothLengths(t *testing.T) {
-	if saved, back := mixedPeers(t); !slices.EqualFunc(saved.All, back.All, net.IP.Equal) {
-		t.Errorf("%v comes back as %v", saved, back)
+	if saved, back := mixedPeers(t); !reflect.DeepEqual(saved, back) {
+		t.Errorf("%#v comes back as %#v", saved, back)
+	}
+}
+
+func TestVersion12GetsMixedAddressesWithoutTheirLengths(t *testing.T) {
+	ByMethods(reflect.TypeFor[packedPeers](), "first")
+	type routes struct {
+		Raw    []byte
+		Tables []packedPeers
+		Note   string
+	}
+	short, long := net.IP{10, 0, 0, 1}, net.IPv4(10, 0, 0, 1)
+	with := func(second net.IP) *routes {
+		mixed := packedPeers{[]net.IP{long, second}}
+		return &routes{mixedHeadEnd, []packedPeers{mixed, {[]net.IP{short}}, mixed}, strings.Repeat("n", largeFields)}
+	}
+	codec := must.Get(For(reflect.TypeFor[routes]()))
+	for _, shown := range [][]byte{nil, must.Get(json.Marshal(with(long)))} {
+		mixed, uniform := must.Get(codec.Encode(shown, with(short))), must.Get(codec.Encode(shown, with(long)))
+		if slices.Equal(mixed, uniform) || !slices.Equal(AsVersion12(mixed), uniform) {
+			t.Errorf("version 12 gets %q, and not %q", AsVersion12(mixed), uniform)
+		}
+		if !slices.Equal(AsVersion12(uniform), uniform) {
+			t.Errorf("a value without mixed addresses has become %q", AsVersion12(uniform))
+		}
 	}
 }

@@ -30,6 +30,8 @@ type comparison struct {
 	depth int
 	// resized says that some address has come back equal, but with another length.
 	resized bool
+	// vouched says that some type's own method has said what is equal, so that its fields may differ.
+	vouched bool
 }
 
 // maxCompareDepth keeps a long list inside such a type from overflowing the stack.
@@ -79,6 +81,7 @@ func (c *comparison) compare(was, is reflect.Value) *difference {
 		return c.unequal(was.Type(), !bytes.Equal(before, after) && !(was.Type() == rawType && was.Len()+is.Len() == 0))
 	} else if equal := equalityOf(was.Type()); equal != nil {
 		c.resized = c.resized || was.Type() == ipType && was.Len() != is.Len()
+		c.vouched = true
 		return c.unequal(was.Type(), !equal(was, is))
 	}
 	if c.depth++; c.depth > maxCompareDepth {

@@ -26,6 +26,8 @@ type decoder struct {
 	notes bool
 	reuse *Reuse
 	zones []*time.Location
+	// atMixed, if set, is told where each leaf with the [mixedPadding] begins.
+	atMixed func(start int)
 }
 
 func (d *decoder) check(sound bool) {

@@ -13,6 +13,8 @@
 //	leaf.go       words and sealed types, which their own methods write
 //	marks.go      what is stored of a word beside its text
 //	addresses.go  the lengths of the addresses within a leaf
+//	places.go     the last zeros of a decimal, and patch.go the Go fields that keep them
+//	version12.go  values for a cluster in which older nodes may remain
 //	echo.go       whether a word is written again as it was read
 //	leaf_types.go what the gate records of those, which no schema says
 //	codec.go      a type with its earlier forms, and the choice among those

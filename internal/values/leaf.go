@@ -51,7 +51,7 @@ func (n *node) unmarshal(data []byte, p unsafe.Pointer) error {
 // returned is a pointer to what an unmarshaler has made.
 type returned struct {
 	reflect.Value
-	resized bool // as in a [comparison]
+	resized, vouched bool // as in a [comparison]
 }
 
 // roundTrip returns what a leaf's marshaler writes, and what its unmarshaler makes of that, provided that it is equal.
@@ -67,7 +67,7 @@ func (n *node) roundTrip(p unsafe.Pointer) ([]byte, returned, error) {
 	}
 	var c comparison
 	err = c.check(n.at(p), back.Elem())
-	return data, returned{back.Value, c.resized}, err
+	return data, returned{back.Value, c.resized, c.vouched}, err
 }
 
 // roundTripOfZero takes a panic for a refusal. Under omitempty nothing else ever gives the methods a zero, so they need not expect one.
@@ -149,14 +149,12 @@ func (e *encoder) leaf(n *node, p unsafe.Pointer, depth int) {
 	if back.resized && !e.whole && !n.isIP() {
 		lengths = lengthsIn(n.at(p))
 	} else if !e.whole && flags&wasZero == 0 {
-		if places := n.placesOf(p, back.UnsafePointer(), data); places != nil {
+		if places := n.placesOf(p, back, data); places != nil {
 			lengths = append([]byte{beforeLengths}, places...) // they follow an empty list of lengths
 		}
 	}
 	if lengths != nil && n.isBinary() {
-		e.uvarint(leafHead(data, flags))
-		e.padHead(slices.Compact(lengths))
-		e.b = append(e.b, data...)
+		e.binaryLeaf(data, flags, lengths)
 		return
 	} else if lengths != nil {
 		data = append(append(data, beforeLengths), lengths...)
@@ -184,7 +182,10 @@ func (d *decoder) leaf() (data []byte, flags uint64) {
 		return nil, 0
 	}
 	padding := d.at - start - (bits.Len64(head)+6)/7
-	d.check(padding < len(lengthsByPadding))
+	d.check(padding <= mixedPadding)
+	if padding == mixedPadding && d.atMixed != nil {
+		d.atMixed(start)
+	}
 	return d.take(head>>2 - 1), head&3 | uint64(padding)<<2
 }
 
@@ -193,7 +194,7 @@ func (d *decoder) readLeaf(n *node, data []byte, flags uint64, p unsafe.Pointer,
 		return
 	}
 	data, mark := n.cutMark(data)
-	lengths := lengthsByPadding[flags>>2]
+	data, lengths := cutLengths(data, flags>>2)
 	if !n.isBinary() {
 		data, lengths, _ = bytes.Cut(data, []byte{beforeLengths})
 	}

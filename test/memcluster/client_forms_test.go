@@ -1,0 +1,138 @@
+package memcluster_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+// berthMode is an enum with the names of some release.
+type (
+	berthMode[Names modeNames] int
+	modeNames                  interface{ names() []string }
+
+	bookedFirst struct{}
+	draftLast   struct{}
+	draftFirst  struct{}
+)
+
+func (bookedFirst) names() []string { return []string{"booked", "held"} }
+func (draftLast) names() []string   { return []string{"booked", "held", "draft"} }
+func (draftFirst) names() []string  { return []string{"draft", "booked", "held"} }
+
+func (m berthMode[N]) MarshalText() ([]byte, error) { return []byte((*new(N)).names()[m]), nil }
+
+func (m *berthMode[N]) UnmarshalText(text []byte) error {
+	*m = berthMode[N](slices.Index((*new(N)).names(), string(text)))
+	if *m < 0 {
+		return fmt.Errorf("no mode %s", text)
+	}
+	return nil
+}
+
+type (
+	quay struct{}
+	// bookBerth answers with the zero of its reply.
+	bookBerth[Body, Reply any] struct{ With Body }
+	omittedMode[N modeNames]   struct {
+		Mode berthMode[N] `json:",omitempty"`
+	}
+)
+
+func (bookBerth[Body, Reply]) Answer(*actor.Turn[quay]) (zero Reply, _ error) { return zero, nil }
+
+func quays[Body, Reply any]() []actor.Definition {
+	return []actor.Definition{actor.Define("quay", actor.OnQuestion[bookBerth[Body, Reply]]("book"))}
+}
+
+func restartWith(n *memcluster.Node, types []actor.Definition) {
+	_ = n.Stop()
+	n.Config.Types = must.Get(actor.Registry(types...))
+	n.Start()
+	time.Sleep(15 * time.Second)
+}
+
+func TestReleaseThatChangesWhatClientsOmitIsRefused(t *testing.T) {
+	type (
+		left struct {
+			Cents int `json:",omitempty"`
+		}
+		both struct {
+			Cents, Spent int `json:",omitempty"`
+		}
+		spent struct {
+			Spent int `json:",omitempty"`
+		}
+		booked = omittedMode[bookedFirst]
+	)
+	for name, c := range map[string]struct {
+		first, sound, bad []actor.Definition
+		says              string
+	}{
+		"an enum of a message": {quays[booked, int](), quays[omittedMode[draftLast], int](), quays[omittedMode[draftFirst], int](), "quay/body/book@"},
+		"an enum of a reply":   {quays[int, booked](), quays[int, omittedMode[draftLast]](), quays[int, omittedMode[draftFirst]](), "quay/reply/book@"},
+		"a field of a reply":   {quays[int, left](), quays[int, both](), quays[int, spent](), `lost the field "cents"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, c.first, func(t *testing.T, cluster *memcluster.Cluster) {
+				cluster.Found(3)
+				d := deployRun{cluster, t}
+				restartWith(d.Nodes[1], c.sound)
+				restartWith(d.Nodes[2], c.bad)
+				if err := d.Nodes[2].Stop(); !errors.Is(err, gate.ErrRefused) || !strings.Contains(err.Error(), c.says) {
+					t.Fatalf("the bad release ended with %v", err)
+				}
+				restartWith(d.Nodes[2], c.first)
+				d.wantReady(0, d.Nodes...)
+				_, err := d.Client.Send(t.Context(), client.Message{Type: "quay", Key: "a", Name: "book", Body: []byte("{}")})
+				d.Must(err)
+			})
+		})
+	}
+}
+
+func TestReplyLosesAFieldOnceItsEarlierFormIsRetired(t *testing.T) {
+	type both struct{ Cents, Amount int }
+	memcluster.Run(t, quays[int, inCents](), func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1)
+		d, n := deployRun{c, t}, c.Nodes[0]
+		_, text := n.Get("/v1/schemas")
+		forms := must.Get(gate.Parse(text)).Clients
+		order := fmt.Sprintf(`{"schema":%q}`, forms[len(forms)-1].Called)
+		if status, body := d.post(n, "/v1/schemas/forget", order); status != http.StatusConflict {
+			t.Errorf("to forget the node's own form gives %d: %s", status, body)
+		}
+		restartWith(n, quays[int, both]())
+		if status, body := d.post(n, "/v1/schemas/forget", order); status != http.StatusOK {
+			t.Errorf("to forget the earlier form gives %d: %s", status, body)
+		}
+		restartWith(n, quays[int, asAmount]())
+		d.wantReady(0, n)
+	})
+}
+
+func TestFormsForClientsAreRecordedOnceTheVersionHasRisen(t *testing.T) {
+	memcluster.Run(t, quays[int, inCents](), func(t *testing.T, c *memcluster.Cluster) {
+		wantForms := func(want int) {
+			t.Helper()
+			_, text := c.Nodes[0].Get("/v1/schemas")
+			if forms := must.Get(gate.Parse(text)).Clients; len(forms) != want {
+				t.Errorf("the record has %d forms, and not %d", len(forms), want)
+			}
+		}
+		foundAtVersion12(c)
+		wantForms(0)
+		raiseVersion(c)
+		wantForms(2)
+	})
+}
