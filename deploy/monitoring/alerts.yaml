@@ -171,3 +171,12 @@ groups:
           summary: No call leaves, since a restore or a recovery.
           description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsheld
+
+      - alert: KeelhaulCertificateExpiring
+        expr: max by (job) (keelhaul_node_certificate_expiring) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's api.crt is about to expire, and then no client can connect.
+          description: Renew it. `keelhaul doctor` names the nodes and the date.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcertificateexpiring

@@ -2,12 +2,18 @@ package node
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
@@ -78,4 +84,30 @@ func (c *Config) gatewayKeys() gateway.Keys {
 		return nil
 	}
 	return c.ring
+}
+
+// registerExpiry adds the metrics of the certificate that the operator has given the node.
+func (c *Config) registerExpiry(metrics promauto.Factory) {
+	expiries := func() (e api.Expiries) {
+		if c.ring != nil {
+			e = c.ring.Expiries()
+		}
+		return e
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_node_certificate_left_seconds", Help: "The time until api.crt expires, or +Inf without one.",
+	}, func() float64 {
+		if end := expiries().CertificateMs; end != 0 {
+			return time.UnixMilli(end).Sub(c.Env.Now()).Seconds()
+		}
+		return math.Inf(1)
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_node_certificate_expiring", Help: "1 once api.crt has less left than 14 days and than a fifth of its life.",
+	}, func() float64 {
+		if expiries().CertificateSoon {
+			return 1
+		}
+		return 0
+	})
 }

@@ -28,6 +28,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 		}
 		return 1
 	})
+	cfg.registerExpiry(metrics)
 
 	types := map[string][]string{}
 	for name, typ := range cfg.Types {
@@ -49,7 +50,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 			r.SetAsideKept = len(slices.DeleteFunc(slices.Clone(stores), func(c disk.Condemned) bool { return c.Superseded }))
 			r.SetAsideSuperseded = len(stores) - r.SetAsideKept
 			if cfg.ring != nil {
-				r.Keys = cfg.ring.Fingerprint()
+				r.Keys, r.Expiries = cfg.ring.Fingerprint(), cfg.ring.Expiries()
 			}
 		},
 	})

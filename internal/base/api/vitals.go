@@ -51,7 +51,8 @@ type Report struct {
 	SetAsideKept       int `json:"set_aside_kept,omitempty"`
 	SetAsideSuperseded int `json:"set_aside_superseded,omitempty"`
 
-	Sweep SweepReport `json:"sweep,omitzero"`
+	Sweep    SweepReport `json:"sweep,omitzero"`
+	Expiries Expiries    `json:"expiries,omitzero"`
 
 	// Unreadable is what it hosts and its build cannot read. Suspects says that by the record of schemas
 	// there may be such values, and Surveying that it is still looking for them.
@@ -172,4 +173,11 @@ type Finding struct {
 	Problem  string   `json:"problem"`
 	Advice   string   `json:"advice"`
 	Nodes    []string `json:"nodes,omitempty"`
+}
+
+// Expiries are the ends of what an operator has put in a node's keys folder, and must renew.
+type Expiries struct {
+	CertificateMs   int64    `json:"certificate_ms,omitempty"`   // the end of api.crt, if the node has one
+	CertificateSoon bool     `json:"certificate_soon,omitempty"` // that is near, or past
+	Tokens          []string `json:"tokens,omitempty"`           // the names of those that end within 14 days
 }

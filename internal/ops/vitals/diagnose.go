@@ -38,6 +38,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.work()
 		d.sweep()
 		d.setup()
+		d.expiries()
 	case c.Awaited != "":
 		d.add("not_admitted", api.Critical, nil, fmt.Sprintf("Node %s is waiting for cluster %s to admit it.", c.Node, c.Awaited),
 			"That takes seconds if most of the cluster's nodes are running with their disks. Start those that are down.")
@@ -194,7 +195,7 @@ func (d *diagnosis) nodes() {
 	d.about("disk_slow", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.SyncDuration.P50Ms > maxSyncMs }),
 		"Most syncs take over 100 ms on %s.", "Every turn waits for a sync. Look for other users of the disk, or a cap on its operations; or `keelhaul node drain NAME`.")
 	d.about("clock", api.Warning, d.reporting(func(r *api.Report) bool { return max(r.ClockMs, -r.ClockMs) > maxClockSkew.Milliseconds() }),
-		"The clock is over a second from "+d.Cluster.Node+"'s on %s.", "Run NTP. No data is at risk, but timers fire by their host's clock.")
+		"The clock is over a second from "+d.Cluster.Node+"'s on %s.", "Run NTP. No data is at risk, and timers go by the clocks of most machines.")
 	d.about("removed", api.Warning, d.Cluster.Removed, "Running, although removed from the cluster: %s.",
 		"Stop each. To add one again, start it with an empty data folder: on Kubernetes, delete its volume claim and its pod. After a forced recovery, first read what its /readyz says.")
 	d.about("joining", api.Note, in(api.NodeJoining),
@@ -293,6 +294,10 @@ func (d *diagnosis) setup() {
 		larger := slices.MaxFunc(names, func(a, b string) int { return machines[a] - machines[b] })
 		d.add("machines", api.Note, nil, fmt.Sprintf("The cluster runs on %s alone, and may not survive a machine's loss. It would stop without %s.", list(names), larger),
 			"For production, use three machines or more.")
+	}
+	if len(machines) >= 3 && !slices.ContainsFunc(d.Cluster.Nodes, func(n api.Node) bool { return n.Zone != "" }) {
+		d.add("no_zones", api.Note, nil, "No node has a zone, so most replicas of a shard may be in one.",
+			"If the machines are in several zones, racks or rooms, give each node its --zone, and restart them one at a time.")
 	}
 	for _, heavy := range [][2]string{{"machine", d.Cluster.IndispensableMachine}, {"zone", d.Cluster.IndispensableZone}} {
 		if kind, name := heavy[0], heavy[1]; name != "" {

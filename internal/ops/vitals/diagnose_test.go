@@ -16,7 +16,7 @@ func healthy() *api.Vitals {
 		Shards:  []api.ShardVitals{{Route: api.Route{Placement: api.Placement{Host: "n3", Replicas: []string{"n3", "n1", "n2"}}}}},
 	}
 	for _, name := range v.Shards[0].Replicas {
-		v.Cluster.Nodes = append(v.Cluster.Nodes, api.Node{Name: name, Machine: name, State: api.NodeAlive})
+		v.Cluster.Nodes = append(v.Cluster.Nodes, api.Node{Name: name, Machine: name, Zone: name, State: api.NodeAlive})
 		v.Reports[name] = &api.Report{Keys: "k", Version: "v1", DiskFree: 50, DiskSize: 100}
 	}
 	return v
@@ -56,7 +56,17 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"shedding":          func(v *api.Vitals, _ n3) { v.Load.Sends, v.Load.Shed = 130, 100 },
 		"handlers":          func(_ *api.Vitals, r n3) { r.Load.Failures = 1 },
 		"calls":             func(_ *api.Vitals, r n3) { r.FailingCalls = &api.FailingCalls{Count: 1} },
-		"calls_held":        func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
+		"no_zones": func(v *api.Vitals, _ n3) {
+			for i := range v.Cluster.Nodes {
+				v.Cluster.Nodes[i].Zone = ""
+			}
+		},
+		"certificate_expires": func(_ *api.Vitals, r n3) { r.Expiries = api.Expiries{CertificateMs: 9, CertificateSoon: true} },
+		"certificate_expired": func(v *api.Vitals, r n3) {
+			v.TimeMs, r.Expiries = 10, api.Expiries{CertificateMs: 9, CertificateSoon: true}
+		},
+		"tokens_expire": func(v *api.Vitals, _ n3) { v.Reports["n1"].Expiries.Tokens = []string{"carrier"} },
+		"calls_held":    func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
 	} {
 		v := healthy()
 		ail(v, v.Reports["n3"])

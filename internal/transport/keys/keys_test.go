@@ -24,7 +24,11 @@ func create(t testing.TB) (Folder, *Ring) {
 	return f, must.Get(Open(env.System(slog.New(slog.DiscardHandler)), f, []string{"n1.example", "10.0.0.1"}))
 }
 
-func served(r *Ring) *tls.Certificate { return must.Get(r.APIConfig().GetCertificate(nil)) }
+func served(r *Ring) *tls.Certificate { return servedAs(r, "") }
+
+func servedAs(r *Ring, name string) *tls.Certificate {
+	return must.Get(r.APIConfig().GetCertificate(&tls.ClientHelloInfo{ServerName: name}))
+}
 
 func TestANewFolder(t *testing.T) {
 	f, ring := create(t)

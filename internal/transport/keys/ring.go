@@ -44,7 +44,7 @@ type state struct {
 	loaded      time.Time
 	authorities []authority // the one in use is first
 	peer        *tls.Config
-	api         tls.Certificate
+	api         apiCertificates
 	byDigest    map[digest]*Token
 }
 
@@ -61,12 +61,16 @@ func Open(e env.Env, f Folder, hosts []string) (*Ring, error) {
 func (r *Ring) Follow(ctx context.Context) {
 	tick := time.NewTicker(rereadEvery)
 	defer tick.Stop()
-	var saidAt time.Time
+	var saidAt, warnedAt time.Time
 	for said := ""; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
+		}
+		if e := r.Expiries(); e.CertificateSoon && time.Since(warnedAt) >= time.Hour {
+			warnedAt = time.Now()
+			r.env.Log.Warn("renew the API's certificate", "file", r.folder.Path(APICertFile), "expiry", time.UnixMilli(e.CertificateMs).UTC())
 		}
 		if err := r.reread(); err == nil {
 			said = ""
@@ -132,7 +136,10 @@ func (r *Ring) readCertificate(old *state) (cert, key string, err error) {
 	if cert == "" && key == "" || old != nil && cert == old.apiCert && key == old.apiKey {
 		return cert, key, nil
 	}
-	_, err = tls.X509KeyPair(texts[0], texts[1])
+	next, err := tls.X509KeyPair(texts[0], texts[1])
+	if err == nil && old != nil {
+		err = old.api.admits(next, r.env.Now())
+	}
 	return cert, key, err
 }
 
@@ -209,11 +216,7 @@ func (s *state) load(hosts []string) error {
 	}
 	s.peer.SetSessionTicketKeys([][32]byte{[32]byte(tickets)})
 
-	if s.apiCert == "" && s.apiKey == "" {
-		s.api, err = s.authorities[0].issueAPI(hosts, s.loaded)
-	} else {
-		s.api, err = tls.X509KeyPair([]byte(s.apiCert), []byte(s.apiKey))
-	}
+	s.api, err = newAPICertificates(s.authorities[0], hosts, s.loaded, s.apiCert, s.apiKey)
 	if err != nil {
 		return fmt.Errorf("the API's certificate: %w", err)
 	}
@@ -241,9 +244,11 @@ func (r *Ring) Grant(token string) *api.Grant {
 // APIConfig is for the API's listener, and follows changes by itself.
 func (r *Ring) APIConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:                  tls.VersionTLS12,
-		NextProtos:                  []string{"http/1.1"}, // the gateway's limits count on one request a connection
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &r.state.Load().api, nil },
+		MinVersion: tls.VersionTLS12,
+		NextProtos: []string{"http/1.1"}, // the gateway's limits count on one request a connection
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return r.state.Load().api.choose(hello.ServerName), nil
+		},
 		DynamicRecordSizingDisabled: true,
 	}
 }
