@@ -85,6 +85,14 @@ Standard input may be gzipped.`,
 			if err != nil {
 				return err
 			}
+			if strings.Contains(args[0], "/") {
+				if _, err := parseActor(args[0]); err != nil {
+					return err
+				}
+			}
+			if err := c.awaitNode(cmd.Context()); err != nil {
+				return err
+			}
 			target, id, err := c.addressFromBody(cmd.Context(), args[0], args[1], id, body)
 			if err != nil {
 				return err

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // expect runs a command line, and wants an exit code and output that matches a
@@ -60,7 +63,7 @@ func TestNoNodeThere(t *testing.T) {
 	expect(t, "status --url "+stranger.URL, exitFailed, "not as Keelhaul would")
 	stranger.Close()
 	t.Setenv("KEELHAUL_URL", stranger.URL)
-	for _, line := range []string{"status", "get shipment/a", "init --nodes 1 --wait 100ms"} {
+	for _, line := range []string{"status", "get shipment/a", "send shipment/a payment --timeout 1s", "init --nodes 1 --wait 100ms"} {
 		expect(t, line, exitUnavailable, stranger.URL)
 	}
 }
@@ -79,6 +82,15 @@ func (l *hangUp) Accept() (net.Conn, error) {
 		return l.Accept()
 	}
 	return conn, err
+}
+
+func TestSendOutlastsItsNodesRestart(t *testing.T) {
+	behind := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(clustertest.Start(t, cluster.Config{Nodes: 1}).Nodes[0].URL)))
+	node := httptest.NewUnstartedServer(behind)
+	node.Listener = &hangUp{node.Listener, 2}
+	node.Start()
+	defer node.Close()
+	expect(t, `send shipment/a payment {"cents":1} --timeout 2m --url `+node.URL, exitOK, `{"events":1}`)
 }
 
 // The node is not up at first, its peers come one by one, and the answer to the

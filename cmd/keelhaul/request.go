@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -56,6 +57,28 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 // If none has answered this command at all it fails at once, since the address is most likely wrong.
 func (c *cli) get(ctx context.Context, path string, out any) error {
 	return c.insist(ctx, func(giveUp time.Time) error { return c.readBy(ctx, giveUp, path, out, headStart) })
+}
+
+// awaitNode waits for up to --timeout until a node answers, and leaves the rest of that time to the command.
+// It says at once that none does, since the address may be wrong.
+func (c *cli) awaitNode(ctx context.Context) error {
+	giveUp := time.Now().Add(c.timeout)
+	for first := true; ; first = false {
+		err := c.readBy(ctx, giveUp, "/healthz", nil, 0)
+		if !errors.Is(err, errUnreachable) {
+			c.timeout = max(time.Until(giveUp), min(c.timeout, time.Second))
+			return err
+		}
+		if time.Until(giveUp) <= askAgainAfter {
+			return err
+		}
+		if first {
+			fmt.Fprintf(c.log, "No node answers at %s yet; trying for up to %v.\n", strings.Join(c.urls, ", "), c.timeout)
+		}
+		if !wake.After(ctx, askAgainAfter) {
+			return err
+		}
+	}
 }
 
 // insist is the patience of [cli.get], for any request that may be made twice.

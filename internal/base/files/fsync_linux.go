@@ -56,7 +56,11 @@ func yielding(f vfs.File, err error) (vfs.File, error) {
 type yieldingFile struct{ vfs.File }
 
 func (f yieldingFile) SyncData() error {
-	if errno := fdatasync(f.Fd()); errno != 0 {
+	errno := fdatasync(f.Fd())
+	for errno == syscall.EINTR { // a signal, on FUSE or a network disk; os.File.Sync retries too
+		errno = fdatasync(f.Fd())
+	}
+	if errno != 0 {
 		return os.NewSyscallError("fdatasync", errno)
 	}
 	return nil
