@@ -70,14 +70,16 @@ func (c *cli) pendingCommand() *cobra.Command {
 				} else if pending.MoreTimers || pending.MoreOutbox {
 					defer fmt.Fprintln(c.log, "There are more: timers and mail each stop at a hundred.")
 				}
-				return c.print(pending, func(w io.Writer) { writePending(w, pending) })
+				return c.print(pending, func(w io.Writer) {
+					writePending(w, pending, c.explainMail(ctx, cluster, of, pending))
+				})
 			})
 		},
 	}
 }
 
-func writePending(w io.Writer, p client.Pending) {
-	if len(p.Timers)+len(p.Outbox) == 0 {
+func writePending(w io.Writer, p client.Pending, notes mailNotes) {
+	if len(p.Timers)+len(p.Outbox)+len(p.Parked) == 0 {
 		fmt.Fprintln(w, "Nothing is pending.")
 		return
 	}
@@ -107,7 +109,10 @@ func writePending(w io.Writer, p client.Pending) {
 		}
 		row(w, printable(what), t.Message, due, strings.Join(notes, "; "))
 	}
-	for _, m := range p.Outbox {
-		row(w, printable(fmt.Sprintf("mail %d to %s", m.Number, m.To)), cmp.Or(m.Message, "(an answer)"), "", "")
+	for i, m := range p.Outbox {
+		row(w, printable(fmt.Sprintf("mail %d to %s", m.Number, m.To)), cmp.Or(m.Message, "(an answer)"), "", notes.outbox[i])
+	}
+	for i, m := range p.Parked {
+		row(w, printable(fmt.Sprintf("mail %d from %s", m.Number, m.From)), cmp.Or(m.Message, "(an answer)"), "", notes.parked[i])
 	}
 }

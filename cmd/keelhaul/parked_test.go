@@ -95,6 +95,8 @@ func TestParked(t *testing.T) {
 	expect(t, "parked list", exitOK, `relay/two +[0-9a-f]{32} +hear +relay/a .*a bug`)
 	expect(t, "parked list --refused", exitOK, `relay/no +1 +hear +relay/a .*as told`)
 	expect(t, "parked show "+names["one"], exitOK, `Body +\{"Word":"one"\}.*a bug`)
+	expect(t, "pending relay/one", exitOK, `mail 1 from relay/a +hear +- +parked as [0-9a-f]{32}: .*a bug`)
+	expect(t, "pending relay/a", exitOK, `mail 1 to relay/one +hear +- +parked as [^\n]*a bug.*mail 2 to relay/one +hear +- +behind mail 1,`)
 	expect(t, "parked show one two", exitFailed, "TYPE/KEY")
 	expect(t, "parked retry "+names["one"], exitFailed, "a bug")
 	expect(t, "parked skip "+names["two"], exitOK, "skipped, at position 1")

@@ -26,7 +26,7 @@ func (h *Host) Actors(ctx context.Context, like ident.Actor, from journal.Cursor
 	return page, next, err
 }
 
-// Pending returns an actor's timers and outbox.
+// Pending returns an actor's timers, outbox and parked mail.
 func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
 	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (api.Pending, int, error) {
 		pending, err := s.Pending(ctx, a)
@@ -35,8 +35,21 @@ func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) 
 				pending.Timers[i].DueMs = h.dateOfAge(s, t.DueMs)
 			}
 		}
-		return pending, (len(pending.Timers) + len(pending.Outbox)) * limits.Key, err
+		if err == nil {
+			pending.Parked, err = parkedMail(s, a)
+		}
+		return pending, (len(pending.Timers) + len(pending.Outbox) + len(pending.Parked)) * limits.Key, err
 	})
+}
+
+func parkedMail(s *journal.Session, a ident.Actor) (mail []api.ParkedMail, err error) {
+	page, _, err := s.ParkedOf(a, "", 100)
+	for _, p := range page {
+		if from := p.Record.From; from != "" && len(p.Timer) == 0 {
+			mail = append(mail, api.ParkedMail{ID: journal.IDOf(p), From: from, Number: p.Number, Message: p.Record.Message})
+		}
+	}
+	return mail, err
 }
 
 // Items returns a page of one of an actor's collections.

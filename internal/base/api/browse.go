@@ -68,6 +68,16 @@ type Pending struct {
 	MoreTimers bool           `json:"more_timers,omitempty"`
 	Outbox     []PendingMail  `json:"outbox"`
 	MoreOutbox bool           `json:"more_outbox,omitempty"`
+	// Parked is the mail among the actor's first hundred parked messages. It is still in its senders' outboxes.
+	Parked []ParkedMail `json:"parked,omitempty"`
+}
+
+// ParkedMail is mail that is parked at its receiver, under the id of a [Stuck].
+type ParkedMail struct {
+	ID      string `json:"id"`
+	From    string `json:"from"`
+	Number  uint64 `json:"number"`
+	Message string `json:"message,omitempty"`
 }
 
 // PendingTimer is a timer, which has a Name, or a sequel that waits for its Exchange.
