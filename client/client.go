@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // Config describes a [Client]. Only URLs is required.
@@ -61,7 +62,7 @@ type Config struct {
 	// A near one that falls silent under many requests gets four fifths of it.
 	AttemptTimeout time.Duration
 
-	// Dial opens a connection to a host:port, in place of TCP.
+	// Dial opens a connection to a host:port, in place of TCP and of $HTTPS_PROXY.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	// Transport carries the requests, in place of the Client's own, which uses
@@ -104,11 +105,17 @@ type Client struct {
 
 // New makes a Client. It succeeds whether or not the cluster is up.
 func New(config Config) (*Client, error) {
-	if len(config.URLs) == 0 {
+	if config.URLs = setting.List(config.URLs...); len(config.URLs) == 0 {
 		return nil, errors.New("client: Config.URLs is empty; give the HTTP address of at least one node")
 	}
 	if config.MaxPendingBytes < 0 || config.AttemptTimeout < 0 {
 		return nil, errors.New("client: Config.MaxPendingBytes and Config.AttemptTimeout must not be negative")
+	} else if 0 < config.AttemptTimeout && config.AttemptTimeout < time.Millisecond {
+		return nil, fmt.Errorf("client: Config.AttemptTimeout is %v; give it a unit, as in 2*time.Second", config.AttemptTimeout)
+	}
+	token, err := api.ParseToken(config.Token)
+	if err != nil {
+		return nil, fmt.Errorf("client: %w", err)
 	}
 	c := &Client{
 		requester: requester{
@@ -124,7 +131,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.requester.identity.cluster, c.requester.identity.history, c.waitOut = config.Cluster, config.History, config.WaitOut
 	c.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
-	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
+	credentials := api.Credentials{TLS: config.TLS, Token: token}
 	c.requester.credentials.Store(&credentials)
 	if config.Rand != nil {
 		c.jitter = config.Rand.Int64N
@@ -170,7 +177,7 @@ func Trusting(caFile string) (*tls.Config, error) {
 // SetToken replaces the token for all later requests. Unlike a new Client, it
 // keeps the order of the messages under way.
 func (c *Client) SetToken(token string) {
-	c.requester.credentials.Store(&api.Credentials{TLS: c.requester.credentials.Load().TLS, Token: token})
+	c.requester.credentials.Store(&api.Credentials{TLS: c.requester.credentials.Load().TLS, Token: setting.Trim(token)})
 }
 
 // Flush waits until no message is unanswered, and every done has returned. It does not

@@ -44,7 +44,9 @@ func (g *Gateway) ownName(host string) bool {
 }
 
 func (g *Gateway) given(host string) bool {
-	return slices.ContainsFunc(g.Hosts, func(name string) bool { return strings.EqualFold(name, strings.TrimSuffix(host, ".")) })
+	host = strings.TrimSuffix(host, ".")
+	_, parent, _ := strings.Cut(host, ".") // a wildcard stands for one label, as in a certificate
+	return slices.ContainsFunc(g.Hosts, func(name string) bool { return strings.EqualFold(name, host) || strings.EqualFold(name, "*."+parent) })
 }
 
 // behindProxy reports whether a request is from our own page, by way of a proxy that has replaced

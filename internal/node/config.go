@@ -147,6 +147,9 @@ func (c *Config) complete() error {
 	if unspecified(host) { // it listens everywhere, and so also where peers find it
 		host = peerHost
 	}
+	if c.APIHosts, err = canonicalHosts(c.APIHosts); err != nil {
+		return err
+	}
 	scheme := "http://"
 	if c.Keys != "" {
 		scheme = "https://"

@@ -82,3 +82,29 @@ func TestDoctorNamesARemovedNodeThatIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAPIHostsAreNamesThatAClientCanUse(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		n := c.Add()
+		for _, bad := range []string{"api.example:7700", "https://api.example", "api.example/keelhaul", "a.example b.example", "*", "bücher.example"} {
+			n.Config.APIHosts = []string{bad}
+			n.Start()
+			time.Sleep(time.Second)
+			if err := n.Stop(); err == nil || !strings.Contains(err.Error(), "--api-hosts") {
+				t.Errorf("with %q the node ends with %v", bad, err)
+			}
+		}
+		n.Config.APIHosts = []string{" API.example. ", "*.nodes.example", "[fd00::1]"}
+		n.Start()
+		time.Sleep(time.Second)
+		for host, known := range map[string]bool{"api.example:8443": true, "n1.nodes.example": true, "nodes.example": false, "a.n1.nodes.example": false} {
+			request, _ := http.NewRequest(http.MethodGet, n.URL+"/v1/cluster", nil)
+			request.Host, request.Header["Accept-Language"] = host, []string{"en"}
+			response, err := c.HTTP.Do(request)
+			c.Must(err)
+			if response.Body.Close(); (response.StatusCode == http.StatusOK) != known {
+				t.Errorf("a browser that calls it %s gets %s", host, response.Status)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 // Checks what every call is given. The compiler cannot see into an `any`.
 
 import type { Limit } from "./nodes.js";
+import { milliseconds } from "./settings.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -11,9 +12,7 @@ export interface CallOptions {
 
 /** Returns the limit of a call, or a page, that begins now. */
 export function limitOf({ timeoutMs, signal }: CallOptions, usualMs: number): Limit {
-  const ms = timeoutMs ?? usualMs;
-  if (typeof ms !== "number" || Number.isNaN(ms)) throw new TypeError(`timeoutMs is a number, not the ${typeof ms} ${ms}`);
-  return { deadline: performance.now() + ms, signal };
+  return { deadline: performance.now() + milliseconds("timeoutMs", timeoutMs ?? usualMs), signal };
 }
 
 /** Turned into text, every null or object would be one and the same. */

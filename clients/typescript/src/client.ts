@@ -11,11 +11,12 @@ import { Lines } from "./lines.js";
 import { Nodes } from "./nodes.js";
 import { Query, type Where } from "./query.js";
 import { Routes } from "./routes.js";
+import { addresses, bareToken, milliseconds } from "./settings.js";
 import { Webhook } from "./webhook.js";
 
 export interface ClientOptions {
   /** Some of the nodes, or a load balancer before them. It finds the others, and uses those that it can reach. */
-  urls: readonly string[];
+  urls: string | readonly string[];
   /** From `keelhaul token add`, or a function that gives the current one. It goes only over HTTPS. */
   token?: string | (() => string);
   /** In place of the global one: `trusting(ca)` from "keelhaul/node", say. */
@@ -33,17 +34,15 @@ export class Client {
   readonly #timeoutMs: number;
 
   constructor({ urls, token, fetch = defaultFetch(), timeoutMs = 30_000, attemptTimeoutMs = 2000 }: ClientOptions) {
-    if (urls.length === 0) throw new TypeError("urls is empty; give the address of at least one node");
-    for (const url of urls) {
-      if (!/^https?:\/\/./.test(url)) {
-        throw new TypeError(`"${url}" is not a node's address; write it like https://10.0.0.1:7700`);
-      }
-      if (token && !url.startsWith("https:")) {
-        throw new TypeError("a token is never sent in the clear; use https:// addresses");
-      }
+    const bases = addresses(urls);
+    const given = typeof token === "function" ? token : bareToken(token);
+    if (given && !bases.every((url) => url.startsWith("https:"))) {
+      throw new TypeError("a token is never sent in the clear; use https:// addresses");
     }
-    const bases = urls.map((url) => url.replace(/\/+$/, ""));
-    const currentToken = typeof token === "function" ? token : () => token;
+    if (Math.min(milliseconds("timeoutMs", timeoutMs), milliseconds("attemptTimeoutMs", attemptTimeoutMs)) <= 0) {
+      throw new TypeError("timeoutMs and attemptTimeoutMs must be above 0; Infinity has no end");
+    }
+    const currentToken = typeof given === "function" ? given : () => given;
     const [identity, distance] = [new Identity(bases), new Distance()];
     const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch, identity, distance), attemptTimeoutMs);
     this.#nodes = new Nodes(routes, attemptTimeoutMs);

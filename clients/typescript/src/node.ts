@@ -10,5 +10,8 @@ import { pooled } from "./pool.js";
  * The built-in one can take an authority only for the whole process, which would let any node vouch for any site.
  */
 export function trusting(ca: string | (() => string)): Fetch {
+  if (ca && typeof ca !== "function" && !(typeof ca === "string" && ca.includes("-----BEGIN"))) {
+    throw new TypeError('trusting() takes the text of ca.crt, as readFileSync(path, "utf8") gives it');
+  }
   return pooled(typeof ca === "string" ? () => ca : ca, false);
 }

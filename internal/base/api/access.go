@@ -2,10 +2,14 @@ package api
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // Role is a kind of thing that a token may do. Sending does not include
@@ -66,11 +70,22 @@ type Credentials struct {
 	Token string
 }
 
+// notAToken finds what a header cannot carry, and the start of a quotation, a variable or a document.
+var notAToken = regexp.MustCompile(`[^!-~]|^["'${]`)
+
+// ParseToken drops what a file or a terminal leaves around a token, which may be empty. Its error does not show the text.
+func ParseToken(text string) (string, error) {
+	if text = setting.Trim(text); notAToken.MatchString(text) {
+		return "", errors.New(`the token has characters that no token has; give it alone, without quotes or "Bearer"`)
+	}
+	return text, nil
+}
+
 // BaseURL is like the function [BaseURL], but with credentials a bare host:port
 // means HTTPS, and an address that would expose the token is an error.
 func (c Credentials) BaseURL(address string) (string, error) {
 	if c != (Credentials{}) && !strings.Contains(address, "://") {
-		address = "https://" + strings.TrimSpace(address)
+		address = "https://" + setting.Trim(address)
 	}
 	base, err := BaseURL(address)
 	if err == nil && c.Token != "" && !strings.HasPrefix(base, "https://") {

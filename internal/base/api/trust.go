@@ -5,11 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
 	"weak"
+
+	"github.com/keelhaul/keelhaul/internal/base/setting"
 )
 
 // trustedFiles has the path that each pool of [Trusting] was read from. A [tls.Config] has no room for it, and
@@ -49,7 +50,7 @@ func CurrentAuthorities(pool *x509.CertPool) *x509.CertPool {
 }
 
 func readAuthorities(caFile string) (*x509.CertPool, error) {
-	authorities, err := os.ReadFile(caFile)
+	authorities, err := setting.ReadFile(caFile)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -24,9 +23,9 @@ func must[T any](value T, err error) T {
 
 func main() {
 	c := must(client.New(client.Config{
-		URLs:  strings.Split(os.Getenv("KEELHAUL_URL"), ","),
+		URLs:  []string{os.Getenv("KEELHAUL_URL")},
 		TLS:   must(client.Trusting("keys/ca.crt")),
-		Token: strings.TrimSpace(string(must(os.ReadFile("keys/admin.token")))),
+		Token: string(must(os.ReadFile("keys/admin.token"))),
 		Types: []actor.Definition{street.Meters},
 	}))
 	defer c.Close()

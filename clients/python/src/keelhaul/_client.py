@@ -12,6 +12,7 @@ from ._index import Found, Query, Value
 from ._nodes import Nodes
 from ._process import PerProcess
 from ._routes import Routes
+from ._settings import addresses, bare_token, seconds, trimmed
 from ._trust import Trust
 from ._webhook import Webhook
 
@@ -35,13 +36,13 @@ class Client:
         timeout: float = 30.0,
         attempt_timeout: float = 2.0,
     ) -> None:
-        urls = [urls] if isinstance(urls, str) else list(urls)
-        if not urls:
-            raise ValueError("urls is empty; give the address of at least one node")
+        urls = addresses(urls)
+        timeout, attempt_timeout = seconds("timeout", timeout), seconds("attempt_timeout", attempt_timeout)
+        token = token if callable(token) else bare_token(token)
         if token and not all(url.startswith("https://") for url in urls):
             raise ValueError("a token is never sent in the clear; use https:// addresses")
         tls = Trust(ca)
-        current_token = token if callable(token) else lambda: token
+        current_token = (lambda: trimmed(token())) if callable(token) else lambda: token
         identity, distance = Identity(urls), Distance()
 
         def new_nodes() -> Nodes:
