@@ -1,6 +1,6 @@
 # Settings as people type and save them
 
-> This entry came from the snapshot `a5e2b22b` ([315](315-where-version-12-starts.md)). Most of its fixes came over, in other words. The clients' parsing and the log of stray variables did not.
+> This entry came from the snapshot `a5e2b22b` ([315](315-where-version-12-starts.md)). Its fixes came over, but for the log of stray variables.
 
 ## The problem
 
