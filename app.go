@@ -14,8 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/node/commands"
+	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // App is a program that has flags of its own, or services for its actors to call.
@@ -65,20 +68,27 @@ func (a App) Main() {
 			return err
 		},
 	}
-	root.AddCommand(a.devCommand(), a.serveCommand(), a.schemaCommand(), program.VersionCommand())
+	root.AddCommand(a.commands()...)
 	program.ReadAsTyped(root, os.Args[1:])
 	cmd, err := root.ExecuteContextC(ctx)
 	code := 0
 	if err != nil {
 		code = exitFailed
-		fmt.Fprintf(stderr, "%s: %v\n", root.Name(), err)
+		fmt.Fprintf(process.Stderr, "%s: %v\n", root.Name(), err)
 	}
 	if err != nil && !parsed {
 		code = exitUsage
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(process.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
-	stderr.flush()
+	process.Stderr.Flush()
 	os.Exit(code)
+}
+
+func (a App) commands() []*cobra.Command {
+	serve, clash := a.serveCommand()
+	return []*cobra.Command{
+		commands.Dev(a.Types, a.Flags, clash), serve, commands.Schema(a.Flags, a.release), program.VersionCommand(),
+	}
 }
 
 // settle completes a command's flags from the environment and the file of settings.
@@ -92,27 +102,18 @@ func settle(cmd *cobra.Command) error {
 	return nil
 }
 
-// logFlags are how a node logs.
-type logFlags struct {
-	level slog.Level
-	json  bool
-}
-
-func (l *logFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().TextVar(&l.level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
-	cmd.Flags().BoolVar(&l.json, "log-json", false, "log JSON instead of text")
-}
-
-func (l *logFlags) logger() *slog.Logger {
-	// Or Go would end the process at its first line after the log's reader has gone.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	options := &slog.HandlerOptions{Level: l.level}
-	log := slog.New(slog.NewTextHandler(stderr, options))
-	if l.json {
-		log = slog.New(slog.NewJSONHandler(stderr, options))
+// release has the schemas that a node of this program would register. Its services are known only once Setup has run.
+func (a App) release() (gate.Release, error) {
+	n := Node{Types: a.Types, Log: slog.Default()}
+	if sandboxed = true; a.Setup != nil {
+		if err := a.Setup(&n); err != nil {
+			return nil, err
+		}
 	}
-	stderr.onResume(func(dropped int) {
-		log.Warn("standard error was not read for a while, and lines were dropped", "lines", dropped)
-	})
-	return log
+	types, err := actor.Registry(n.Types...)
+	if err != nil {
+		return nil, err
+	}
+	services, err := actor.ServicesOf(types, n.Services...)
+	return gate.ReleaseOf(types, services, ""), err
 }

@@ -18,6 +18,9 @@ import (
 	"os"
 	"runtime"
 	"time"
+	// A handler that cannot load a time zone refuses its message for good, so every program
+	// carries the zones. They are used only where the machine or the image has none.
+	_ "time/tzdata"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -25,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 )
 
@@ -152,7 +156,7 @@ func (n Node) Run(ctx context.Context) error {
 		}
 	}
 	if n.Memory == 0 {
-		n.Memory = defaultMemory()
+		n.Memory = process.DefaultMemory()
 	}
 	if n.Log == nil {
 		n.Log = slog.Default()
@@ -160,7 +164,7 @@ func (n Node) Run(ctx context.Context) error {
 	e := env.System(n.Log.With("node", n.Name))
 	e.Files = env.ProcessFileLimit()
 	if Sandboxed() {
-		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, sandboxMemory(n.Memory))
+		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, process.SandboxMemory(n.Memory))
 	}
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {

@@ -3,26 +3,20 @@ package keelhaul
 import (
 	"context"
 	"errors"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
+	"github.com/keelhaul/keelhaul/internal/node/commands"
+	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
 )
 
-func (a App) serveCommand() *cobra.Command {
-	cmd, _ := a.newServe()
-	return cmd
-}
-
-// newServe also returns the error with which the command will end at once, if the program has one of its flags.
-func (a App) newServe() (_ *cobra.Command, clash error) {
-	n := Node{Types: a.Types, Memory: defaultMemory(), Isolate: true}
-	var logs logFlags
+// serveCommand also returns the error with which the command will end at once, if the program has one of its flags.
+func (a App) serveCommand() (_ *cobra.Command, clash error) {
+	n := Node{Types: a.Types, Memory: process.DefaultMemory(), Isolate: true}
+	var logs process.LogFlags
 	cmd := &cobra.Command{
 		Use:   "serve --name NAME --data DIR --listen IP:PORT --http IP:PORT --join IP:PORT,... --keys DIR",
 		Short: "Run one node of a cluster",
@@ -44,18 +38,14 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 			if !Sandboxed() {
 				dev.OnOrphaned(cancel)
 			}
-			n.Log = logs.logger()
+			n.Log = logs.Logger()
 			if a.Setup != nil {
 				if err := a.Setup(&n); err != nil {
 					return err
 				}
 			}
-			limitMemory(n.Memory)
-			debug.SetMaxStack(maxStack)
-			if err := env.RelaxTimers(runtime.GOMAXPROCS(0)); err != nil {
-				n.Log.Debug("cannot set a timer slack, which saves processor time; build with CGO_ENABLED=0", "err", err)
-			}
-			n.resting = returnMemory
+			process.Tune(n.Memory, n.Log)
+			n.resting = process.ReturnMemory
 			return n.Run(ctx)
 		},
 	}
@@ -74,7 +64,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.StringVar(&n.Keys, "keys", "", "the `folder` with the cluster.key and tokens.json from 'keelhaul keys new'")
 	flags.StringSliceVar(&n.APIHosts, "api-hosts", nil, "more `names` for the API's certificate, or for browsers without keys, such as a load balancer's")
 	flags.BoolVar(&n.Insecure, "insecure", false, "run without TLS and without authentication")
-	flags.Var((*byteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
+	flags.Var((*process.ByteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
 	flags.DurationVar(&n.RepairAfter, "repair-after", directory.DefaultRepairAfter, "how long a node stays dead before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&n.TurnTimeout, "turn-timeout", 0, "how long a handler may run (default 2s)")
 	flags.DurationVar(&n.StopDelay, "stop-delay", 0, "how long a stopping node fails /readyz and still serves, so that a load balancer drops it first")
@@ -82,9 +72,9 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.StringVar(&n.Profiler, "pprof", "", "`IP:PORT` for Go's profiler, at /debug/pprof/profile, /heap and so on; with --keys, for admins only")
 	flags.StringVar(&n.OTLP, "otlp-url", "", "the `URL` of an OpenTelemetry collector for traces, such as http://localhost:4318")
 	flags.Float64Var(&n.TraceSample, "trace-sample", 0, "the `share`, from 0 to 1, of sends without a traceparent that begin a trace")
-	logs.addTo(cmd)
+	logs.AddTo(cmd)
 	program.AddConfigFlag(flags)
-	clash = a.addOwnFlags(flags, nil)
+	clash = commands.AddOwnFlags(a.Flags, flags, nil)
 	for _, name := range []string{"name", "data", "listen", "http"} {
 		_ = cmd.MarkFlagRequired(name)
 	}

@@ -10,6 +10,6 @@
 
 **The fix.** It notes the texts that the flags are given, in order, and passes those on.
 
-**Test.** `TestBugDevPassesFlagsOnAsTheyWereGiven`.
+**Test.** `TestDevPassesFlagsOnAsTheyWereGiven`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** It has as much as the node. Beyond a quarter it also ends itself when its control group is seven eighths full, since Kubernetes and systemd
 would otherwise end the node with it.
 
-**Tests.** `TestBugKillParksLargeHandler` checks the limit, and `TestRealFatalMessageUnderLoadGets500AndLeavesNoChild` that a runaway is still contained.
+**Tests.** `TestASandboxHasAllOfTheNodesMemory` checks the limit, and `TestRealFatalMessageUnderLoadGets500AndLeavesNoChild` that a runaway is still contained.
 `TestAContainerIsFullByWhatItCannotDrop` reads made-up files; we have not tried a real container.
 
 **Cost.** A runaway takes up to four times as much memory, and time, before it is ended. A handler that needs more than all of `--memory` still fails as a suspect.

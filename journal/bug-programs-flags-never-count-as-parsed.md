@@ -10,6 +10,6 @@
 
 **The fix.** The set is added too.
 
-**Test.** `TestBugDevPassesFlagsOnAsTheyWereGiven`.
+**Test.** `TestDevPassesFlagsOnAsTheyWereGiven`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **The fix.** `serve` and `dev` stop with an error that names the flag.
 
-**Test.** `TestBugAFlagThatKeelhaulHasIsRefused`.
+**Test.** `TestAFlagThatKeelhaulHasIsRefused`.
 
 **Cost.** A program that has such a flag no longer starts until it renames it.

@@ -13,7 +13,7 @@ import (
 )
 
 // This file and batch.go are all that other packages see of the store: an ordered map of rows. The latest
-// writes are in a memtable, on top of a tree. Only this package knows that the tree is Pebble, and imports_test.go keeps it so.
+// writes are in a memtable, on top of a tree. Only this package knows that the tree is Pebble, and test/layout keeps it so.
 
 // ErrNotFound is what [Reader.Get] says of a row that does not exist.
 var ErrNotFound = pebble.ErrNotFound

@@ -1,6 +1,6 @@
 //go:build cgo
 
-package keelhaul
+package process
 
 /*
 #include <stdlib.h>

@@ -1,4 +1,4 @@
-package keelhaul
+package commands
 
 import (
 	"context"
@@ -8,13 +8,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
@@ -28,17 +27,10 @@ type schemaCluster struct {
 	http                   *http.Client
 }
 
-func (c *schemaCluster) connect() (err error) {
-	credentials := api.Credentials{Token: strings.TrimSpace(os.Getenv("KEELHAUL_TOKEN"))}
-	if c.tokenFile != "" {
-		if credentials.Token, err = keys.ReadToken(c.tokenFile); err != nil {
-			return fmt.Errorf("--token-file: %w", err)
-		}
-	}
-	if c.caFile != "" {
-		if credentials.TLS, err = api.Trusting(c.caFile); err != nil {
-			return fmt.Errorf("--ca: %w", err)
-		}
+func (c *schemaCluster) connect() error {
+	credentials, err := program.Credentials(c.caFile, c.tokenFile)
+	if err != nil {
+		return err
 	}
 	c.http = credentials.Client(&http.Transport{Proxy: http.ProxyFromEnvironment})
 	c.http.Timeout = 2 * askTimeout

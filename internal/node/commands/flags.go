@@ -1,4 +1,5 @@
-package keelhaul
+// Package commands has "dev" and "schema", which every program with actors gets beside "serve".
+package commands
 
 import (
 	"flag"
@@ -9,13 +10,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node/program"
 )
 
-// addOwnFlags adds the application's flags to a command's. It returns an error for one whose name
+// AddOwnFlags adds the application's flags, if any, to a command's. It returns an error for one whose name
 // is taken, which would keep its default in silence while its value went to the runtime.
-func (a App) addOwnFlags(to *pflag.FlagSet, given func(name, text string)) (clash error) {
-	if a.Flags == nil {
+func AddOwnFlags(flags *flag.FlagSet, to *pflag.FlagSet, given func(name, text string)) (clash error) {
+	if flags == nil {
 		return nil
 	}
-	a.Flags.VisitAll(func(own *flag.Flag) {
+	flags.VisitAll(func(own *flag.Flag) {
 		if to.Lookup(own.Name) != nil {
 			clash = fmt.Errorf("the program's flag --%s has the name of one of Keelhaul's: give it another in App.Flags", own.Name)
 			return
@@ -27,7 +28,7 @@ func (a App) addOwnFlags(to *pflag.FlagSet, given func(name, text string)) (clas
 		}
 		to.AddFlag(f)
 	})
-	to.AddGoFlagSet(a.Flags) // adds no more, but has the set marked as parsed
+	to.AddGoFlagSet(flags) // adds no more, but has the set marked as parsed
 	return clash
 }
 

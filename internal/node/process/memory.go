@@ -1,4 +1,4 @@
-package keelhaul
+package process
 
 import (
 	"errors"
@@ -16,9 +16,9 @@ import (
 // maxDefaultMemory caps the default, since a large machine is seldom all ours.
 const maxDefaultMemory = 4 << 30
 
-// defaultMemory is three quarters of the machine or of the container. The rest
+// DefaultMemory is three quarters of the machine or of the container. The rest
 // is for the kernel's cache, which holds the store's files.
-func defaultMemory() int64 {
+func DefaultMemory() int64 {
 	total, err := machineMemory()
 	if err != nil {
 		return node.DefaultMemory
@@ -47,33 +47,33 @@ func limitMemory(budget int64) {
 	}
 }
 
-// sandboxMemory is the heap at which a sandbox is out of memory. It is all that the node
+// SandboxMemory is the heap at which a sandbox is out of memory. It is all that the node
 // has, since code that works in the node must not crash for being a suspect.
-func sandboxMemory(budget int64) int64 { return max(budget, 128<<20) }
+func SandboxMemory(budget int64) int64 { return max(budget, 128<<20) }
 
 // maxStack ends a runaway recursion well before Go's own limit of 1 GB, which is more than
 // many nodes have. The deepest JSON that can be decoded needs about a tenth of it.
 const maxStack = 128 << 20
 
-// returnMemory hands garbage back to the system. Left alone, Go collects it only
+// ReturnMemory hands garbage back to the system. Left alone, Go collects it only
 // when the heap has doubled, and keeps room for it to double again.
-func returnMemory() {
+func ReturnMemory() {
 	debug.FreeOSMemory()
 	returnOutsideHeap()
 }
 
-// byteSize is a flag such as "512MiB".
-type byteSize int64
+// ByteSize is a flag such as "512MiB".
+type ByteSize int64
 
-func (b *byteSize) Type() string { return "size" }
+func (b *ByteSize) Type() string { return "size" }
 
-func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
+func (b *ByteSize) String() string { return humanize.IBytes(uint64(*b)) }
 
-func (b *byteSize) Set(text string) error {
+func (b *ByteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
 	if err != nil || n < node.MinMemory || n > 1<<50 || strings.Contains(text, ",") { // it would take 1,5G for 15G
 		return errors.New("must be a size such as 512MiB or 1.5GiB, and at least " + humanize.IBytes(node.MinMemory))
 	}
-	*b = byteSize(n)
+	*b = ByteSize(n)
 	return nil
 }

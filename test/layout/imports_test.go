@@ -1,14 +1,14 @@
-package keelhaul_test
+package layout
 
 import (
 	"go/parser"
 	"go/token"
-	"io/fs"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const module = "github.com/keelhaul/keelhaul"
@@ -21,6 +21,7 @@ var layers = [][]string{
 	{"test", "bench"},
 	{"internal/ops/bench", "internal/ops/bulk", "internal/ops/starter"},
 	{"."},
+	{"internal/node/commands", "internal/node/process"},
 	{"internal/node", "internal/node/program", "internal/ops/dev", "internal/ops/backup", "client", "actortest"},
 	{"actor"},
 	{"internal/gateway"},
@@ -61,19 +62,16 @@ func mayKnowPebble(entry, imported string) bool {
 }
 
 func TestImportsPointDown(t *testing.T) {
-	err := filepath.WalkDir(".", func(file string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
-			return err
+	eachGoFile(t, func(file string, text []byte) {
+		if strings.HasSuffix(file, "_test.go") {
+			return
 		}
-		from, fromRow := layerOf(path.Dir(filepath.ToSlash(file)))
+		from, fromRow := layerOf(path.Dir(file))
 		if fromRow < 0 {
 			t.Errorf("%s is in no layer; add its package to this test's list", file)
-			return nil
+			return
 		}
-		source, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.ImportsOnly)
-		if err != nil {
-			return err
-		}
+		source := must.Get(parser.ParseFile(token.NewFileSet(), file, text, parser.ImportsOnly))
 		for _, spec := range source.Imports {
 			imported := strings.Trim(spec.Path.Value, `"`)
 			if strings.HasPrefix(imported, "github.com/cockroachdb/pebble") && !mayKnowPebble(from, imported) {
@@ -92,9 +90,5 @@ func TestImportsPointDown(t *testing.T) {
 				t.Errorf("%s imports %s, which a user's program could not", file, to)
 			}
 		}
-		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -1,6 +1,6 @@
 //go:build !cgo
 
-package keelhaul
+package process
 
 // Without cgo, all memory is Go's, and these have nothing to do.
 

@@ -1,4 +1,4 @@
-package keelhaul
+package process
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package keelhaul
+package process
 
 import (
 	"bytes"
@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// stderr is standard error, for a process that must go on when nobody reads that.
-var stderr = &logWriter{out: os.Stderr}
+// Stderr is standard error, for a process that must go on when nobody reads that.
+var Stderr = &logWriter{out: os.Stderr}
 
 const (
 	// logPatience is how long a line may hold up the goroutine that logs it.
@@ -85,8 +85,8 @@ func (w *logWriter) onResume(f func(dropped int)) {
 	w.resumed = f
 }
 
-// flush gives a slow reader a last chance, before the process exits.
-func (w *logWriter) flush() {
+// Flush gives a slow reader a last chance, before the process exits.
+func (w *logWriter) Flush() {
 	w.mu.Lock()
 	drained := w.drained
 	w.mu.Unlock()

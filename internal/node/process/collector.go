@@ -1,4 +1,4 @@
-package keelhaul
+package process
 
 // threadsFor is the GOMAXPROCS for a process to which Go has given so many of its cores, within the most that its memory allows.
 //

@@ -1,4 +1,4 @@
-package keelhaul
+package process
 
 import (
 	"runtime/debug"
@@ -12,6 +12,15 @@ func TestCollectorIsGivenLessThanTheBudget(t *testing.T) {
 		limitMemory(budget)
 		if got := debug.SetMemoryLimit(-1) + reserveOutsideHeap(budget); got != want {
 			t.Errorf("of %d MiB, the heap and the store may take %d, want %d", budget>>20, got>>20, want>>20)
+		}
+	}
+}
+
+// A handler that fits in a node must fit in its sandbox, or a kill from outside makes a crash of it.
+func TestASandboxHasAllOfTheNodesMemory(t *testing.T) {
+	for _, memory := range []int64{256 << 20, 512 << 20, 8 << 30} {
+		if got := SandboxMemory(memory); got < memory {
+			t.Errorf("a node of %d MiB has a sandbox of %d", memory>>20, got>>20)
 		}
 	}
 }

@@ -1,31 +1,31 @@
-package keelhaul
+package commands
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
-func (a App) schemaCommand() *cobra.Command {
+// Schema judges the release that ofProgram gives, once the application's own flags are parsed.
+func Schema(own *flag.FlagSet, ofProgram func() (gate.Release, error)) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "schema",
 		Short: "Check that this program can read what earlier releases have stored",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(a.schemaCheckCommand(), schemaForgetCommand())
+	cmd.AddCommand(schemaCheckCommand(own, ofProgram), schemaForgetCommand())
 	return cmd
 }
 
-func (a App) schemaCheckCommand() *cobra.Command {
+func schemaCheckCommand(own *flag.FlagSet, ofProgram func() (gate.Release, error)) *cobra.Command {
 	var file schemaFile
 	var cluster schemaCluster
 	var update bool
@@ -40,7 +40,7 @@ With --url, it judges them against a running cluster, and reads a sample of the 
 that may not fit. It passes only if it is safe to deploy this binary, or to go back to it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			release, err := a.release()
+			release, err := ofProgram()
 			switch {
 			case err != nil:
 				return err
@@ -61,24 +61,8 @@ that may not fit. It passes only if it is safe to deploy this binary, or to go b
 	cmd.MarkFlagsMutuallyExclusive("url", "file")
 	cmd.MarkFlagsMutuallyExclusive("url", "update")
 	// The program's own flags are for its Setup. A name that both have is this command's here, since no node runs.
-	_ = a.addOwnFlags(flags, nil)
+	_ = AddOwnFlags(own, flags, nil)
 	return cmd
-}
-
-// release has the schemas that a node of this program would register. Its services are known only once Setup has run.
-func (a App) release() (gate.Release, error) {
-	n := Node{Types: a.Types, Log: slog.Default()}
-	if sandboxed = true; a.Setup != nil {
-		if err := a.Setup(&n); err != nil {
-			return nil, err
-		}
-	}
-	types, err := actor.Registry(n.Types...)
-	if err != nil {
-		return nil, err
-	}
-	services, err := actor.ServicesOf(types, n.Services...)
-	return gate.ReleaseOf(types, services, ""), err
 }
 
 func schemaForgetCommand() *cobra.Command {
