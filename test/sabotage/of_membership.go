@@ -16,6 +16,13 @@ var _ = guard([]safeguard{
 		unseen: "its checker judges a timer by its host's clock",
 	},
 	{
+		name: "a damaged beat is dropped",
+		file: "internal/cluster/membership",
+		find: "if message[0] == checksumMessage {", put: "if BROKEN || message[0] == checksumMessage {",
+		test:   "TestADamagedBeatIsDropped",
+		unseen: "it damages no packet",
+	},
+	{
 		name: "majority lease",
 		file: "internal/cluster/membership",
 		find: "m.clock.now() < instant(m.leaseEnd.Load())",

@@ -32,7 +32,7 @@ func (m *Membership) swimConfig() *memberlist.Config {
 	c.Transport = m.wire
 	c.Logger = log.New(m.log, "", 0)
 	c.Label = label
-	c.ProtocolVersion = memberlist.ProtocolVersionMax
+	c.ProtocolVersion = 5 // fixed, since memberlist refuses members that speak a later one than it knows
 
 	c.ProbeInterval = probeInterval
 	c.ProbeTimeout = probeTimeout

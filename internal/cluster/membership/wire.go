@@ -127,7 +127,7 @@ func (w *wire) WriteTo(packet []byte, addr string) (time.Time, error) {
 		return time.Time{}, net.ErrClosed
 	}
 	if to, err := netip.ParseAddrPort(addr); err == nil {
-		n, _ := w.udp.WriteTo(packet, net.UDPAddrFromAddrPort(to))
+		n, _ := w.udp.WriteTo(withChecksum(packet), net.UDPAddrFromAddrPort(to))
 		w.metrics.sent.Add(float64(max(n, 0)))
 	}
 	return time.Now(), nil
