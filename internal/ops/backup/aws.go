@@ -2,51 +2,69 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"gopkg.in/ini.v1"
 )
 
-// awsSettings finds the region and the credentials where Amazon's own tools do: in the
-// environment, then in the profile, and last in the machine's role. The region may be empty.
-//
-// The library's own chain passes over every failure, and in the end sends requests unsigned. So a profile
-// whose login had expired would go on as the machine, or as nobody, and fail for a reason that misleads.
-func awsSettings(role credentials.Provider) (region string, _ *credentials.Credentials, _ error) {
-	home, _ := os.UserHomeDir() // without one there are no such files
-	config := cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config"))
-	secrets := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials"))
-	files, err := ini.LoadSources(ini.LoadOptions{Loose: true, AllowNestedValues: true}, config, secrets)
-	if err != nil {
-		return "", nil, fmt.Errorf("cannot read %s and %s: %w", config, secrets, err)
-	}
-	named := os.Getenv("AWS_PROFILE")
-	profile := cmp.Or(named, "default")
-	region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
-	hasProfile := named != ""
-	for _, name := range []string{profile, "profile " + profile} {
-		if section, err := files.GetSection(name); err == nil {
-			region, hasProfile = cmp.Or(region, section.Key("region").String()), true
-		}
-	}
-
-	sources := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), role}
-	for i, where := range []string{"the environment", fmt.Sprintf("the profile %q", profile), "the machine's role"} {
-		if i == 1 && !hasProfile {
-			continue
-		}
-		creds := credentials.New(sources[i])
-		if found, err := creds.GetWithContext(nil); err != nil {
-			return "", nil, fmt.Errorf("%w; %s gives none: %w", errNoCredentials, where, err)
-		} else if found.AccessKeyID != "" {
-			return region, creds, nil
-		}
-	}
-	return "", nil, errNoCredentials
+// awsSettings say where S3 is, and who we are to it.
+type awsSettings struct {
+	endpoint    string
+	region      string // empty if the store is to be asked
+	credentials *credentials.Credentials
 }
 
+const (
+	anyRegion         = "aws-global" // lets a role be assumed although no region is set
+	credentialTimeout = 20 * time.Second
+)
+
 var errNoCredentials = errors.New("S3 needs credentials, such as $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
+
+// loadAWSSettings has Amazon's library read the environment, the profile and the machine's role.
+// It fails if they give no credentials, since requests would otherwise go unsigned.
+func loadAWSSettings(ctx context.Context) (awsSettings, error) {
+	loaded, err := config.LoadDefaultConfig(ctx,
+		config.WithDefaultRegion(anyRegion),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(credentialTimeout)))
+	if err != nil {
+		return awsSettings{}, fmt.Errorf("cannot read the settings of AWS: %w", err)
+	}
+	if _, err := loaded.Credentials.Retrieve(ctx); err != nil {
+		return awsSettings{}, fmt.Errorf("%w: %w", errNoCredentials, err)
+	}
+	settings := awsSettings{
+		endpoint:    cmp.Or(aws.ToString(s3.NewFromConfig(loaded).Options().BaseEndpoint), "https://s3.amazonaws.com"),
+		credentials: credentials.New(awsCredentials{loaded.Credentials}),
+	}
+	if loaded.Region != anyRegion {
+		settings.region = loaded.Region
+	}
+	return settings, nil
+}
+
+// awsCredentials gives minio-go the credentials that Amazon's library caches and renews.
+type awsCredentials struct{ from aws.CredentialsProvider }
+
+func (c awsCredentials) IsExpired() bool { return true }
+
+func (c awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return c.Retrieve()
+}
+
+func (c awsCredentials) Retrieve() (credentials.Value, error) {
+	found, err := c.from.Retrieve(context.Background())
+	return credentials.Value{
+		AccessKeyID:     found.AccessKeyID,
+		SecretAccessKey: found.SecretAccessKey,
+		SessionToken:    found.SessionToken,
+		SignerType:      credentials.SignatureV4,
+	}, err
+}

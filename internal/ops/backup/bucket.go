@@ -2,20 +2,19 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -29,21 +28,23 @@ type bucket struct {
 
 func openBucket(location string) (Store, error) {
 	name, prefix, _ := strings.Cut(location, "/")
-	raw := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(raw)
+	settings, err := loadAWSSettings(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := url.Parse(settings.endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, without a path, not %q", raw)
+		return nil, fmt.Errorf("$AWS_ENDPOINT_URL or endpoint_url must be like https://HOST:PORT, without a path, not %q",
+			settings.endpoint)
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.DialContext = watched(transport.DialContext)
-	region, creds, err := awsSettings(new(credentials.IAM))
-	if err != nil {
-		return nil, err
-	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Transport: transport, Secure: endpoint.Scheme == "https", Region: region, Creds: creds})
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Transport: transport, Secure: endpoint.Scheme == "https", Region: settings.region, Creds: settings.credentials,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +57,27 @@ func (b bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})
 }
 
-// Create makes a conditional write. It also looks first, since some stores ignore the condition, or refuse it.
-func (b bucket) Create(ctx context.Context, name string, data []byte) error {
-	if err := vacant(ctx, b, name); err != nil {
-		return err
+// probeName is the file that [bucket.Probe] tries to replace. It stays, since a backup has no right to delete.
+const probeName = "conditional-write-probe"
+
+var errUnconditional = errors.New("this store does not enforce conditional writes (If-None-Match), " +
+	"so one backup could replace another; back up to a folder, and copy that to the store")
+
+// Probe creates one file twice, with different contents. The second must be refused.
+func (b bucket) Probe(ctx context.Context) error {
+	for range 2 {
+		err := b.Create(ctx, probeName, []byte(rand.Text()))
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
+	return errUnconditional
+}
+
+// Create makes a conditional write.
+func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 	var ifAbsent minio.PutObjectOptions
 	ifAbsent.SetMatchETagExcept("*")
 	err := b.put(ctx, name, data, ifAbsent)
@@ -70,7 +87,7 @@ func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotImplemented:
-		return b.Put(ctx, name, data)
+		return errUnconditional
 	case http.StatusPreconditionFailed:
 		// The library repeats a request whose answer was lost, so the file may be this very one.
 		if there, err := get(ctx, b, name, int64(len(data))+1); err != nil || bytes.Equal(there, data) {

@@ -14,8 +14,6 @@ import (
 )
 
 func TestCreateNeverReplacesAFile(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "id")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	check := func(what string, store Store) {
 		t.Helper()
 		must.Do(t, store.Create(t.Context(), "file", []byte("first")))
@@ -28,18 +26,10 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 	}
 	check("a folder", folder(t.TempDir()))
 
-	gets, puts := 0, 0
+	puts := 0
 	// Each reports whether it has answered the request itself.
 	for what, meddle := range map[string]func(http.ResponseWriter, *http.Request) bool{
-		"the first is written just after the second has looked": func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method != http.MethodGet || r.URL.Path != "/backups/file" {
-				return false
-			} else if gets++; gets != 2 {
-				return false
-			}
-			w.WriteHeader(http.StatusNotFound)
-			return true
-		},
+		"a bucket": func(http.ResponseWriter, *http.Request) bool { return false },
 		"the first races with another write, which fails": func(w http.ResponseWriter, r *http.Request) bool {
 			if r.Method != http.MethodPut {
 				return false
@@ -49,6 +39,14 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 			http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
 			return true
 		},
+	} {
+		check(what, meddledWith(t, meddle))
+	}
+}
+
+// Two backups that raced on such a store would both succeed, and one would be lost.
+func TestAStoreWithoutConditionalWritesGetsNoBackup(t *testing.T) {
+	for what, meddle := range map[string]func(http.ResponseWriter, *http.Request) bool{
 		"conditions are ignored": func(_ http.ResponseWriter, r *http.Request) bool {
 			r.Header.Del("If-None-Match")
 			return false
@@ -61,18 +59,29 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 			return refused
 		},
 	} {
-		objects := s3mem.New()
-		must.Do(t, objects.CreateBucket("backups"))
-		s3 := gofakes3.New(objects).Server()
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !meddle(w, r) {
-				s3.ServeHTTP(w, r)
+		store := meddledWith(t, meddle)
+		for range 2 { // the second finds the first's probe
+			if _, err := Take(t.Context(), nil, store, Options{}); !errors.Is(err, errUnconditional) {
+				t.Errorf("%s: the backup ended with %v", what, err)
 			}
-		}))
-		t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
-		store, err := OpenStore("s3://backups")
-		must.Do(t, err)
-		check(what, store)
-		server.Close()
+		}
 	}
+	sound := meddledWith(t, func(http.ResponseWriter, *http.Request) bool { return false })
+	for range 2 {
+		must.Do(t, sound.Probe(t.Context()))
+	}
+}
+
+func meddledWith(t *testing.T, meddle func(http.ResponseWriter, *http.Request) bool) Store {
+	objects := s3mem.New()
+	must.Do(t, objects.CreateBucket("backups"))
+	s3 := gofakes3.New(objects).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !meddle(w, r) {
+			s3.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	setAWS(t, "", "AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=secret AWS_ENDPOINT_URL_S3="+server.URL)
+	return must.Get(OpenStore("s3://backups"))
 }

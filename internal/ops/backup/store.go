@@ -17,6 +17,8 @@ type Store interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Create is Put, but never replaces a file: it fails with [fs.ErrExist] if another has that name.
 	Create(ctx context.Context, name string, data []byte) error
+	// Probe fails if the store would let Create replace a file.
+	Probe(ctx context.Context) error
 	// Open fails with [fs.ErrNotExist] if there is no such file, or with errHidden.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
@@ -65,6 +67,8 @@ type folder string
 func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(f), name))
 }
+
+func (folder) Probe(context.Context) error { return nil }
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
 	return f.write(name, data, os.Rename)

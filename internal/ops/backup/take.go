@@ -26,6 +26,9 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	} else if err != nil {
 		return nil, err
 	}
+	if err := store.Probe(ctx); err != nil {
+		return nil, err
+	}
 	m := &Manifest{Began: time.Now().UTC()}
 	if err := retry(ctx, func() error { return c.learnRoutes(ctx) }); err != nil {
 		return nil, err
