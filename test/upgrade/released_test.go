@@ -106,10 +106,15 @@ func (s *site) run(command string, args ...string) {
 // start runs the old program, which is broken, or the new one, which is mended.
 func (s *site) start(program string, nodes ...*cluster.Node) {
 	for _, n := range nodes {
-		if n.Program, n.Env = program, nil; program == s.program {
-			n.Env = []string{"DEPOT_BROKEN=", holdAt + "0"}
-		}
+		s.prepare(program, n)
 		must(s.t, n.Start())
+	}
+}
+
+func (s *site) prepare(program string, n *cluster.Node) {
+	n.Program, n.Env = program, nil
+	if program == s.program {
+		n.Env = []string{"DEPOT_BROKEN=", holdAt + "0"}
 	}
 }
 
@@ -133,9 +138,11 @@ func (s *site) awaitSweep() {
 }
 
 // wantRefusal starts a program that must exit, say why, and leave the folder as it was.
-func (s *site) wantRefusal(program string, n *cluster.Node, words string) {
+func (s *site) wantRefusal(program string, n *cluster.Node, words string, env ...string) {
 	before := readFolder(s.t, n.Data())
-	s.start(program, n)
+	s.prepare(program, n)
+	n.Env = append(n.Env, env...)
+	must(s.t, n.Start())
 	s.await(n.Name+" to exit", func() bool { return !n.Running() })
 	log, err := os.ReadFile(n.Log)
 	must(s.t, err)
