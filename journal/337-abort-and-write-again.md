@@ -21,6 +21,9 @@ A copy can hang too, with its marks. So the latest entry for the cursors' topic 
 An entry looks like the cursor of an unknown part, so that an earlier release stops at it. A note of `5002eb52` that was cut short is still understood.
 
 **A page with no decision** is handled as before. It is aborted if its cursor hangs, and otherwise the sink asks for a refill.
+The first is still a guess, and `undecided_page_is_written_twice` is open: if the page had been committed, the feed brings its turns again. `5002eb52` does the same.
+It takes a fence between the commit and the note, or an id that has expired. To stop there instead would also stop the sinks whose page was aborted, which now mend themselves.
+A fix needs each record to name its page, so that a marker in any other partition can tell. That was not tried.
 
 ## Refills
 
