@@ -13,16 +13,20 @@ import (
 // if it has had none. It applies nothing, and this program need have neither the message nor the type.
 func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message string, body []byte, otherwise error) (api.Ack, error) {
 	repeats := false
+	var turn *pb.Record
 	receipt, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (r *pb.Receipt, _ int, err error) {
 		r, repeats, err = s.ReadReceipt(ctx, a, id, message, body)
-		return r, len(r.GetReply()), err
+		if r != nil && !repeats && err == nil {
+			turn, err = journal.RecordOf(s, a, r)
+		}
+		return r, len(r.GetReply()) + len(turn.GetBody()), err
 	})
 	if err != nil {
 		return api.Ack{}, err
 	} else if first := journal.Identity(receipt.GetIdentity()); !repeats && (len(first) == 0 || first.OtherName(message)) {
 		return api.Ack{}, otherwise
 	} else if !repeats { // without the message's type, nothing says what other bytes mean
-		return api.Ack{}, errUnverified(h.Types[a.Type], message, id, receipt)
+		return api.Ack{}, errUnverified(id, receipt, turn.GetMessage() == message)
 	}
 	ack, err := journal.Answer(receipt)
 	ack.Duplicate = true

@@ -65,7 +65,7 @@ func (r redelivery) answer() error {
 	}
 	r.repay(len(r.receipt.Reply))
 	if like == undecided {
-		a.answerWhenConfirmed(j, errUnverified(a.typ, j.message, j.id, r.receipt))
+		a.answerWhenConfirmed(j, r.unverified())
 		return nil
 	}
 	a.shard.metrics.duplicates.Inc()
@@ -181,28 +181,28 @@ func (r redelivery) takeOver(error) {
 	if err := r.a.leaveLink(r.j); err != nil {
 		r.a.turnAway(r.j, err)
 	} else {
-		r.a.answerWhenConfirmed(r.j, errUnverified(r.a.typ, r.j.message, r.j.id, r.receipt))
+		r.a.answerWhenConfirmed(r.j, r.unverified())
 	}
 	r.a.shard.workers.work(r.a.lane)
 }
 
-// surelyNamed reports whether a receipt is of no other message of the type, which may be nil. It has only a short sum of the name.
-func surelyNamed(typ *app.Type, message string, first journal.Identity) bool {
-	if typ != nil {
-		for name := range typ.Handlers {
-			if name != message && !first.OtherName(name) {
-				return false
-			}
-		}
+// unverified is the answer if nothing can be decided. A read that fails has ended the session, and then no answer is confirmed.
+func (r redelivery) unverified() error {
+	a, j := r.a, r.j
+	if unsaved := a.unsavedSend(j.id); unsaved != nil { // before the history, which it may reach meanwhile
+		return errUnverified(j.id, r.receipt, unsaved.Message == j.message)
 	}
-	return len(first) > 0
+	turn, _ := journal.RecordOf(a.shard.session, a.actor, r.receipt)
+	r.repay(len(turn.GetBody()))
+	return errUnverified(j.id, r.receipt, turn.GetMessage() == j.message)
 }
 
-func errUnverified(typ *app.Type, message, id string, r *pb.Receipt) error {
+// errUnverified takes whether the receipt's turn shows that it was of the same message. The receipt has only a short sum of the name.
+func errUnverified(id string, r *pb.Receipt, sameName bool) error {
 	err := api.Errorf(api.CodeIDUnverified, "id %q has had its turn, with a body that was written differently and can no longer be compared with this one; "+
 		"if this is that event again, take the first answer, and do not send it under a new id", id)
 	err.Position = ident.Position(r.Position)
-	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused, Erased: r.Erased, SameName: surelyNamed(typ, message, r.Identity)}
+	err.First = &api.FirstAnswer{Position: err.Position, Token: ident.Token(r.Token), Refused: r.Refused, Erased: r.Erased, SameName: sameName}
 	if r.Refused {
 		err.First.Reason = string(r.Reply)
 	} else {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 type dues struct{ Cents int }
@@ -337,3 +338,32 @@ func TestUnverifiedRedeliverySaysThatItsReplyIsErased(t *testing.T) {
 type routedQuote routedDue
 
 func (routedQuote) Answer(*actor.Turn[dues]) (int, error) { return 900, nil }
+
+// A token that is limited by message is shown a first answer only with SameName.
+func TestOnlyTheHistoryShowsThatAFirstAnswerIsOfTheSameMessage(t *testing.T) {
+	const retired, sameSum = "secret", "pay152911"
+	inWorld(t, func(t *testing.T, w *world) {
+		w.retention = 70 * time.Second
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.OnQuestion[routedQuote](retired))}
+		w.moveTo(w.Nodes[1])
+		w.Must((<-w.beginDue(retired, "old", `{"Via":["HAM"]}`)).err)
+		w.moreTypes = []actor.Definition{actor.Define("dues", actor.OnQuestion[routedQuote](sameSum))}
+		w.moveTo(w.Nodes[2])
+		want := func(message string, same bool) {
+			t.Helper()
+			body, acme := `{"Via":["panic"]}`, ident.Actor{Type: "dues", Key: "acme"}
+			_, read := w.host.Load().FirstAnswer(t.Context(), acme, "old", message, []byte(body), nil)
+			for door, err := range map[string]error{"a send": (<-w.beginDue(message, "old", body)).err, "a read": read} {
+				e, _ := errors.AsType[*api.Error](err)
+				if e == nil || (e.First != nil && e.First.SameName) != same {
+					t.Errorf("%s of %s gets %#v, and SameName should be %t", door, message, e, same)
+				}
+			}
+		}
+		want(retired, true)
+		want(sameSum, false)
+		time.Sleep(3 * w.retention)
+		want(retired, false)
+		want(sameSum, false)
+	})
+}

@@ -30,3 +30,17 @@ func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message s
 	repeats, err = a.Repeats(message, body, r)
 	return r, repeats, err
 }
+
+// RecordOf returns the saved turn that gave a receipt, or nil if the history no longer has it. Its body may have been erased.
+func RecordOf(s *Session, of ident.Actor, r *pb.Receipt) (*pb.Record, error) {
+	for _, k := range historyRing.live(s.proposedEras().current) {
+		turn := new(pb.Record)
+		found, err := s.get(ownerOf(of).key(k, nil, be64(r.Position)), turn)
+		if err = s.checked(err); err != nil {
+			return nil, err
+		} else if found {
+			return turn, nil
+		}
+	}
+	return nil, nil
+}
