@@ -1,8 +1,12 @@
 package host_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 func TestChainThatBeginsInThePastHoldsUpNoLaterTimer(t *testing.T) {
@@ -11,4 +15,66 @@ func TestChainThatBeginsInThePastHoldsUpNoLaterTimer(t *testing.T) {
 		w.setTimer("chain", -time.Hour, note{Errand: &errand{Timer: "chain", ChainUntil: time.Now().Add(time.Minute)}})
 		w.wantLineWithin(15*time.Second, "sound")
 	})
+}
+
+type voyage struct{ Seen []time.Time }
+
+// sail sets the first steps of some chains, and an end that is due after their last.
+type sail struct{ Chains, Others int }
+
+func (m sail) Apply(t *actor.Turn[voyage]) error {
+	for i := range m.Chains {
+		name := fmt.Sprint("chain", i)
+		t.SetTimer(name, 2*time.Second+time.Duration(i*i)*time.Millisecond, leg{name, 4})
+	}
+	for i := range m.Others {
+		t.SetTimer(fmt.Sprint("other", i), time.Hour, leg{})
+	}
+	t.SetTimer("end", 10*time.Second, leg{})
+	return nil
+}
+
+type leg struct {
+	Chain string
+	More  int
+}
+
+func (m leg) Apply(t *actor.Turn[voyage]) error {
+	if n := len(t.State.Seen); n > 0 && t.Due().Before(t.State.Seen[n-1]) {
+		return fmt.Errorf("due at %v, and one of %v has fired", t.Due(), t.State.Seen[n-1])
+	}
+	t.State.Seen = append(t.State.Seen, t.Due())
+	if m.More > 0 {
+		t.SetTimerAt(m.Chain, t.Due().Add(100*time.Millisecond), leg{m.Chain, m.More - 1})
+	}
+	return nil
+}
+
+// count refuses unless so many timers have fired in order.
+type count struct{ Want int }
+
+func (m count) Apply(t *actor.Turn[voyage]) error {
+	if len(t.State.Seen) != m.Want {
+		return fmt.Errorf("%d of %d timers have fired in order", len(t.State.Seen), m.Want)
+	}
+	return nil
+}
+
+func TestChainsKeepTheirOrderAfterAnOutage(t *testing.T) {
+	for _, m := range []sail{{1, 0}, {50, 0}, {1, 300}, {50, 300}} {
+		t.Run(fmt.Sprint(m), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.moreTypes = []actor.Definition{
+					actor.Define("dues", actor.On[sail]("sail"), actor.On[leg]("leg"), actor.On[count]("count")),
+				}
+				w.moveTo(w.Nodes[1])
+				w.Must((<-w.beginDue("sail", "1", fmt.Sprintf(`{"Chains":%d,"Others":%d}`, m.Chains, m.Others))).err)
+				w.room.Store(int32(ident.RoomGone))
+				time.Sleep(20 * time.Second)
+				w.room.Store(int32(ident.RoomAmple))
+				time.Sleep(10 * time.Second)
+				w.Must((<-w.beginDue("count", "2", fmt.Sprintf(`{"Want":%d}`, 5*m.Chains+1))).err)
+			})
+		})
+	}
 }

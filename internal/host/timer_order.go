@@ -11,8 +11,8 @@ import (
 // An actor's timers mostly reach its mailbox in order. But the scan sees none that is not yet committed, and
 // one that found no room on the disks comes back only later. So their order is kept here, where each has its turn.
 //
-// A timer lets all go first that are due earlier, of those that its actor has when it first comes to its turn. Any that are set
-// after that were set when it was due already, and a chain of those must not keep it waiting. Nor must a timer whose handler fails.
+// A timer lets all go first that are due earlier, of those that its actor has when it first comes to its turn, and of those that
+// keep their place. Any other was set in the past, and a chain of those must not keep it waiting. Nor must a timer whose handler fails.
 //
 // It lets only a few go at a time, and then queues again at the mailbox's end. So a backlog of timers shuts out no send and no mail.
 
@@ -20,24 +20,28 @@ import (
 type timerLine struct {
 	owner   *job
 	setBy   ident.Position // its actor's, when the owner first came to its turn
-	last    journal.Firing // of those that it has let go first, a few at a time
+	last    journal.Firing // of those that it has let go first, and that have come to their turn
 	stalled bool           // one of them must wait, and so must all behind it
 }
 
 var errBehind = errors.New("an earlier timer has yet to fire")
 
-// keepOrder reports whether a due timer is its actor's next. If not, and there is no error, its job is back in the mailbox.
+// keepOrder reports whether a due timer is its actor's next. If not, and there is no error, its job is answered or back in the mailbox.
 func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
-	line := j.line
+	line, order := j.line, a.journal.TimerOrder()
 	switch {
 	case line == nil:
 		line = &timerLine{owner: j, setBy: a.journal.Position(), last: journal.Firing{DueMs: -1}}
 	case line.stalled:
 		return false, errBehind
+	case line.owner != j && order.Overtaken(dueMs): // by a step of a chain; the owner will list them again
+		a.answerWhenSaved(j, api.Ack{}, nil)
+		return false, nil
 	case line.owner != j:
+		line.last = journal.Firing{Name: j.timer, DueMs: max(dueMs, 0)}
 		return true, nil
 	}
-	earlier, err := a.journal.TimersBefore(dueMs, line.setBy, func(f journal.Firing) bool {
+	earlier, err := order.Before(dueMs, line.setBy, func(f journal.Firing) bool {
 		return !f.After(line.last) || a.shard.parking.hasFailed(f) // one that went first and is still set has failed, counted or not
 	})
 	if len(earlier) == 0 || err != nil {
@@ -55,7 +59,7 @@ func (a *activation) keepOrder(j *job, dueMs int64) (next bool, err error) {
 		jobs.push(&job{kind: timerJob, timer: e.Name, setAt: e.SetAt, line: line, done: func(api.Ack, error) {}})
 		a.takeOn(jobs.last, nil)
 	}
-	j.line, line.last = line, earlier[len(earlier)-1]
+	j.line = line
 	a.mailbox.cutIn(jobs)
 	a.mailbox.add(listOf(j))
 	return false, nil

@@ -26,6 +26,7 @@ type Actor struct {
 	state      app.State
 	names      names
 	absent     *absences   // nil while there are none, as for most idle actors
+	timerOrder *TimerOrder // nil until a timer comes to its turn
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
 	bars       bars
@@ -37,8 +38,7 @@ type Actor struct {
 
 // absences is what an actor has been found not to have, so that it need not look again.
 type absences struct {
-	stranger        string // a sender that has no count, until the next draft is staged
-	noTimerBeforeMs int64  // where [Actor.TimersBefore] goes on from
+	stranger string // a sender that has no count, until the next draft is staged
 }
 
 func (a *Actor) absences() *absences {
@@ -66,11 +66,8 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
-	if a.absent != nil {
-		if a.absent.stranger = ""; *a.absent == (absences{}) {
-			a.absent = nil
-		}
-	}
+	a.absent = nil
+	a.timerOrder.follow(d.turn.Writes)
 	a.position, a.state, a.readAt = ident.Position(d.turn.Position), d.state, 0
 	if !d.turn.KeepsState {
 		a.parted = len(d.state.Data) <= maxParted
@@ -95,7 +92,7 @@ func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes()
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.timerOrder.bytes()
 }
 
 // lookup reads one of the actor's rows.

@@ -8,7 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// fewTimers is how many of one actor's timers [Session.DueBefore] reads, and [Actor.TimersBefore] lists.
+// fewTimers is how many of one actor's timers [Session.DueBefore] reads, and [TimerOrder.Before] lists.
 const fewTimers = 16
 
 // DueBefore lists the committed timers that the actor of one has ahead of it in [Timers], from a time on

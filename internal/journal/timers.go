@@ -72,9 +72,6 @@ func (d *Draft) replaceTimer(name string, old, timer *pb.Timer) error {
 		}
 	}
 	for _, l := range now {
-		if absent := d.actor.absent; absent != nil && l.Agenda == Timers && timer.Service == "" {
-			absent.noTimerBeforeMs = min(absent.noTimerBeforeMs, l.DueMs)
-		}
 		if !slices.Contains(was, l) {
 			k, order := l.Agenda.place(l.DueMs)
 			d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)
@@ -134,6 +131,7 @@ func (d *Draft) setTimers(t *Turn) error {
 		if timer.Call != nil {
 			err = calls.add(timer, row)
 		} else if err = d.cancelTimer(timer.Name); err == nil && timer.Message != "" {
+			row.KeepsPlace = timer.DueMs > momentOf(t) && d.actor.s.mayWrite(keepsPlaceVersion)
 			err = d.replaceTimer(timer.Name, nil, row)
 		}
 		if err != nil {
@@ -141,6 +139,19 @@ func (d *Draft) setTimers(t *Turn) error {
 		}
 	}
 	return nil
+}
+
+// keepsPlaceVersion brought a timer's KeepsPlace.
+const keepsPlaceVersion = 13
+
+// momentOf is the time after which a timer that a turn sets is in the future, and so keeps its place: it fires before all
+// of its actor's later timers, however late it is. The turn of such a timer counts as taken at its due time.
+// So due times rise along a chain of them, and only so many steps can come before any other timer.
+func momentOf(t *Turn) int64 {
+	if t.Fired.GetKeepsPlace() {
+		return min(t.Fired.DueMs, t.Record.TimeMs)
+	}
+	return t.Record.TimeMs
 }
 
 // timerCauses has an entry for each of the turn's timers.

@@ -2964,16 +2964,17 @@ func (x *Tally) GetSeen() []*HopsSeen {
 }
 
 type Timer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	DueMs   int64                  `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
-	SetAt   uint64                 `protobuf:"varint,2,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"` // the position of the turn that set it
-	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Body    []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
-	Trace   string                 `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`
-	EveryMs int64                  `protobuf:"varint,6,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
-	Parked  bool                   `protobuf:"varint,7,opt,name=parked,proto3" json:"parked,omitempty"` // and so in no agenda
-	Cause   []byte                 `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`   // an app.Cause
-	Scope   *Scope                 `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DueMs      int64                  `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	SetAt      uint64                 `protobuf:"varint,2,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"` // the position of the turn that set it
+	Message    string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Body       []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Trace      string                 `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`
+	EveryMs    int64                  `protobuf:"varint,6,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	Parked     bool                   `protobuf:"varint,7,opt,name=parked,proto3" json:"parked,omitempty"` // and so in no agenda
+	Cause      []byte                 `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`   // an app.Cause
+	Scope      *Scope                 `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
+	KeepsPlace bool                   `protobuf:"varint,17,opt,name=keeps_place,json=keepsPlace,proto3" json:"keeps_place,omitempty"` // from cluster version 13: it was set for the future; see timers.go
 	// For a repeating timer, what whole milliseconds leave out.
 	EveryNs    int32 `protobuf:"varint,12,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`          // the interval is this much more than every_ms
 	RoundingNs int32 `protobuf:"varint,13,opt,name=rounding_ns,json=roundingNs,proto3" json:"rounding_ns,omitempty"` // the exact due time is this much before due_ms
@@ -3079,6 +3080,13 @@ func (x *Timer) GetScope() *Scope {
 		return x.Scope
 	}
 	return nil
+}
+
+func (x *Timer) GetKeepsPlace() bool {
+	if x != nil {
+		return x.KeepsPlace
+	}
+	return false
 }
 
 func (x *Timer) GetEveryNs() int32 {
@@ -4544,7 +4552,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x1b\n" +
 	"\tstands_in\x18\x06 \x01(\bR\bstandsIn\x12.\n" +
-	"\x04seen\x18\a \x03(\v2\x1a.keelhaul.journal.HopsSeenR\x04seen\"\xfa\x03\n" +
+	"\x04seen\x18\a \x03(\v2\x1a.keelhaul.journal.HopsSeenR\x04seen\"\x9b\x04\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -4554,7 +4562,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bevery_ms\x18\x06 \x01(\x03R\aeveryMs\x12\x16\n" +
 	"\x06parked\x18\a \x01(\bR\x06parked\x12\x14\n" +
 	"\x05cause\x18\x0e \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\x0f \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x19\n" +
+	"\x05scope\x18\x0f \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x1f\n" +
+	"\vkeeps_place\x18\x11 \x01(\bR\n" +
+	"keepsPlace\x12\x19\n" +
 	"\bevery_ns\x18\f \x01(\x05R\aeveryNs\x12\x1f\n" +
 	"\vrounding_ns\x18\r \x01(\x05R\n" +
 	"roundingNs\x12\x18\n" +

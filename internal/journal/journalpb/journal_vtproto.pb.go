@@ -2539,6 +2539,18 @@ func (m *Timer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.KeepsPlace {
+		i--
+		if m.KeepsPlace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.BulkApart {
 		i--
 		if m.BulkApart {
@@ -4649,6 +4661,9 @@ func (m *Timer) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BulkApart {
+		n += 3
+	}
+	if m.KeepsPlace {
 		n += 3
 	}
 	if m.Call != nil {
@@ -11830,6 +11845,26 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BulkApart = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPlace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsPlace = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
