@@ -73,10 +73,15 @@ func (k *kind[S]) describeIndexes(t *app.Type) {
 		t.Indexes = append(t.Indexes, app.NewIndex(t.Name, x.name, x.version, k.state.version(), x.kind))
 		k.indexes[i].id = t.Indexes[i].ID
 	}
-	t.IndexState = func(stored app.State) ([]app.IndexEntry, error) {
+	t.IndexState = func(stored app.State, only uint64) ([]app.IndexEntry, error) {
 		var state S
 		if err := k.state.load(stored, &state); err != nil || stored.Version == 0 {
 			return nil, err
+		}
+		for i, x := range k.indexes {
+			if x.id == only {
+				return k.indexes[i : i+1].entries(&state), nil
+			}
 		}
 		return k.indexes.entries(&state), nil
 	}

@@ -34,7 +34,7 @@ func Find[S any](w *World, index string, where Where) (keys []actor.Key[S]) {
 		if a.Type != name {
 			continue
 		}
-		entries, err := typ.IndexState(stored.state)
+		entries, err := typ.IndexState(stored.state, 0)
 		w.must(err)
 		for _, e := range entries {
 			if key := actor.Key[S](a.Key); e.Index == x.ID && wanted.Contains(e.Value) {
@@ -52,11 +52,11 @@ func (w *World) checkIndexes(a ident.Actor, before app.State, out app.Output) {
 	if len(typ.Indexes) == 0 {
 		return
 	}
-	built, err := typ.IndexState(out.State)
+	built, err := typ.IndexState(out.State, 0)
 	w.must(err)
 	left := out.Index.Entries
 	if !out.Index.Changed && !out.Ends {
-		left, err = typ.IndexState(before)
+		left, err = typ.IndexState(before, 0)
 		w.must(err)
 	}
 	if !slices.EqualFunc(left, built, app.IndexEntry.Equal) {

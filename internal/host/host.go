@@ -111,6 +111,9 @@ type Config struct {
 // Host is all of a node's activations.
 type Host struct {
 	Config
+	// IndexChecker wants to hear of the replicas, and of their entries. Without that, queries wait for each new host's check.
+	IndexChecker *journal.IndexChecker
+
 	outdated      outdated
 	metrics       metrics
 	complaint     rate.Sometimes // keeps a failing handler from flooding the log
@@ -211,6 +214,9 @@ func New(c Config) *Host {
 	for name, s := range c.Services {
 		h.services[name] = newService(s, forCalls)
 	}
+	h.IndexChecker = journal.NewIndexChecker(journal.IndexCheckerConfig{
+		DB: c.DB, Queue: c.Queue, Indexes: c.Types.Indexes(), Program: c.Quarantine.Executable(), Index: h.index,
+	})
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan task)
 	h.shards.Store(new([]*shard))
@@ -227,6 +233,7 @@ func (h *Host) Close() {
 	h.mu.Unlock()
 	h.stop()
 	h.leads.Wait()
+	h.IndexChecker.Close()
 	h.relay.running.Wait()
 	h.workers.close()
 }
@@ -249,7 +256,8 @@ func (h *Host) Lead(log journal.Log) {
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
-			Spend: func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
+			Checker: h.IndexChecker,
+			Spend:   func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
 		})
 		if err != nil {
 			return

@@ -33,6 +33,8 @@ func (h *Host) ReadIndex(ctx context.Context, x app.Index, in ident.Range, read 
 		return nil
 	case errors.Is(err, journal.ErrNoIndex):
 		return api.Errorf(api.CodeUnavailable, "%s runs a build that lacks the index %s, or has another version of it; finish the deploy, and retry", h.Name, x)
+	case building && unbuilt.Checking:
+		return api.Errorf(api.CodeUnavailable, "the index %s is being checked by a new executable, and shard %d has done %d%%; retry", x, sh.session.Shard(), 100-100*unbuilt.Slices/int(all.End-all.Start))
 	case building && unbuilt.Stuck == nil:
 		return api.Errorf(api.CodeUnavailable, "the index %s is being built, and shard %d has done %d%%; retry", x, sh.session.Shard(), 100-100*unbuilt.Slices/int(all.End-all.Start))
 	case building && strings.HasPrefix(unbuilt.Stuck.Actor, x.Type+"/"):

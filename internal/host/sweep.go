@@ -22,7 +22,7 @@ type sweeper struct {
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
-	build, check := journal.IndexJobs(sh.session, s.index)
+	build, check := journal.IndexJobs(sh.session, sh.index)
 	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step), sh.session.NewSweep(build, s.step), sh.session.NewSweep(check, s.step)}
 	return s
 }

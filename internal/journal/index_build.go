@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -19,7 +18,7 @@ import (
 //
 // So each slice has a catalog of the indexes that have rows in it. A host that declares others than its
 // catalog says rewrites that before its fence returns, and so before its first turn: those that it lacks are
-// void, and those that are new or were void are to be built. The same entry opens the slice to [indexJob], which gives
+// void, and those that are new or were void are to be built. The same entry opens the slice to a sweep, which gives
 // every actor of those types the entries that it should have, and no others. Once the job has passed the slice and
 // left nothing, all that are declared are built, and the void ones have no rows.
 //
@@ -33,21 +32,7 @@ var catalogName = []byte{byte(sweepIndexes), 'c'}
 type indexWork struct {
 	unbuilt []uint64 // of the declared indexes
 	types   []string // whose actors need a visit
-	// mended has the indexes in which each of the two jobs has changed an entry, as keys of the type [mendedBy].
-	mended sync.Map
-	// early says that the cluster's version did not yet allow a check.
-	early bool
-}
-
-type mendedBy struct {
-	job   sweepID
-	index uint64
-}
-
-// awaits reports whether an index's queries must wait for the end of a job.
-func (w *indexWork) awaits(index uint64, job sweepID) bool {
-	_, mended := w.mended.Load(mendedBy{job, index})
-	return mended || job == sweepIndexes && slices.Contains(w.unbuilt, index)
+	check   indexCheck
 }
 
 func (w *indexWork) add(c *pb.Catalog) {
@@ -63,10 +48,15 @@ func (w *indexWork) add(c *pb.Catalog) {
 
 // declareIndexes is the last part of a fence. It commits nothing if the last host declared the same.
 func (s *Session) declareIndexes(ctx context.Context) error {
+	check, ahead := &s.indexWork.check, s.Checker.takeOver(s.desc.Shard)
+	for _, v := range ahead {
+		context.AfterFunc(s.ctx, v.stop)
+	}
 	groups, err := s.catalogs()
 	if err != nil {
 		return s.checked(err)
 	} else if len(groups) == 0 {
+		check.start(s, ahead)
 		return nil
 	}
 	occupied, err := s.firstOccupied(s.desc.Range.Start)
@@ -81,28 +71,40 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 		} else if g.swept {
 			finishCatalog(old)
 		}
-		if kept := s.indexWork.recall(g.sliceCatalog); string(kept) != g.mended {
-			rows = append(rows, g.put(mendedName, kept))
+		inherited := false
+		for _, x := range s.Indexes {
+			if keeps(old, x.ID) && !slices.ContainsFunc(check.indexes, func(other app.Index) bool { return other.ID == x.ID }) {
+				check.indexes = append(check.indexes, x)
+			}
+			inherited = inherited || keeps(old, x.ID) && occupied < s.desc.Range.End
 		}
-		inherited := occupied < s.desc.Range.End && slices.ContainsFunc(old.Indexes, func(x *pb.Catalog_Index) bool { return s.declares(x.Id) })
 		c, changed := redeclare(old, s.Indexes)
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
 			finishCatalog(c)
 		} else if changed {
 			rows = append(rows, g.put(s.progressOf(sweepIndexes).name(), nil))
 		}
-		if c.Program == 0 && !s.mayWrite(checkedIndexVersion) {
-			s.indexWork.early = true
-		} else if c.Program != s.Program && len(c.Indexes) > 0 {
+		if c.Program != s.Program && len(c.Indexes) > 0 {
 			if c.Program, changed = s.Program, true; inherited {
-				rows = append(rows, g.put(s.progressOf(sweepIndexChecks).name(), nil))
+				rows, g.unchecked = append(rows, g.put(s.progressOf(sweepIndexChecks).name(), nil)), true
+			}
+		}
+		if g.unchecked {
+			for _, slice := range g.slices {
+				check.open = append(check.open, ident.Slice(slice))
 			}
 		}
 		if s.indexWork.add(c); changed {
 			rows = append(rows, g.put(catalogName, codec.Encode(c)))
 		}
 	}
+	check.start(s, ahead)
 	return s.commitSliceRows(ctx, rows)
+}
+
+// keeps reports whether a catalog's host has kept an index up. A host that declares any other builds it from nothing.
+func keeps(c *pb.Catalog, index uint64) bool {
+	return slices.ContainsFunc(c.Indexes, func(x *pb.Catalog_Index) bool { return x.Id == index && x.Stage != pb.Catalog_VOID })
 }
 
 func (s *Session) declares(index uint64) bool {
@@ -121,9 +123,8 @@ func (s *Session) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) erro
 type sliceCatalog struct {
 	row   string
 	swept bool
-	// mended is the row of that name, and unfinished has a bit for each job that has been opened and has not ended.
-	mended     string
-	unfinished uint
+	// unchecked says that the check has been opened, and has not ended.
+	unchecked bool
 }
 
 // catalogGroup is the slices that have the same. Nearly all of a shard's do, so a fence decodes only a few.
@@ -158,16 +159,15 @@ func (s *Session) catalogs() (groups []catalogGroup, _ error) {
 						last = string(value)
 					}
 					c.row = last
-				case bytes.Equal(r.name, mendedName):
-					c.mended = string(value)
 				case bytes.Equal(r.name, progressName), bytes.Equal(r.name, checkName):
 					if progress.Reset(); decode(it.Key(), value, &progress) != nil {
 						return malformed(it.Key())
 					}
-					if !progress.Passed || progress.Unreadable+progress.Waiting > 0 {
-						c.unfinished |= 1 << r.name[0]
-					} else if bytes.Equal(r.name, progressName) {
-						c.swept = true
+					ended := progress.Passed && progress.Unreadable+progress.Waiting == 0
+					if bytes.Equal(r.name, progressName) {
+						c.swept = ended
+					} else {
+						c.unchecked = !ended
 					}
 				}
 			}
@@ -209,26 +209,18 @@ func redeclare(old *pb.Catalog, declared []app.Index) (c *pb.Catalog, changed bo
 	return c, changed
 }
 
-// Indexer gives the entries that the program has for a state. Its error is [ErrEnded] if the session is over.
-type Indexer func(ident.Actor, ident.Position, app.State) ([]app.IndexEntry, error)
+// Indexer gives the entries that the program has for a state: in one index, or with 0 in all. Its error is [ErrEnded] if ctx has ended.
+type Indexer func(ctx context.Context, _ ident.Actor, _ ident.Position, _ app.State, only uint64) ([]app.IndexEntry, error)
 
-// indexJob builds the session's new indexes, and takes away the rows of its void ones. A state that the
+// mendingJob gives the actors that it picks the entries that they should have, and no others. A state that the
 // program cannot index keeps the job from ending, since a query would otherwise leave its actor out.
-func indexJob(s *Session, index Indexer) *SweepJob {
-	return s.mendingJob(sweepIndexes, s.indexWork.types, index, func(string) bool { return false })
-}
-
-// mendingJob gives each actor of some types the entries that it should have. It waits for a state that has none, unless it may pass over that type.
-func (s *Session) mendingJob(id sweepID, types []string, index Indexer, passesOver func(typ string) bool) *SweepJob {
+func mendingJob(s *Session, id sweepID, index Indexer, picks func(sweptRow) bool) *SweepJob {
 	return &SweepJob{
-		id: id, kinds: []kind{kindHead}, onDemand: true,
-		picks: func(r sweptRow) bool { return hasType(types, r.address) },
+		id: id, kinds: []kind{kindHead}, onDemand: true, picks: picks,
 		revise: func(a *Actor, _ []sweptRow, v *Visit) (Aside, error) {
-			entries, err := index(v.Actor, a.Position(), a.State())
+			entries, err := index(s.ctx, v.Actor, a.Position(), a.State(), 0)
 			if errors.Is(err, ErrEnded) {
 				return nil, err
-			} else if err != nil && passesOver(v.Actor.Type) {
-				return nil, nil
 			} else if err != nil {
 				v.Leave("the state", err.Error(), true)
 				return nil, nil
@@ -236,13 +228,6 @@ func (s *Session) mendingJob(id sweepID, types []string, index Indexer, passesOv
 			old, err := a.indexEntries()
 			if err != nil || slices.EqualFunc(old, entries, app.IndexEntry.Equal) {
 				return nil, err
-			}
-			for _, e := range slices.Concat(old, entries) {
-				if !slices.ContainsFunc(old, e.Equal) || !slices.ContainsFunc(entries, e.Equal) {
-					if err := s.noteMended(mendedBy{id, e.Index}); err != nil {
-						return nil, err
-					}
-				}
 			}
 			return func(d *Draft) error { return d.setIndexed(entries) }, nil
 		},

@@ -39,10 +39,11 @@ func appendPlace(p IndexPlace, key []byte) IndexPlace {
 // ErrNoIndex means that the session's program does not declare an index, or not in that version.
 var ErrNoIndex = errors.New("the host's program lacks the index")
 
-// Unbuilt is the error for an index that [indexJob] has yet to finish in a shard.
+// Unbuilt is the error for an index that has yet to be built or checked in a shard.
 type Unbuilt struct {
-	Slices int       // that are left
-	Stuck  *Leftover // a state that it could not index, or nil
+	Slices   int       // that are left
+	Checking bool      // nothing is known to be wrong
+	Stuck    *Leftover // a state that it could not index, or nil
 }
 
 func (u Unbuilt) Error() string { return fmt.Sprintf("%d slices have yet to be indexed", u.Slices) }
@@ -65,28 +66,26 @@ type IndexReader struct {
 func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, pace func() error) (*IndexReader, error) {
 	if err := s.barrier(ctx); err != nil { // first, so that a deposed host gives no verdict
 		return nil, err
-	} else if err := s.checkBuilt(index); err != nil {
+	} else if err := s.checkBuilt(ctx, index); err != nil {
 		return nil, err
 	}
 	in.End = min(in.End, s.desc.Range.End)
 	return &IndexReader{in, s, index, api.Visible(ctx), pace}, nil
 }
 
-func (s *Session) checkBuilt(index uint64) error {
+func (s *Session) checkBuilt(ctx context.Context, index uint64) error {
 	if !s.declares(index) {
 		return ErrNoIndex
 	}
-	for _, job := range []sweepID{sweepIndexes, sweepIndexChecks} {
-		if !s.indexWork.awaits(index, job) {
-			continue
-		} else if err := s.checkEnded(s.progressOf(job)); err != nil {
+	if slices.Contains(s.indexWork.unbuilt, index) {
+		if err := s.checkEnded(s.progressOf(sweepIndexes)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.indexWork.check.await(ctx, index)
 }
 
-// checkEnded returns [Unbuilt] while one of the indexes' jobs has work left.
+// checkEnded returns [Unbuilt] while a job has work left.
 func (s *Session) checkEnded(progress *sweepProgress) error {
 	status := progress.status()
 	unbuilt := Unbuilt{Slices: status.Slices}

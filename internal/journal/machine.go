@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -29,6 +30,8 @@ var (
 type Machine struct {
 	// Cuts gets the replica's part of each backup. If it is nil, there is none.
 	Cuts *Cuts
+	// Checker, unless nil, is told which actors change.
+	Checker *IndexChecker
 }
 
 // Verdict is what [Machine] made of an entry.
@@ -63,6 +66,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	if err := errors.Join(a.reader.open(command, &e), v.Meta.UnmarshalVT(tx.Meta)); err != nil {
 		return nil, fmt.Errorf("%w: journal entry: %v", disk.ErrCorrupt, err)
 	}
+	a.surveys = m.Checker.following(tx, &e)
 	switch {
 	case e.Fence != nil:
 		beginScans(v.Meta, e.Fence)
@@ -101,7 +105,9 @@ type appender struct {
 
 	// For one entry.
 	*replication.Tx
-	meta *pb.Meta
+	meta    *pb.Meta
+	surveys map[string]*survey
+	changed []string // the addresses of its turns, if there are surveys
 	*workspace
 }
 
@@ -123,6 +129,10 @@ type changedHead struct {
 }
 
 func (a *appender) finish() {
+	for _, v := range a.surveys {
+		v.applying(a.changed)
+	}
+	a.surveys, a.changed = nil, nil
 	a.tips.fit(a.CacheBytes)
 	clear(a.heads)
 	clear(a.headAt)
@@ -244,6 +254,9 @@ func (a *appender) turn(e *pb.Entry, t *pb.Turn) (rejection, err error) {
 	}
 
 	a.tips.put(key, tip{t.Position, t.Activation})
+	if len(a.surveys) > 0 {
+		a.changed = append(a.changed, strings.Clone(o.address))
+	}
 	if t.Headless {
 		return nil, a.rows(o, t)
 	}

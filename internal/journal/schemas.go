@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A small value is mostly its schema. So a row has a value parted from that, with 128 bits of a SHA-256 in its
@@ -82,14 +83,21 @@ func (s *Session) schemaAt(slice ident.Slice, ref []byte) (*schema, error) {
 	if known := s.schemas.find(ref); known != nil {
 		return known, nil
 	}
-	key := sliceRowKey(kindSchema, slice, ref)
-	whole, err := copyOf(s.DB, key)
-	if whole == nil || err != nil {
+	whole, err := readSchema(s.DB, slice, ref)
+	if whole == nil {
 		return nil, err
-	} else if !bytes.Equal(SchemaRef(whole), ref) {
-		return nil, malformed(key)
 	}
 	return s.internSchema(whole), nil
+}
+
+// readSchema returns nil if the slice has no such row.
+func readSchema(db disk.Reader, slice ident.Slice, ref []byte) ([]byte, error) {
+	key := sliceRowKey(kindSchema, slice, ref)
+	whole, err := copyOf(db, key)
+	if whole != nil && !bytes.Equal(SchemaRef(whole), ref) {
+		return nil, malformed(key)
+	}
+	return whole, err
 }
 
 // joined returns a copy of a parted value with its schema, or else data itself.

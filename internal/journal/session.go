@@ -55,6 +55,8 @@ type Config struct {
 	Indexes []app.Index
 	// Program tells the host's build from others, whose indexes it checks against its own functions.
 	Program uint64
+	// Checker does that. It may be nil if there are no indexes, or Program never changes.
+	Checker *IndexChecker
 	// FeedBudget is the bytes that the [feedTail] may take just now; none if nil.
 	FeedBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.

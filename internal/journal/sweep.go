@@ -35,9 +35,8 @@ type SweepJob struct {
 	// the actor's last turn left them. It returns their change, or nil, and tells v of each that it leaves.
 	// It fails only if the session is over.
 	revise func(a *Actor, rows []sweptRow, v *Visit) (Aside, error)
-	// prepare runs before the job's progress is read, and may wait. afterPass runs after each pass. Either may be nil.
-	prepare   func() error
-	afterPass func()
+	// prepare runs before the job's progress is read, and may wait. It may be nil.
+	prepare func() error
 }
 
 // sweepID names a job's rows of progress. The values are part of the disk format.
@@ -148,8 +147,6 @@ func (w *Sweep) Run() {
 		began := time.Now()
 		if w.pass() != nil {
 			return
-		} else if w.job.afterPass != nil {
-			w.job.afterPass()
 		}
 		var again <-chan time.Time
 		if st := w.Status(); st.Slices > 0 {

@@ -65,7 +65,7 @@ func (c cluster) CaughtUp() *api.Error {
 	} else if unsure := c.life.unsure.Load(); unsure != nil {
 		return c.life.unavailable("it takes sends, but " + *unsure)
 	}
-	return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt, or it reaches a peer through one node alone; stop no other node")
+	return c.life.unavailable("it takes sends, but its replicas are still catching up, being rebuilt or having their indexes checked, or it reaches a peer through one node alone; stop no other node")
 }
 
 func (c cluster) Status() api.Cluster {

@@ -164,7 +164,7 @@ func (s *supervisor) review() {
 	}
 	s.fit = fit
 	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) &&
-		!s.transport.MayBeReliant() && !s.members.SinglyLinked() {
+		!s.transport.MayBeReliant() && !s.members.SinglyLinked() && s.indexesChecked() {
 		s.whole.Store(true)
 	}
 

@@ -110,7 +110,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	}
 	db := g.store.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.share(g.store.CacheBytes)}
-	tx.room.memory = g.store.memory
+	tx.Opening, tx.room.memory = g.opening, g.store.memory
 	defer tx.room.release()
 	defer tx.Write.Close()
 	eff, err := g.run(&tx, e)

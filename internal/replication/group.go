@@ -32,6 +32,7 @@ type group struct {
 
 	applyWake chan struct{}
 	applyDone chan struct{}
+	opening   uint64      // see [Status]
 	dropCache atomic.Bool // asks the applier to empty cache
 	cache     any         // the machine's, and so the applier's
 	trail     trail
@@ -136,7 +137,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		store: s, machine: s.machine(shard), log: s.Env.Log.With("shard", shard),
 		shard: shard, id: self.ID, epoch: rows.desc.Epoch,
 		applyWake: make(chan struct{}, 1), applyDone: make(chan struct{}), fetcher: fetcher{progressed: make(chan struct{}, 1)},
-		applied: rows.applied, peers: map[uint64]*peer{},
+		opening: s.openings.Add(1), applied: rows.applied, peers: map[uint64]*peer{},
 	}
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
 	g.syncedTerm = rows.hard.Term
@@ -419,7 +420,7 @@ func (g *group) sendBy(by poster, m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
-		w.CatchingUp = g.store.handBacks.catchingUp(g.store.now())
+		w.CatchingUp = g.store.handBacks.catchingUp(g.store.now()) || g.store.Unprepared != nil && g.store.Unprepared(g.shard)
 		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()

@@ -24,6 +24,8 @@ type Tx struct {
 	// Meta is a small value that belongs to the shard as a whole. Apply may
 	// replace it, but not change its bytes. Both halves of a split inherit it.
 	Meta []byte
+	// Opening is as in [Status].
+	Opening uint64
 	// Cache is whatever the last Apply left here, or nil if the rows may since have
 	// changed by other means. It should stay within CacheBytes.
 	Cache      any

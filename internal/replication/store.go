@@ -48,6 +48,9 @@ type Config struct {
 	Listed func() []ident.Shard
 	// Roster gives the members of the cluster, this one included. It must not block.
 	Roster func() []ident.Node
+	// Unprepared, unless nil, reports whether a shard that has a sound leader should stay there for now, and not be
+	// handed back to this node. It delays no election. It must not block.
+	Unprepared func(ident.Shard) bool
 	// Observer is nil except in simulations.
 	Observer Observer
 	// Queue paces catching up, snapshots and checksums.
@@ -86,6 +89,7 @@ type Store struct {
 	rounds    rounds
 	lazy      lazyAppliers
 	handBacks handBacks
+	openings  atomic.Uint64 // of replicas
 	throttle  throttle
 	bars      bars
 	moments   *moments
@@ -333,6 +337,8 @@ type Status struct {
 	Trailed bool
 	// SplitTo, unless zero, is the upper half of a split that is in the log and not applied.
 	SplitTo ident.Shard
+	// Opening differs whenever the rows may have changed by other means than entries, as by a snapshot.
+	Opening uint64
 }
 
 // Replicas reports on this node's replicas, by shard.
@@ -371,7 +377,7 @@ func (g *group) status() Status {
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
 		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor < g.commits[1], SplitTo: g.pendingSplit(),
-		Log: g.entries.outline(g.hard.commit),
+		Log: g.entries.outline(g.hard.commit), Opening: g.opening,
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self

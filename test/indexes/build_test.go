@@ -54,7 +54,7 @@ func TestIndexFollowsAFunctionThatChangesUnderOneVersion(t *testing.T) {
 	})
 }
 
-func TestCheckedIndexAnswersUntilAnEntryDiffers(t *testing.T) {
+func TestIndexThatCannotBeCheckedHoldsUpNoOther(t *testing.T) {
 	inYard(t, build{byPort, byKilos}, func(y *yard) {
 		y.fill(200, 0)
 		y.release(build{byKilos, actor.Index("port", 1, func(b box) (string, bool) {
@@ -86,9 +86,13 @@ func TestIndexThatWasFoundWrongWaitsUnderEveryLaterHost(t *testing.T) {
 		stuck.Store(false)
 		time.Sleep(30 * time.Second)
 		y.want("port?eq=DE", in("DE"))
-		stuck.Store(true) // the next check never ends either, but finds nothing wrong
+		stuck.Store(true) // so the next executable cannot tell that the entries are right
 		y.release(changed)
 		y.deploy(changed, y.Nodes...)
+		y.wantError(y.Nodes[0], "box/port?eq=DE", http.StatusServiceUnavailable, "no such port")
+		y.want("kilos?", anyBox)
+		stuck.Store(false)
+		time.Sleep(30 * time.Second)
 		y.want("port?eq=DE", in("DE"))
 	})
 }

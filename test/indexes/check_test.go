@@ -15,23 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-func TestIndexIsCheckedOnceTheClustersVersionAllows(t *testing.T) {
-	memcluster.Run(t, boxes(build{byPort}), func(t *testing.T, c *memcluster.Cluster) {
-		for range 3 {
-			c.Add().Config.ClusterVersion = 11
-		}
-		c.Found(3, `"shards": 4`)
-		y, changed := newYard(t, c), build{actor.Index("port", 1, func(b box) (string, bool) { return b.Port[:2], true })}
-		y.fill(200, 0)
-		for _, n := range y.Nodes {
-			n.Config.ClusterVersion = 12
-			n.Config.Executable++
-			y.deploy(changed, n)
-		}
-		y.want("port?eq=NL", in("NL"))
-	})
-}
-
 type (
 	crane struct{ Port string }
 	move  crane
@@ -71,8 +54,8 @@ func TestCheckHoldsUpNoOtherTypesBuild(t *testing.T) {
 	})
 }
 
-// slowlyChecked deploys a function that gives one box another port, if it is to differ. The check reaches that box last, and is slow until the story has ended.
-func slowlyChecked(t *testing.T, differs bool, story func(*yard)) {
+// slowlyChecked deploys a function that gives one box another port. The check reaches that box last, and is slow until the story has ended.
+func slowlyChecked(t *testing.T, story func(*yard)) {
 	memcluster.Run(t, boxes(build{byPort}), func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 1`)
 		y := newYard(t, c)
@@ -84,9 +67,9 @@ func slowlyChecked(t *testing.T, differs bool, story func(*yard)) {
 		y.send(last.Key, put{Box: box{Port: "NLVLI"}})
 		var hurry atomic.Bool
 		y.release(build{actor.Index("port", 1, func(b box) (string, bool) {
-			if b.Port == "NLVLI" && differs {
+			if b.Port == "NLVLI" {
 				return "NLTNZ", true
-			} else if b.Port != "NLVLI" && !hurry.Load() {
+			} else if !hurry.Load() {
 				time.Sleep(time.Second)
 			}
 			return b.Port, b.Port != "at sea"
@@ -94,10 +77,122 @@ func slowlyChecked(t *testing.T, differs bool, story func(*yard)) {
 		story(y)
 		hurry.Store(true)
 		time.Sleep(2 * time.Minute)
-		y.want("port?eq=NLTNZ", func(b box) bool { return differs && b.Port == "NLVLI" })
+		y.want("port?eq=NLTNZ", at("NLVLI"))
 	})
 }
 
-func TestPageOfAnUnchangedIndexAnswersDuringTheCheck(t *testing.T) {
-	slowlyChecked(t, false, func(y *yard) { y.want("port?eq=NLVLI", at("NLVLI")) })
+func TestChangedIndexGivesNoAnswerByItsOldFunction(t *testing.T) {
+	slowlyChecked(t, func(y *yard) {
+		for _, query := range []string{"eq=NLVLI", "eq=NLVLI&count=true", "eq=NLTNZ"} {
+			y.wantError(y.Nodes[0], "box/port?"+query, http.StatusServiceUnavailable, "being checked")
+		}
+	})
+}
+
+func TestIndexThatCannotBeCheckedGivesNoAnswer(t *testing.T) {
+	inYard(t, build{byPort}, func(y *yard) {
+		y.fill(20, 0)
+		y.release(build{actor.Index("port", 1, func(box) (string, bool) { panic("not yet") })})
+		y.wantError(y.Nodes[0], "box/port?eq=NLRTM", http.StatusServiceUnavailable, "not yet")
+	})
+}
+
+// slowAtSea is byPort, but takes a second for each box that is at sea.
+var slowAtSea = actor.Index("port", 1, func(b box) (string, bool) {
+	if b.Port == "at sea" {
+		time.Sleep(time.Second)
+	}
+	return b.Port, b.Port != "at sea"
+})
+
+// restart gives a node a new executable, and does not wait.
+func (y *yard) restart(n *memcluster.Node, b build) {
+	y.Must(n.Stop())
+	n.Config.Types = must.Get(actor.Registry(boxes(b)...))
+	n.Config.Executable++
+	n.Start()
+}
+
+func (y *yard) caughtUp(n *memcluster.Node) bool {
+	response, err := y.HTTP.Get(n.URL + "/readyz?caught_up=true")
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+func TestOrdinaryDeployMakesNoQueryWait(t *testing.T) {
+	inYard(t, build{byPort}, func(y *yard) {
+		y.fill(400, 0) // so each shard's check takes about 25 s
+		turns := 0
+		for i, n := range y.Nodes {
+			y.restart(n, build{slowAtSea})
+			other, began := y.Nodes[(i+1)%len(y.Nodes)], time.Now()
+			for !y.caughtUp(n) || i == len(y.Nodes)-1 && time.Since(began) < 3*time.Minute {
+				turns++
+				y.send(fmt.Sprint("new", turns), put{Box: box{Port: "NLVLI"}})
+				status, body := other.Get("/v1/indexes/box/port?eq=NLVLI&count=true")
+				if status != http.StatusOK || !strings.Contains(body, fmt.Sprintf(`"count":%d}`, turns)) {
+					t.Fatalf("%v after the restart of node %d, a count of %d gets %s", time.Since(began), i, turns, body)
+				} else if time.Since(began) > 5*time.Minute {
+					t.Fatalf("node %d has not caught up", i)
+				}
+				time.Sleep(time.Second / 2)
+			}
+		}
+	})
+}
+
+func TestFailoverDoesNotWaitForTheCheck(t *testing.T) {
+	inYard(t, build{byPort}, func(y *yard) {
+		y.fill(1200, 0)
+		for _, n := range y.Nodes[:2] {
+			y.restart(n, build{slowAtSea})
+			time.Sleep(5 * time.Second)
+		}
+		y.Nodes[2].Kill()
+		killed := time.Now()
+		for i := range 40 {
+			y.send(fmt.Sprint("new", i), put{Box: box{Port: "NLVLI"}})
+		}
+		if took := time.Since(killed); took > 10*time.Second {
+			t.Errorf("sends took %v", took)
+		}
+		y.wantError(y.Nodes[0], "box/port?eq=NLVLI", http.StatusServiceUnavailable, "being checked")
+		time.Sleep(6 * time.Minute)
+		y.want("port?eq=NLVLI", at("NLVLI"))
+	})
+}
+
+// The new executable has checked its replicas before the old hosts give any box the one port in which the two differ.
+func TestCheckCoversWhatTheOldHostDoesAfterIt(t *testing.T) {
+	changed := build{actor.Index("port", 1, func(b box) (string, bool) {
+		return strings.Replace(b.Port, "NLVLI", "NLTNZ", 1), true
+	})}
+	for name, bySnapshot := range map[string]bool{"by the log": false, "by a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, boxes(build{byPort}), func(t *testing.T, c *memcluster.Cluster) {
+				for range 3 {
+					c.Add().Config.LogBytes = 1 << 10
+				}
+				c.Found(3, `"shards": 8`)
+				y, first := newYard(t, c), c.Nodes[2]
+				y.restart(first, changed)
+				time.Sleep(30 * time.Second)
+				if bySnapshot {
+					c.Net.Cut([]string{first.IP}, []string{c.Nodes[0].IP, c.Nodes[1].IP})
+					time.Sleep(15 * time.Second)
+				}
+				for i := range 300 {
+					y.send(fmt.Sprint(i), put{Box: box{Port: "NLVLI"}})
+				}
+				time.Sleep(10 * time.Second)
+				c.Net.Heal()
+				time.Sleep(30 * time.Second)
+				for _, n := range c.Nodes[:2] {
+					y.restart(n, changed)
+					time.Sleep(30 * time.Second)
+				}
+				y.want("port?eq=NLVLI", at("nowhere"))
+				y.want("port?eq=NLTNZ", anyBox)
+			})
+		})
+	}
 }

@@ -26,9 +26,9 @@ type Type struct {
 	Feed bool
 	// Keeping shortens the time for which its data is kept.
 	Keeping Keeping
-	// Indexes are those that it declares, and IndexState gives a stored state's entries in them.
+	// Indexes are those that it declares, and IndexState gives a stored state's entries: in one of them, or with 0 in all.
 	Indexes    []Index
-	IndexState func(State) ([]IndexEntry, error)
+	IndexState func(_ State, only uint64) ([]IndexEntry, error)
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
 	// MigratesTo is the version of the state that View shows, or 0 if the type has no Migrate.

@@ -68,6 +68,8 @@ type Call struct {
 	// BodyOnly has a handler identify its body, and not take the turn. Schema is for [app.Handler.Identify].
 	BodyOnly bool
 	Schema   uint32
+	// Index, unless zero, is the only one whose entry is wanted.
+	Index uint64
 
 	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
 	Linger bool
@@ -121,7 +123,7 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	case View:
 		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
 	case Indexer:
-		r.Output.Index.Entries, err = p.Types[c.Name].IndexState(c.Input.State)
+		r.Output.Index.Entries, err = p.Types[c.Name].IndexState(c.Input.State, c.Index)
 	case Rewriter:
 		r.Output.State, err = p.rewriter(c.Code)(c.Input.State)
 	case ViewItems:

@@ -173,7 +173,7 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration,
 		follow = min(settleTime, timeout/4) // or the wait itself might overrun
 	}
 	in := &call.Input
-	next := &request{Number: number, Begin: &begin{call.Code, call.BodyOnly, follow, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.State, in.Result, in.Beat, in.AfterLoss}}
+	next := &request{Number: number, Begin: &begin{call.Code, call.BodyOnly, call.Index, follow, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.State, in.Result, in.Beat, in.AfterLoss}}
 	for requests := c.requests; ; {
 		select {
 		case requests <- next:

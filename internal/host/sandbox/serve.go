@@ -74,7 +74,7 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 		defer s.offspring.follow(number, b.Follow)()
 	}
 	rows := &parentRows{server: s, number: number}
-	_, err := s.program.Run(ctx, &Call{Code: b.Code, BodyOnly: b.BodyOnly, Items: b.Items, Input: app.Input{
+	_, err := s.program.Run(ctx, &Call{Code: b.Code, BodyOnly: b.BodyOnly, Index: b.Index, Items: b.Items, Input: app.Input{
 		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, State: b.State, Result: b.Result, Beat: b.Beat, AfterLoss: b.AfterLoss,
 		Rows: rows, Renew: rows.renew, Rand: s.random,
 	}})

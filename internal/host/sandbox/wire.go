@@ -26,6 +26,7 @@ type request struct {
 type begin struct {
 	Code     Code
 	BodyOnly bool
+	Index    uint64
 	Follow   time.Duration // how long to wait for its goroutines
 	Items    []app.Row
 	Actor    ident.Actor
