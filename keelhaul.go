@@ -176,7 +176,6 @@ func (n Node) Run(ctx context.Context) error {
 		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
 	}
 	var launch sandbox.Launch
-	var executable uint64
 	if n.Isolate {
 		spool := ""
 		if page != "" {
@@ -184,7 +183,7 @@ func (n Node) Run(ctx context.Context) error {
 		}
 		keepCrash, giveBack := sandbox.BorrowStderr(spool)
 		defer giveBack()
-		launch, executable, e.KeepCrash = sandbox.Self, sandbox.SelfDigest(), keepCrash
+		launch, e.KeepCrash = sandbox.Self, keepCrash
 	}
 	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
 		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")
@@ -192,7 +191,7 @@ func (n Node) Run(ctx context.Context) error {
 		e.Log.Info("the hypervisor cannot tell this node if its machine is restored from a snapshot", "err", err)
 	}
 	return node.Run(ctx, node.Config{
-		Env: e, Types: types, Services: services, Sandbox: launch, Executable: executable, Cores: runtime.GOMAXPROCS(0),
+		Env: e, Types: types, Services: services, Sandbox: launch, Executable: sandbox.SelfDigest(), Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,

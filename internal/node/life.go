@@ -129,17 +129,6 @@ func begin(cfg Config) (*life, error) {
 		Seeks: slices.ContainsFunc(cfg.Join, func(addr string) bool { return addr != cfg.Listen && addr != cfg.Advertise }),
 	})
 	l.backups = newBackups(l)
-	l.store = replication.New(replication.Config{
-		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
-		Gone:      l.gone,
-		Excused:   func(peer ident.Node, silence time.Duration) bool { return l.witness.Excuses(peer, silence) },
-		Listed:    l.listed,
-		Roster:    l.roster,
-		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
-		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
-		Leased: l.leased, LeaseSpell: l.members.LeaseSpell, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
-		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
-	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
 	l.quarantine = quarantine.Open(quarantine.Config{
 		Env: e, Program: sandbox.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox, Cores: cfg.Cores,
@@ -169,6 +158,18 @@ func begin(cfg Config) (*life, error) {
 		TurnTimeout:    cfg.TurnTimeout,
 		ParkAfter:      cfg.ParkAfter,
 		Eager:          cfg.Eager,
+	})
+	l.store = replication.New(replication.Config{
+		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
+		Gone:      l.gone,
+		Excused:   func(peer ident.Node, silence time.Duration) bool { return l.witness.Excuses(peer, silence) },
+		Listed:    l.listed,
+		Roster:    l.roster,
+		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
+		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts, Checker: l.host.IndexChecker},
+		Unprepared: l.host.IndexChecker.Unprepared, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
+		Leased: l.leased, LeaseSpell: l.members.LeaseSpell, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
+		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
 	l.router = router.New(router.Config{
 		Env: e, Self: d.Node(), Transport: l.transport, Host: l.host, Queue: l.queue,
@@ -218,6 +219,7 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.spreadProofs(living) })
 	l.chores.Go(func() { l.spreadHangs(living) })
 	l.chores.Go(func() { l.watchReach(living) })
+	l.chores.Go(func() { l.checkIndexes(living) })
 	moved := make(chan error, 1)
 	go func() {
 		moved <- l.awaitMove(living)
