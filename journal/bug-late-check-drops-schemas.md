@@ -8,4 +8,4 @@
 
 **The fix.** It adds its rows. No other writer of those replaces them.
 
-**Test.** `TestLateCheckLeavesTheSchemasOfItsEntry`.
+**Test.** None is left. The late check was for cluster version 11, and [has gone](328-an-index-answers-once-it-is-checked.md).

@@ -1,6 +1,6 @@
 # After an outage, a later timer passes a chain of earlier ones
 
-`later_timer_passes_a_chain_after_an_outage`. Open.
+`later_timer_passes_a_chain_after_an_outage`.
 
 **Who found it.** An independent tester, on real processes.
 
@@ -8,7 +8,7 @@
 
 **The cause.** A timer lets only those go first that were set when it came to its turn, [so that no chain can starve it](bug-chains-of-timers-starve-a-later-one.md).
 
-**The fix.** Tried in b7259026, and undone. A chain went first until 32 steps in a row had neither reached a new due time nor gained on the clock. An independent tester then found, with no fault:
+**The first fix.** Tried in b7259026, and undone. A chain went first until 32 steps in a row had neither reached a new due time nor gained on the clock. An independent tester then found, with no fault:
 
 - `chain_in_the_past_starves_a_timer_again`: a chain that always sets itself for an hour ago held up a reminder. `TestChainThatBeginsInThePastHoldsUpNoLaterTimer` now guards that.
 - `each_timer_waits_anew_for_an_endless_chain`: each later timer waited for 32 steps of its own, so only 41 of 150 had fired 16 s after the last was due.
@@ -21,4 +21,6 @@ To keep A(n)'s order, the timer must not fire before step n. That holds for ever
 **Nor does it help to follow only chains that advance.** Those end, since due times are whole milliseconds. But one whose steps are a millisecond apart and take two falls behind for ever, with no fault.
 A timer that is set for an hour after its start would then be an hour late, where 15 s are promised. Any bound on that wait breaks the order of some longer chain.
 
-**Test.** `test/bugs/real/later_timer_passes_a_chain_after_an_outage/run.py`, which is expected to fail.
+**The fix** accepts that cost, as for any actor that cannot keep up: [a timer that is set for the future keeps its place](329-the-order-of-an-actors-timers.md). On real processes 0 of 20 actors were then out of order.
+
+**Test.** `TestChainsKeepTheirOrderAfterAnOutage`.

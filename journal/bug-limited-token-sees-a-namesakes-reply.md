@@ -8,8 +8,8 @@
 
 **The cause.** A receipt has a 16-bit sum of its message's name, and an equal sum was taken for the same name. One pair of names in 65,536 has one sum.
 
-**The fix.** The name counts as known only if no other message of the type has that sum. A message that the program no longer has cannot be looked for, so its replies are not covered.
+**The fix.** The name counts as known only if the history has the turn. At first it was enough that no other message of the program had that sum, which still showed the replies of retired messages.
 
-**Test.** `TestFirstAnswerIsNotTakenForAMessageWithTheSameSum`.
+**Test.** `TestOnlyTheHistoryShowsThatAFirstAnswerIsOfTheSameMessage`.
 
-**Cost.** For such a pair of messages, a limited token's `id_unverified` has no `first`.
+**Cost.** Once the turn has left the history, a limited token's `id_unverified` has no `first`.

@@ -8,6 +8,6 @@
 
 **The fix.** Such a host waits for the version, and then begins the check.
 
-**Test.** `TestIndexIsCheckedOnceTheClustersVersionAllows`.
+**Test.** None is left. No node runs at cluster version 11 now, so [each fence opens the check itself](328-an-index-answers-once-it-is-checked.md).
 
 **Cost.** The upgrade reads every indexed state, as any later deploy does.

@@ -26,7 +26,6 @@ type Actor struct {
 	state      app.State
 	names      names
 	absent     *absences   // nil while there are none, as for most idle actors
-	timerOrder *TimerOrder // nil until a timer comes to its turn
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
 	bars       bars
@@ -38,7 +37,8 @@ type Actor struct {
 
 // absences is what an actor has been found not to have, so that it need not look again.
 type absences struct {
-	stranger string // a sender that has no count, until the next draft is staged
+	stranger string      // a sender that has no count, until the next draft is staged
+	timers   *TimerOrder // nil until a timer comes to its turn
 }
 
 func (a *Actor) absences() *absences {
@@ -46,6 +46,14 @@ func (a *Actor) absences() *absences {
 		a.absent = new(absences)
 	}
 	return a.absent
+}
+
+// bytes is for absences that may be nil.
+func (b *absences) bytes() int {
+	if b == nil || b.timers == nil {
+		return 0
+	}
+	return b.timers.bytes()
 }
 
 // Activate reads an actor's head. That is all there is to recover.
@@ -66,8 +74,12 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
-	a.absent = nil
-	a.timerOrder.follow(d.turn.Writes)
+	if a.absent != nil && a.absent.timers != nil {
+		a.absent.stranger = ""
+		a.absent.timers.follow(d.turn.Writes)
+	} else {
+		a.absent = nil
+	}
 	a.position, a.state, a.readAt = ident.Position(d.turn.Position), d.state, 0
 	if !d.turn.KeepsState {
 		a.parted = len(d.state.Data) <= maxParted
@@ -92,7 +104,7 @@ func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.timerOrder.bytes()
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.absent.bytes()
 }
 
 // lookup reads one of the actor's rows.

@@ -50,10 +50,11 @@ func (t dueName) compare(other dueName) int {
 
 // TimerOrder lasts as long as the activation.
 func (a *Actor) TimerOrder() *TimerOrder {
-	if a.timerOrder == nil {
-		a.timerOrder = &TimerOrder{a: a}
+	absent := a.absences()
+	if absent.timers == nil {
+		absent.timers = &TimerOrder{a: a}
 	}
-	return a.timerOrder
+	return absent.timers
 }
 
 // Read is [Actor.Timer] for a timer that has come to its turn.
@@ -67,11 +68,8 @@ func (o *TimerOrder) Read(name string) (*pb.Timer, error) {
 	return o.a.Timer(name)
 }
 
-// follow takes in a turn's changes to the agenda. The order may be nil.
+// follow takes in a turn's changes to the agenda.
 func (o *TimerOrder) follow(writes []*pb.Write) {
-	if o == nil {
-		return
-	}
 	for _, w := range writes {
 		if kind(w.Kind) != kindDue {
 			continue
@@ -95,12 +93,11 @@ func (o *TimerOrder) keep(all []dueName) {
 	}
 }
 
-// bytes is the memory of the list. The order may be nil.
-func (o *TimerOrder) bytes() (size int) {
-	if o != nil {
-		for _, t := range o.list {
-			size += 24 + len(t.name)
-		}
+// bytes is about the memory that the order takes.
+func (o *TimerOrder) bytes() int {
+	size := 64 + 24*cap(o.list)
+	for _, t := range o.list {
+		size += len(t.name)
 	}
 	return size
 }

@@ -164,7 +164,7 @@ func (s *supervisor) review() {
 	}
 	s.fit = fit
 	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) &&
-		!s.transport.MayBeReliant() && !s.members.SinglyLinked() && s.indexesChecked() {
+		!s.transport.MayBeReliant() && !s.members.SinglyLinked() {
 		s.whole.Store(true)
 	}
 
@@ -177,6 +177,7 @@ func (s *supervisor) review() {
 // watchCatchUp has the node say that it is behind from when it drops out, and not only once
 // it is back and knows. So nobody counts its shards as whole for a moment in between.
 // It says so too while a replica lags or is missing, although the node was never away.
+// And after its start it says so until it has checked its indexes, so that a deploy stops no other node before that.
 func (s *supervisor) watchCatchUp(fit, unsure bool) {
 	now := time.Now().Add(s.cfg.Env.Asleep())
 	wasHere := s.fit && now.Sub(s.looked) < longPause
@@ -196,7 +197,7 @@ func (s *supervisor) watchCatchUp(fit, unsure bool) {
 		s.behind = true
 		s.members.SetBehind(true)
 		s.store.Doubt()
-	case s.behind && !lagging && !unsure && s.store.CaughtUp():
+	case s.behind && !lagging && !unsure && s.store.CaughtUp() && (s.whole.Load() || s.indexesChecked()):
 		s.behind = false
 		s.members.SetBehind(false)
 	}
