@@ -18,7 +18,7 @@ var _ = guard([]safeguard{
 	{
 		name: "index unready until it is built",
 		file: "internal/journal",
-		find: `if !s.indexWork.awaits(index, job) {`, put: `if BROKEN || !s.indexWork.awaits(index, job) {`,
+		find: `if slices.Contains(s.indexWork.unbuilt, index) {`, put: `if !BROKEN && slices.Contains(s.indexWork.unbuilt, index) {`,
 		pkg: "test/indexes", test: "TestBuildGoesOnThroughTurnsAndFailovers",
 		seed: 8,
 	},

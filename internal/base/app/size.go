@@ -11,6 +11,9 @@ import (
 // mail, a timer or an item.
 const rowOverhead = 256
 
+// keepsPlaceBytes is for the mark of a timer that is set for the future.
+const keepsPlaceBytes = 3
+
 // MaxTurnRows is more rows than fit in a turn.
 const MaxTurnRows = limits.Output/rowOverhead + 1
 
@@ -26,6 +29,7 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 		timers += rowOverhead + 2*len(t.Name)
 		if t.Message != "" {
 			timers += 2*len(t.Name) + measure(t.Body)
+			timers += keepsPlaceBytes
 		}
 		if t.Call != nil {
 			timers += 2*len(t.Call.Service) + measure(t.Call.Request)
