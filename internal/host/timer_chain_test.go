@@ -25,7 +25,7 @@ type sail struct{ Chains, Others int }
 func (m sail) Apply(t *actor.Turn[voyage]) error {
 	for i := range m.Chains {
 		name := fmt.Sprint("chain", i)
-		t.SetTimer(name, 2*time.Second+time.Duration(i*i)*time.Millisecond, leg{name, 4})
+		t.SetTimer(name, 2*time.Second+time.Duration(i)*time.Millisecond, leg{name, 4, time.Duration(50+i*i/2) * time.Millisecond})
 	}
 	for i := range m.Others {
 		t.SetTimer(fmt.Sprint("other", i), time.Hour, leg{})
@@ -37,6 +37,7 @@ func (m sail) Apply(t *actor.Turn[voyage]) error {
 type leg struct {
 	Chain string
 	More  int
+	Gap   time.Duration
 }
 
 func (m leg) Apply(t *actor.Turn[voyage]) error {
@@ -45,7 +46,7 @@ func (m leg) Apply(t *actor.Turn[voyage]) error {
 	}
 	t.State.Seen = append(t.State.Seen, t.Due())
 	if m.More > 0 {
-		t.SetTimerAt(m.Chain, t.Due().Add(100*time.Millisecond), leg{m.Chain, m.More - 1})
+		t.SetTimerAt(m.Chain, t.Due().Add(m.Gap), leg{m.Chain, m.More - 1, m.Gap})
 	}
 	return nil
 }
