@@ -14,15 +14,18 @@ At its fence the new host has at most about 512 actors left, and a query waits u
 | Option | Result |
 | --- | --- |
 | Refuse until the paced sweep has ended | 46 s a million, after each move between releases. Undone earlier. |
-| Survey on the host only | What a stop of all nodes still does: queries waited 3.6 s for a million actors. A rolling deploy would pay a part of that at each node. |
+| Survey on the host only | What a stop of all nodes still does: queries waited 3.2 and 3.6 s in two runs, for a million actors. A rolling deploy would pay a part of that at each node. |
 | Survey a snapshot ahead, once | Not built. It is wrong: the old host goes on writing entries by its own function. And an open snapshot stalls the disk's writes. |
 | Survey ahead, and follow the log | Chosen. |
 
 **Figures.** Three processes of Parcelwise with `--index` and a million shipments shared four cores of a busy machine. A count ran every 50 ms through each rolling restart, and every answer was checked.
 
-| Rolling restart | Queries | Wrong or refused | Slowest | Until the three nodes had caught up |
-| --- | --- | --- | --- | --- |
-FIGURES
+| Rolling restart at 5,000 sends a second, one run each | Queries | Wrong or refused | Slowest | Each node's wait for `status --check` | Sends' p50 and p99 |
+| --- | --- | --- | --- | --- | --- |
+| The same executable | 210 | 0 | 154 ms | 4.0, 2.3 and 3.0 s | 2 and 28 ms |
+| A new one | 285 | 0 | 153 ms | 10.3, 7.7 and 4.3 s | 9 and 48 ms |
+
+An earlier run, before the last changes, had both restarts under one load. None of its 379 queries waited, but its sends' p99 was 303 ms. We did not find out which restart that came from, or whether from the machine's other work.
 
 The first node's survey of a million states took 8 to 10 s of CPU more than a plain restart, so 8 to 10 µs a state. That includes a goroutine and a timer for each call of the function, which guard against one that hangs.
 
