@@ -79,7 +79,26 @@ func rebootWithOneDown(s *Scenario, r *rand.Rand, a, b, c int) Round {
 	}
 	reboot.Kind = &waiting
 	round.Faults[0].For = reboot.At + 9*time.Second
+	round.Faults[0].Kind = outlasting(round.Faults[0].Kind, b)
 	return Round{Storm: true, Faults: []Fault{round.Faults[0], reboot}}
+}
+
+// outlasting has a kill or a power loss go on until another machine's fault has ended too.
+// A clean stop takes up to 12 s if a peer is catching up, so no fixed length would do.
+func outlasting(down *Kind, other int) *Kind {
+	longer, stop := *down, (*machine).kill
+	if down.reboots {
+		stop = (*machine).powerOff
+	}
+	longer.do = func(k *strike) {
+		k.each(stop)
+		k.wait()
+		busy := k.simulation.machines[other].busy
+		busy <- struct{}{}
+		<-busy
+		k.each((*machine).start)
+	}
+	return &longer
 }
 
 func alone(k *Kind) plot {
