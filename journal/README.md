@@ -330,6 +330,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [320](320-mail-waits-for-a-release.md) After a forced recovery, mail waits for a release.
 - [324](324-parking-calls-in-doubt.md) A call that may be wrong either way is parked.
 - [325](325-checking-the-books-against-the-calls.md) The services' keys are checked against the cluster's.
+- [328](328-an-index-answers-once-it-is-checked.md) An index answers only once its executable has checked it.
+- [329](329-the-order-of-an-actors-timers.md) The order of an actor's timers, and what it costs to know it.
 - [336](336-sources-that-do-not-guess.md) Kafka sources refuse or park where they cannot know.
 - [337](337-abort-and-write-again.md) A hanging page is aborted and written again, and a refill leaves nothing unclaimed.
 - [340](340-nothing-below-a-bad-line.md) `import` sends nothing below a bad CSV line.
