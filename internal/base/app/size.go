@@ -11,7 +11,7 @@ import (
 // mail, a timer or an item.
 const rowOverhead = 256
 
-// keepsPlaceBytes is for the mark of a timer that is set for the future.
+// keepsPlaceBytes is for the mark of a timer that is set for the future. One that does not repeat has that to spare.
 const keepsPlaceBytes = 3
 
 // MaxTurnRows is more rows than fit in a turn.
@@ -29,6 +29,8 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 		timers += rowOverhead + 2*len(t.Name)
 		if t.Message != "" {
 			timers += 2*len(t.Name) + measure(t.Body)
+		}
+		if t.Every != 0 {
 			timers += keepsPlaceBytes
 		}
 		if t.Call != nil {
