@@ -139,7 +139,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 		},
 	}
 	cmd.Flags().BoolVar(&unchecked, "unchecked", false, "ask no node, as when one is down and will get the files before it starts")
-	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `domains`, addresses and ranges that nodes may have under the new keys (default: as under the old)")
+	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `domains`, addresses and ranges that nodes may have under the new keys (default: as under the old, if those have limits)")
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "the `ids` of given-up nodes whose data folders are emptied or lost for good")
 	return cmd
 }

@@ -3,6 +3,7 @@ package keys
 import (
 	"cmp"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -27,6 +28,10 @@ var (
 	privateNames  = []string{"internal", "local", "svc"}
 	privateRanges = []string{"10.0.0.0/8", "100.64.0.0/10", "172.16.0.0/12", "192.168.0.0/16", "fc00::/7"}
 )
+
+// errNoLimits refuses to follow such an authority with another. Only the operator knows the hosts of nodes to come.
+var errNoLimits = errors.New("nothing was changed: an earlier release made these keys, and they can vouch for any site. " +
+	"Give the new ones the nodes' hosts, as in 'keelhaul keys rotate DIR --hosts " + strings.Join(privateNames, ",") + "'")
 
 var hostName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[a-z][\w-]*$`)
 

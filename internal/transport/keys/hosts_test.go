@@ -56,10 +56,7 @@ func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
 	must.Do(t, f.writeSecret(secret{Use: 1, Generations: []generation{must.Get(newGeneration(1, hostLimits{}))}}))
 	ring := must.Get(openAs(f, "n1.example", "harbour-1"))
 	taken := takenBy(ring)
-	for range Done {
-		must.Get(f.RotateIf(taken))
-		wantHosts(t, f, "harbour-2 203.0.113.1", "")
-	}
+	wantHosts(t, f, "harbour-2 203.0.113.1", "")
 	must.Get(f.RotateIf(taken, "n1.example"))
 	if _, err := f.RotateIf(taken); err == nil || !strings.Contains(err.Error(), "harbour-1") {
 		t.Fatalf("the step that would cut clients off gave %v", err)
@@ -74,6 +71,34 @@ func TestEarlierKeysAreLimitedOnlyByARotationThatCoversEveryNode(t *testing.T) {
 		}
 	}
 	wantHosts(t, f, "n1.example harbour-1", "bank.example")
+}
+
+func TestRotationMakesNoAuthorityWithoutLimits(t *testing.T) {
+	for name, generations := range map[string]int{"at rest": 1, "after an earlier command's first step": 2} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := create(t)
+			earlier := secret{Use: 1}
+			for i := range generations {
+				earlier.Generations = append(earlier.Generations, must.Get(newGeneration(i+1, hostLimits{})))
+			}
+			must.Do(t, f.writeSecret(earlier))
+			if generations == 2 { // a rotation that has begun can be finished
+				must.Get(f.Rotate())
+				must.Get(f.Rotate())
+			}
+			before := must.Get(f.Fingerprint())
+			_, refusal := f.Rotate()
+			hosts := advised(t, refusal)
+			if must.Get(f.Fingerprint()) != before {
+				t.Error("the refusal has changed the keys")
+			}
+			taken := takenBy(must.Get(openAs(f, "n1.internal")))
+			must.Get(f.RotateIf(taken, hosts...))
+			must.Get(f.RotateIf(taken))
+			must.Get(f.RotateIf(taken))
+			wantHosts(t, f, "n1.internal 10.0.0.1", "bank.example 203.0.113.1")
+		})
+	}
 }
 
 // takenBy checks that a node has taken the last step, unless that is being taken again.

@@ -105,6 +105,8 @@ func (f Folder) RotateIf(check func(again bool) error, hosts ...string) (Step, e
 		limits, err := newest.limitsAfter(hosts)
 		if err != nil {
 			return 0, err
+		} else if len(limits.names) == 0 {
+			return 0, errNoLimits
 		}
 		next, err := newGeneration(newest.Number+1, limits)
 		if err != nil {
