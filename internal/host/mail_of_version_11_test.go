@@ -166,6 +166,26 @@ func TestLossWithoutNumbersIsListedAgainAsUnknown(t *testing.T) {
 	})
 }
 
+// The backup does not say whether the operator has made up for the loss, so it is listed in both pasts.
+func TestRestoreOfABackupOfVersion11ListsItsLossesReleasedOrNot(t *testing.T) {
+	for name, released := range map[string]bool{"released": true, "not released": false} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.loseBeforeTheUpgrade()
+				if released {
+					s.forgotten(pb.ScanQuestion_RELEASE)
+				}
+				s.restore()
+				s.upgrade()
+				time.Sleep(5 * time.Second)
+				if pieces, _ := s.losses(); pieces != 1 {
+					s.t.Errorf("%d messages are listed as lost", pieces)
+				}
+			})
+		})
+	}
+}
+
 // Version 11 noted neither strikes nor skips. The mail that follows the upgrade is counted again.
 func TestCountThatRestsOnVersion11IsUnknown(t *testing.T) {
 	for _, repeat := range []string{"x y", "skipped"} {

@@ -83,6 +83,37 @@ func keepsDirectory(view api.Cluster, n *memcluster.Node) bool {
 	return slices.ContainsFunc(view.Nodes, func(m api.Node) bool { return m.Name == n.Config.Name && m.Directory })
 }
 
+// recoverDuringACut recovers one node of three while the other two work on. Each side then takes a second cent.
+func recoverDuringACut(t *testing.T, c *memcluster.Cluster) (lone *memcluster.Node, pair []*memcluster.Node) {
+	c.Found(3, `"shards": 1`)
+	lone, pair = c.Nodes[0], c.Nodes[1:]
+	twinsPay(t, c, lone, 1, "before")
+	time.Sleep(time.Second)
+	c.Net.Cut(twinsIPs(c.Nodes[:1]), twinsIPs(pair))
+	time.Sleep(15 * time.Second)
+	plan := post[api.Recovery](t, c, lone, "/v1/cluster/recover", "{}")
+	time.Sleep(10 * time.Second)
+	if _, answers := twinsPaid(c, lone, 1); answers || len(plan.Retire) != len(pair) {
+		t.Fatalf("before any consent the lone node answers (%v), or its plan does not name the others: %+v", answers, plan)
+	}
+	recoverSide(t, c, lone)
+	twinsPay(t, c, lone, 1, "here")
+	twinsPay(t, c, pair[0], 1, "there")
+	return lone, pair
+}
+
+func TestSideThatARecoveryGaveUpDuringACutStopsAtTheHeal(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		lone, pair := recoverDuringACut(t, c)
+		c.Net.Heal()
+		time.Sleep(15 * time.Second)
+		wantPaid(t, c, 2, lone)
+		for _, n := range pair {
+			wantGivenUp(t, c, n)
+		}
+	})
+}
+
 // Both sides of a cut are recovered. The larger has the directory's majority, so its plan restarts only the shard.
 func TestRecoveryOnTheLargerSideIsARivalToo(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {

@@ -54,33 +54,38 @@ func TestSalvageKeepsWhatOnlyADamagedReplicaHas(t *testing.T) {
 	})
 }
 
+// leaveCutOffHost kills all but a host whose last entry has reached the others, or has not. It has heard nothing of them since.
+func (c *testCluster) leaveCutOffHost(reached bool) *testNode {
+	c.must(c.nodes[0].Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
+	c.awaitWhole(10 * time.Second)
+	i := slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.leading(0) != nil })
+	host, others := c.nodes[i], slices.Delete(slices.Clone(c.nodes), i, i+1)
+	here, there := []string{host.ip}, []string{others[0].ip, others[1].ip}
+	if reached {
+		c.net.Degrade(there, here, memnet.Conditions{Delay: time.Second})
+	} else {
+		c.net.Cut(here, there)
+	}
+	host.leading(0).Propose(markKey(1), func(any, error) {})
+	time.Sleep(100 * time.Millisecond)
+	c.net.Cut(here, there)
+	time.Sleep(10 * time.Second)
+	if others[0].hasMark(1) != reached || host.hasMark(1) {
+		c.Fatal("the story failed")
+	}
+	for _, n := range others {
+		n.kill()
+	}
+	time.Sleep(10 * time.Second)
+	return host
+}
+
 // The survivor's log is the same whether or not the others got its last entry and committed it.
 func TestPlanCountsTheEntriesThatACutOffHostCouldNotCommit(t *testing.T) {
 	for name, reached := range map[string]bool{"it reached nobody": false, "the others committed it": true} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, func(c *testCluster) {
-				c.must(c.nodes[0].Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
-				c.awaitWhole(10 * time.Second)
-				i := slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.leading(0) != nil })
-				host, others := c.nodes[i], slices.Delete(slices.Clone(c.nodes), i, i+1)
-				here, there := []string{host.ip}, []string{others[0].ip, others[1].ip}
-				if reached {
-					c.net.Degrade(there, here, memnet.Conditions{Delay: time.Second})
-				} else {
-					c.net.Cut(here, there)
-				}
-				host.leading(0).Propose(markKey(1), func(any, error) {})
-				time.Sleep(100 * time.Millisecond)
-				c.net.Cut(here, there)
-				time.Sleep(10 * time.Second)
-				if others[0].hasMark(1) != reached || host.hasMark(1) {
-					t.Fatal("the story failed")
-				}
-				for _, n := range others {
-					n.kill()
-				}
-				time.Sleep(10 * time.Second)
-
+				host := c.leaveCutOffHost(reached)
 				if plan := c.salvage(host); plan.Shards[0].Unconfirmed != 1 {
 					t.Errorf("the plan is %+v", plan)
 				}
