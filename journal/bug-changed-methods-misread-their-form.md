@@ -26,3 +26,5 @@ And a value of a listed form that was not zero when saved could not be read as z
 **Left to try.** Have the old and the new release each read a sample of what is stored, and compare. Or have the program give its own examples.
 
 **It is open,** as `gate_misses_changed_methods`. `TestBugGateSeesEveryChangeOfMethods` is expected to fail.
+
+**Since then** [its proof was checked](356-twelve-proofs-checked.md), and stands. It is a limit of the fault model.

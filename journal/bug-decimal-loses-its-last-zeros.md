@@ -18,3 +18,5 @@ That costs two binary marshalings at each save of such a number, and some 45 byt
 
 **Ended** for a decimal by itself: [the Go fields that differ are stored](334-storing-what-does-not-come-back.md), as `TestDecimalKeepsItsLastZeros` shows.
 One within methods is `decimal_within_methods_loses_its_zeros`, whose test `TestBugDecimalWithinMethodsLosesItsZeros` shows that both values are stored alike.
+
+**Since then** [its proof was checked](356-twelve-proofs-checked.md), and stands. It is a limit of the fault model.

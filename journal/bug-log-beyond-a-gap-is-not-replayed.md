@@ -59,3 +59,5 @@ and outlives the log. If the donor's log reaches back to the first write in a da
 - If the gap wrote a slice of a damaged range, the whole range goes back to the keeper's moment, as before, and the plan says so. The turn in the gap is on no disk. But its neighbours' later turns are, and are forgone with it: the trail knows slices, and not actors.
   On a busy shard a long gap writes every slice, so the fix helps with short gaps and quiet slices.
 - The trail does not lead through a split that the keeper has missed, or through a snapshot that the donor has taken. Nor does it exist if the donor restarted before the keeper counted as lagging.
+
+The neighbours' turns are open as `bad_block_drops_its_neighbours_turns`, and [could be saved](356-twelve-proofs-checked.md).

@@ -15,3 +15,5 @@
 **Cost.** One more scan of a released shard, and a row in each slice of a recovered one. A backup from before version 12 still lacks the releases.
 
 **Test of what is open.** `old_backup_lacks_its_releases`: `TestBugOldBackupLacksItsReleases` shows that such a backup lacks them, and is expected to fail.
+
+**Since then** [its proof was checked](356-twelve-proofs-checked.md), and stands. It is a limit of the fault model.

@@ -22,3 +22,5 @@ One name beyond the limits voids a whole certificate. So a node refuses keys tha
 its proofs and both of its certificates are good until the third step, and refused from then on.
 
 **Test of what is open.** `earlier_keys_vouch_for_any_site`: `TestBugEarlierKeysVouchForAnySite` shows that keys of an earlier release stay so until `keys rotate --hosts`, and is expected to fail.
+
+**Since then** a rotation of such keys [is refused without `--hosts`](356-twelve-proofs-checked.md). The old certificate cannot be recalled, which is a limit of the fault model, and the test now shows that.

@@ -14,3 +14,5 @@ The messages that make up for a loss are ordinary ones, so nothing tells the two
 **Meanwhile.** Make up for a loss under the same ids each time, so that a repeat is dropped. `docs/recovered-mail.md` had promised more, and now says this.
 
 **Test.** `test/bugs/real/released_losses_return_with_a_lagging_replica/run.py`, which is expected to fail.
+
+**Since then** [a check of that proof](356-twelve-proofs-checked.md) has found a fix that needs no word from the operator. It is not built.
