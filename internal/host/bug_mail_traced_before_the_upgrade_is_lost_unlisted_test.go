@@ -50,7 +50,12 @@ func TestBugMailTracedBeforeTheUpgradeIsLostUnlisted(t *testing.T) {
 					if lost, known := s.losses(); known != !strings.HasPrefix(steps, "a ") || known && lost != 3-kept {
 						s.t.Errorf("%d pieces are listed as lost, and that is known: %v", lost, known)
 					}
-					if listed := s.forgotten(pb.ScanQuestion_LIST); listed[pb.Forgotten_TRACED] > 0 {
+					untraced := 1 // which stands for the shard that version 11 recovered
+					if strings.Contains(steps, "release") {
+						untraced = 0
+					}
+					listed := s.forgotten(pb.ScanQuestion_LIST)
+					if listed[pb.Forgotten_TRACED] > 0 || listed[pb.Forgotten_UNTRACED] != untraced {
 						s.t.Errorf("the repeats have left %v", listed)
 					}
 					s.want("after the repeats", strings.Join([]string{"x", "y", "z"}[:kept], " "))

@@ -56,6 +56,26 @@ func (s *story) wantVerdictAsked() api.Stuck {
 	return parked
 }
 
+// wantOnePaymentAtMost plays the operator's check of the books. The call of retried mail is parked, since
+// it was made under the hold. It must leave by a retry if no lost turn has paid, and never by itself.
+func (s *story) wantOnePaymentAtMost(lostTurnPaid, retried bool) {
+	s.t.Helper()
+	parked := s.list(journal.ParkedList)
+	if retried != (len(parked) > 0) || len(parked) > 1 || retried && parked[0].Doubt != api.KeyMayDiffer {
+		s.t.Fatalf("%+v is parked", parked)
+	}
+	if retried && !lostTurnPaid {
+		s.Must(s.unpark(parked[0], false).err)
+	}
+	want := 0
+	if retried || lostTurnPaid {
+		want = 1
+	}
+	if s.payments() != want {
+		s.t.Errorf("the payment has %d keys, want %d", s.payments(), want)
+	}
+}
+
 // Whatever became of the parked mail, the ledger goes back to when it was parked. An operator's verdict may be lost, and no release may take its place.
 func TestMailThatARecoveryFindsParkedNeedsANewVerdict(t *testing.T) {
 	for _, doubt := range []string{"same root", "another root", "untraced", "lost at both ends"} {
@@ -94,6 +114,7 @@ func TestMailThatARecoveryFindsParkedNeedsANewVerdict(t *testing.T) {
 							s.forgotten(pb.ScanQuestion_RELEASE)
 							s.wantVerdictAsked()
 						case "restore":
+							held.Store(true)
 							s.restore()
 						case "failover":
 							s.failOver(ledger)
@@ -111,14 +132,8 @@ func TestMailThatARecoveryFindsParkedNeedsANewVerdict(t *testing.T) {
 					if got := strings.TrimPrefix(strings.Join(s.done("1"), " "), "x "); got != want {
 						s.t.Errorf("the ledger has %q, want %q", got, want)
 					}
-					// The payment has been made by a lost turn, or waits for the operator's check of the books.
-					parked := s.list(journal.ParkedList)
-					switch paid := s.payments(); {
-					case paid > 1, paid > 0 && !strings.HasPrefix(steps, "end") && want == "z":
-						s.t.Errorf("the payment has %d keys", paid)
-					case paid == 0 && want != "z" && len(parked) != 1, slices.ContainsFunc(parked, api.Stuck.IsDoubtfulMail):
-						s.t.Errorf("the payment has %d keys, and %+v is parked", paid, parked)
-					}
+					lostTurnPaid := strings.HasPrefix(steps, "end") || strings.HasPrefix(steps, "retry")
+					s.wantOnePaymentAtMost(lostTurnPaid, want != "z")
 				})
 			})
 		}

@@ -1,24 +1,18 @@
 package host_test
 
 import (
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
-	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 // Mail is parked behind a gap, and pays once a release lets it through. A recovery goes back to when it was parked.
 // Its retry then calls under another key, which the operator cannot know.
 func TestCallOfRevivedMailDoesNotLeaveUnderAnotherKey(t *testing.T) {
 	inStory(t, func(s *story) {
-		var held atomic.Bool
-		synctest.Wait()
-		s.host.Load().CallHold = func(replication.Descriptor) journal.CallHold { return journal.CallHold{Held: held.Load()} }
+		held := s.holdCalls()
 		s.set("a: lost; c: later>tick; tick: y; y: pay")
 		beforeTheGap := s.copyOf(ledger)
 		s.play("a")
@@ -45,5 +39,21 @@ func TestCallOfRevivedMailDoesNotLeaveUnderAnotherKey(t *testing.T) {
 		} else if call := s.wantParked(1)[0]; call.Doubt != api.KeyMayDiffer {
 			t.Errorf("the call is parked as %+v", call)
 		}
+	})
+}
+
+// So too if the mail was parked both for the gap and until its sender's release.
+func TestCallOfRevivedMailWithTwoDoubtsDoesNotLeaveUnderAnotherKey(t *testing.T) {
+	inStory(t, func(s *story) {
+		held := s.holdCalls()
+		s.reviveBehindAGap(func() {
+			s.forgotten(pb.ScanQuestion_RELEASE)
+			time.Sleep(time.Minute)
+			held.Store(true)
+		})
+		s.retryForOneKey()
+		held.Store(false)
+		time.Sleep(time.Minute)
+		s.wantOnePaymentAtMost(true, true)
 	})
 }

@@ -207,17 +207,26 @@ func (f *fees) releaseMail() error {
 	return nil
 }
 
-// outlastsRelease reports whether a message may still be parked. One that only awaited
-// the release may if a second recovery has made its sender forget it.
+// outlastsRelease reports whether a message may still be parked. One that only awaited the release may
+// if a recovery has found it parked at its receiver, or a second one has made its sender forget it.
 func (f *fees) outlastsRelease(p api.Stuck) bool {
-	sender, _ := ident.ParseActor(p.From)
-	recoveries := 0
+	switch p.Doubt {
+	case api.NeedsVerdict:
+		return f.recoveriesOf(p.Actor) > 0
+	case api.Unreleased:
+		return f.recoveriesOf(p.From) > 1
+	}
+	return p.Doubt == api.Traced
+}
+
+func (f *fees) recoveriesOf(actor string) (recoveries int) {
+	a, _ := ident.ParseActor(actor)
 	for _, founding := range f.founded {
-		if founding.restarts(sender) {
+		if founding.restarts(a) {
 			recoveries++
 		}
 	}
-	return p.Doubt == api.Traced || p.Doubt == api.NeedsVerdict || p.Doubt == api.Unreleased && recoveries > 1
+	return recoveries
 }
 
 // judgeParked plays an operator who skips a parked charge if the account has had it, until none is left.
