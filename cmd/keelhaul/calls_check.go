@@ -31,8 +31,9 @@ no turn makes such a call again, nothing in the cluster shows it: a customer has
 paid for a booking that is now cancelled.
 
 Export from each service the idempotency keys that it has had from this cluster
-since the backup, or since the time to which a recovery went back. Earlier keys do
-no harm. Put one on each line. Check lists those that are of no call in the cluster,
+since the backup, or since the time to which a recovery went back. If calls were
+still held or in doubt at that time, go back to the loss before. Earlier keys do no
+harm. Put one on each line. Check lists those that are of no call in the cluster,
 pending or ended, and exits 1 if there are any. It changes nothing.`,
 		Example: "  keelhaul calls check payments.txt carrier.txt",
 		Args:    cobra.MinimumNArgs(1),
@@ -59,7 +60,10 @@ func (c *cli) checkKeys(ctx context.Context, files []string) (keyCheck, error) {
 	}
 	for after, more := "", true; more && len(list.wanted) > 0; more = after != "" {
 		var page api.CallKeys
-		if err := c.get(ctx, "/v1/calls/keys?after="+url.QueryEscape(after), &page); err != nil {
+		err := c.get(ctx, "/v1/calls/keys?after="+url.QueryEscape(after), &page)
+		if api.HasCode(err, api.CodeNotFound) { // a node of an earlier release
+			return keyCheck{}, api.ErrNoCallKeysYet
+		} else if err != nil {
 			return keyCheck{}, err
 		}
 		for _, key := range page.Keys {

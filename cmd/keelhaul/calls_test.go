@@ -119,9 +119,36 @@ func TestEmptyFileIsNoListOfKeys(t *testing.T) {
 	expect(t, "calls release --yes --url "+url+" --keys "+keysFile(t, "key\r\n"), exitOK, "not held any more")
 }
 
+func TestErrorOfAnExportIsNoListOfKeys(t *testing.T) {
+	url, releases := heldCluster(t)
+	for _, text := range []string{"Unauthorized\n", "null\n", "Invalid API key", "Bad Gateway"} {
+		files := " --keys " + keysFile(t, firstKey) + " --keys " + keysFile(t, text)
+		expect(t, "calls release --yes --url "+url+files, exitUsage, "a failed export")
+	}
+	if releases.Load() > 0 {
+		t.Error("calls were released")
+	}
+}
+
 func TestKeysAreNotCheckedWithoutEveryShard(t *testing.T) {
 	url := scripted(t, failing(api.CodeUnavailable))
 	expect(t, "calls check --timeout 200ms --url "+url+" "+keysFile(t, lostKey), exitUnavailable, "scripted")
+}
+
+func TestNodeThatCannotListKeysHasTheWaysOutNamed(t *testing.T) {
+	url := scripted(t, failing(api.CodeNotFound))
+	expect(t, "calls check --url "+url+" "+keysFile(t, lostKey), exitUnavailable, "upgrade every node.*--yes")
+}
+
+func TestParkedCallShowsTheDoubtThatRetryAsksFor(t *testing.T) {
+	const call = `{"actor": "till/a", "id": "1", "message": "paid", "node": "n1", "time_ms": 1,
+		"doubt": "key_may_differ", "reason": "it has no name"}`
+	node := http.NewServeMux()
+	node.Handle("GET /v1/parked", saying(200, `{"messages": [`+call+`]}`))
+	node.Handle("GET /v1/parked/message", saying(200, call))
+	url := scripted(t, node.ServeHTTP)
+	expect(t, "parked list --url "+url, exitOK, "key_may_differ: it has no name")
+	expect(t, "parked show till/a 1 --url "+url, exitOK, "key_may_differ: it has no name")
 }
 
 func TestRetrySendsOnlyTheCallsOfOneDoubt(t *testing.T) {

@@ -45,7 +45,7 @@ func readKeyList(paths []string) (*keyList, error) {
 
 // add takes a file that has a key on each line, perhaps below a heading. It never passes over anything that may be a key.
 func (l *keyList) add(file, text string) error {
-	number, first := 0, true
+	number, first, heading, hasKey := 0, true, "", false
 	for line := range strings.Lines(lineEnds.Replace(text)) {
 		number++
 		cell := strings.TrimFunc(line, surroundsKey)
@@ -54,9 +54,11 @@ func (l *keyList) add(file, text string) error {
 		case cell == "":
 			continue
 		case l.wanted[key]:
+			hasKey = true
 		case keyForm.MatchString(key):
-			l.keys, l.wanted[key] = append(l.keys, listedKey{key, file, number}), true
+			l.keys, l.wanted[key], hasKey = append(l.keys, listedKey{key, file, number}), true, true
 		case first && headingForm.MatchString(cell):
+			heading = key
 			l.notes = append(l.notes, fmt.Sprintf("%s, line %d: %.60q is taken for a heading.", file, number, cell))
 		default:
 			const why = "%s, line %d: %.80q is not the key of a call; " +
@@ -65,8 +67,10 @@ func (l *keyList) add(file, text string) error {
 		}
 		first = false
 	}
-	if first {
-		return usagef("%s is empty, as a failed export leaves it; if the service has had no key, give it a heading such as \"key\"", file)
+	if !hasKey && heading != "key" { // "Unauthorized" and "null" have the form of a heading
+		const why = "%s is empty of keys, as a failed export leaves it; " +
+			"if the service has had none, put only the word \"key\" in the file"
+		return usagef(why, file)
 	}
 	return nil
 }

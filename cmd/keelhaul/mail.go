@@ -188,6 +188,10 @@ if another recovery or restore has followed. Without, it releases the list as it
 				fmt.Fprintf(c.log, "Parked before a recovery or a restore: %d. No release applies those: skip or retry them.\n", n)
 				delete(all.Parked, api.NeedsVerdict)
 			}
+			if len(all.Parked) > 0 { // a receiver's list does not show which those are
+				fmt.Fprintln(c.log, "Parked mail that a second recovery has made its sender forget is counted here, "+
+					"but stays parked. See `keelhaul parked` after the release.")
+			}
 			if err := c.print(all, func(w io.Writer) {
 				fmt.Fprintln(w, map[bool]string{true: "Released. What was parked for this is applied within seconds:", false: "A release applies what is parked for this:"}[yes])
 				all.writeCounts(w, order.Traced)

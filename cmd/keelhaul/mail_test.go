@@ -74,4 +74,5 @@ func TestMailShowsUnknownCountsAndWhatAReleaseApplies(t *testing.T) {
 	expect(t, "mail --url "+url, exitOK, `untraced +0 +0 .*lost +unknown +0 .*unreleased +- +2 .*needs_verdict +- +1 `)
 	expect(t, "mail release --yes --url "+url, exitOK, `Released.*unreleased +- +2 [^_]*$`)
 	expect(t, "mail release --url "+url, exitUsage, `a restore: 1\. No release applies`)
+	expect(t, "mail release --url "+url, exitUsage, `its sender forget is counted here, but stays parked`)
 }

@@ -94,8 +94,17 @@ func writeStuck(w io.Writer, kind string, messages []api.Stuck) {
 	}
 	row(w, "ACTOR", map[string]string{"parked": "ID", "refused": "POSITION"}[kind], "MESSAGE", "FROM", "TIME", "REASON")
 	for _, m := range messages {
-		row(w, printable(m.Actor), cmp.Or(m.ID, fmt.Sprint(m.Position)), m.Message, stuckSource(m), stuckTime(m), printable(fmt.Sprintf("%.160s", m.Reason)))
+		row(w, printable(m.Actor), cmp.Or(m.ID, fmt.Sprint(m.Position)), m.Message, stuckSource(m), stuckTime(m), stuckReason(m, 160))
 	}
+}
+
+// stuckReason begins with the doubt, by which the manual and `calls retry` tell the kinds apart.
+func stuckReason(m api.Stuck, length int) string {
+	reason := fmt.Sprintf("%.*s", length, m.Reason)
+	if m.Doubt != "" {
+		reason = m.Doubt + ": " + reason
+	}
+	return printable(reason)
 }
 
 func stuckSource(m api.Stuck) string { return printable(cmp.Or(m.From, "timer "+m.Timer)) }
@@ -122,7 +131,7 @@ func (c *cli) parkedShow() *cobra.Command {
 				}
 				row(w, "Parked", stuckTime(m))
 				row(w, "Tries", fmt.Sprintf("%d, the last on %s", m.Tries, m.Node))
-				row(w, "Reason", printable(m.Reason))
+				row(w, "Reason", stuckReason(m, len(m.Reason)))
 				label := "Crash"
 				for line := range strings.Lines(m.Crash) {
 					row(w, label, printable(strings.ReplaceAll(strings.TrimRight(line, "\n"), "\t", "    ")))

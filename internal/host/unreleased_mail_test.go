@@ -126,3 +126,20 @@ func TestRetriedMailMayEraseItsReceiver(t *testing.T) {
 		s.want("after the retry", "")
 	})
 }
+
+// Nothing says whether the lost turn will be taken again, so `keelhaul mail release` warns that such mail stays.
+func TestParkedMailThatItsSenderForgetsOutlastsARelease(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("b: news")
+		s.forgetOldMail("")
+		sender := s.copyOf(shop)
+		s.play("b")
+		s.recover(sender)
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		time.Sleep(time.Minute)
+		s.want("after the release", "old")
+		s.Must(s.unpark(s.wantParked(1)[0], false).err)
+		time.Sleep(time.Minute)
+		s.want("after the retry", "old news")
+	})
+}

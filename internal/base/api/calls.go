@@ -57,6 +57,11 @@ type CallKeys struct {
 	Next string `json:"next,omitempty"`
 }
 
+// ErrNoCallKeysYet is the answer of a cluster that cannot list [CallKeys].
+var ErrNoCallKeysYet = Errorf(CodeUnavailable, "the keys of calls can be listed from cluster version 13 on, "+
+	"so upgrade every node and drop --cluster-version; or compare the services' books with `keelhaul calls list`, "+
+	"and release with --yes in place of --keys")
+
 // EndCall is the body of POST /v1/calls/answer, which takes a Reply or a Refusal, and of POST /v1/calls/skip, which takes neither.
 type EndCall struct {
 	Actor   string          `json:"actor"`

@@ -36,7 +36,7 @@ func (r *Router) CallKeys(ctx context.Context, after string) (api.CallKeys, erro
 	if err := r.Ready(); err != nil {
 		return page, err
 	} else if !r.speaks(callKeysVersion) {
-		return page, api.Errorf(api.CodeUnavailable, "the keys of calls can be listed once every node is upgraded")
+		return page, api.ErrNoCallKeysYet
 	}
 	from, err := parseCursor(after)
 	if err != nil || from.Slice() >= ident.Slices {
