@@ -8,9 +8,11 @@
 
 **The cause.** An unnamed call's key depends on its path from the client's message.
 
-**The fix.** The keys stay as they are. An unnamed call that mail or a timer makes under the hold is parked: [decision 324](324-parking-calls-in-doubt.md).
+**Half of it is fixed.** The keys stay as they are. An unnamed call that mail or a timer makes under the hold is parked: [decision 324](324-parking-calls-in-doubt.md).
 
 **Test.** `TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator`.
+
+**What is left.** A call that a timer or a sequel makes only after the release is not parked, and is paid twice: `TestBugMadeUpKeyChangesACallsKey`. Decision 355 says why that is still open.
 
 **Cost.** An operator's retry after a restore or a recovery.
 

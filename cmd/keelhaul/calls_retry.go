@@ -29,8 +29,8 @@ func (c *cli) callsRetry() *cobra.Command {
 says why. First "calls answer" those that the services' books show to be done. This
 sends the rest. "keelhaul parked retry" sends a single one.
 
-If "calls check" finds no unknown key, no lost call had another key, and all that
-are parked for key_may_differ may leave.`,
+If "calls check" finds no unknown key, no lost call had another key. All that are
+parked for key_may_differ may then leave, unless repeated mail was let through.`,
 		Example: "  keelhaul calls retry --doubt key_may_differ",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
