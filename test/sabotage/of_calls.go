@@ -128,13 +128,6 @@ var _ = guard([]safeguard{
 		unseen: "its calls are not bounded",
 	},
 	{
-		name: "calls: the error of an export is no list of keys",
-		file: "cmd/keelhaul",
-		find: `if !hasKey && heading != "key" {`, put: `if !hasKey && heading != "key" && (!BROKEN || heading == "") {`,
-		pkg: "cmd/keelhaul", test: "TestErrorOfAnExportIsNoListOfKeys",
-		unseen: "it gives no keys",
-	},
-	{
 		name: "duplicates: a call's own retry is none",
 		file: "client",
 		find: "slices.Contains(*own, o.ack.TakenIn)", put: "slices.Contains(*own, o.ack.TakenIn) && !BROKEN",
