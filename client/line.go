@@ -36,6 +36,7 @@ type call struct {
 	prev, next *call
 
 	inFlight        bool
+	boarding        bool   // it is in the batch that is being filled
 	after           string // the predecessor that the attempt in flight names
 	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
 	uncertain       bool   // some past attempt may have been applied, or may yet be
@@ -169,7 +170,7 @@ func (l *line) sendable() *call {
 		return nil
 	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
 		return nil
-	case k.prev == l.head || k.prev.Ordering == InOrderNew: // see Ordering
+	case k.prev.boarding || k.prev.vouches(): // see chain.go
 		return k
 	}
 	return nil

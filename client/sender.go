@@ -69,6 +69,8 @@ type sender struct {
 	hung    bool    // most of the latest batch of first attempts failed; see [sender.popLine]
 	slow    *line   // which had the latest batch to itself, and took long over it; see [sender.done]
 
+	advanced int // calls that chains in arrears have taken beyond their due, which later turns make up for
+
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
 	lingering               time.Time    // since when, or zero
@@ -105,14 +107,20 @@ func (b *batch) add(l *line, limit int) {
 			}
 			b.most = min(cmp.Or(b.most, batchSends), k.company)
 		}
-		if len(b.calls) == 0 {
-			b.only = l
-		} else if b.only != l {
-			b.only = nil
-		}
-		l.launch(k, b.left)
-		b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
+		b.board(k)
 	}
+}
+
+// board launches a sendable call in this batch.
+func (b *batch) board(k *call) {
+	if len(b.calls) == 0 {
+		b.only = k.line
+	} else if b.only != k.line {
+		b.only = nil
+	}
+	k.line.launch(k, b.left)
+	k.boarding = true
+	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
 }
 
 // gather puts each shard's calls together. A busy host begins only a few at a time, and those can share
@@ -171,7 +179,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 	if s.takeGaps(&b); len(b.calls) > 0 {
 		s.retryRequests++
 		b.retry, b.inFlight = true, s.window.Send(len(b.calls))
-		return new(b), again
+		return b.sealed(), again
 	}
 	room := s.window.Room(now)
 	if room <= 0 && s.overloaded() {
@@ -202,7 +210,7 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		s.paced = earliest
 	}
 	s.paced = s.paced.Add(time.Duration(len(b.calls)) * s.gap())
-	return new(b), time.Time{}
+	return b.sealed(), time.Time{}
 }
 
 // gap is the time for each message that spreads a window over most of a round trip. Sent
@@ -292,7 +300,11 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 		if k := l.sendable(); !held && k != nil {
 			before := len(b.calls)
 			b.add(l, min(before+share, limit))
-			s.takeArrears(b, k.number, min(2*len(b.calls)-before, limit))
+			b.extend(l, min(before+share, s.window.Size()), math.MaxUint64)
+			turn := len(b.calls) - before
+			repaid := min(turn, s.advanced)
+			s.advanced -= repaid
+			s.takeArrears(b, k.number, min(len(b.calls)+turn-repaid, limit))
 		}
 		if l.queued = !held && l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
@@ -305,6 +317,7 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 	}
 	if s.queued == 0 {
 		s.arrears.before(math.MaxUint64, s) // which drops them all
+		s.advanced = 0
 	}
 	b.gather()
 }
@@ -317,6 +330,7 @@ func (s *sender) takeArrears(b *batch, number uint64, limit int) {
 			return
 		}
 		b.add(l, len(b.calls)+1)
+		s.advanced += b.extend(l, s.window.Size(), number)
 	}
 }
 

@@ -100,7 +100,10 @@ func (c *Cluster) unpark(r *record) {
 	for i := len(r.parked) - 1; i >= 0; i-- {
 		a := r.parked[i]
 		_, repeat := r.answers[a.send.ID]
-		if _, met := r.answers[a.send.After]; met || repeat || a.send.After == "" {
+		if met, repeated := r.predecessors(a.send); repeated && !repeat {
+			r.parked = slices.Delete(r.parked, i, i+1)
+			a.done(api.Result{Err: api.Errorf(api.CodePredecessorRepeated, "%s is a repeat", a.send.After)})
+		} else if met || repeat {
 			r.parked = slices.Delete(r.parked, i, i+1)
 			result := c.answer(r, a.send)
 			if c.script.After != nil {
@@ -110,6 +113,18 @@ func (c *Cluster) unpark(r *record) {
 			i = len(r.parked)
 		}
 	}
+}
+
+// predecessors reports whether all that a send names have had their turns, or else whether
+// it has met one that another copy has taken the turn of. See [api.Send.AfterRequests].
+func (r *record) predecessors(s *api.Send) (met, repeated bool) {
+	for _, p := range s.FullStamps() {
+		first, known := r.answers[p.ID]
+		if !known || p.Request != 0 && p.Request != first.send.Request {
+			return false, known
+		}
+	}
+	return true, false
 }
 
 func (c *Cluster) answer(r *record, s *api.Send) api.Result {

@@ -82,7 +82,7 @@ func (r *source) newEvent(shipment int, key, name string) *event {
 	r.serial++
 	e := &event{shipment: shipment, Message: client.Message{
 		Type: shipmentType, Key: key, Name: name,
-		ID: r.id(), Ordering: client.InOrderNew,
+		ID: r.id(),
 	}}
 	note := r.noteBytes()
 	b := make([]byte, 0, 64+len(r.prefix)+note)

@@ -262,7 +262,9 @@ func (r *run) send(e *event, acknowledged func()) bool {
 
 func (r *run) repeat(first answered) {
 	m := first.Message
-	m.Ordering = client.AnyOrder // it has had its turn
+	if r.Via != ViaClient { // whose order must bear redeliveries
+		m.Ordering = client.AnyOrder
+	}
 	r.submit(m, func(ack client.Ack) {
 		r.ledger.repeated(first, ack)
 		r.meter.duplicate()
