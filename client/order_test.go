@@ -49,6 +49,49 @@ func TestNewMessagesArePipelined(t *testing.T) {
 	})
 }
 
+func TestDefaultOrderSendsAChainEachRoundTrip(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		const roundTrip = 100 * time.Millisecond
+		w.warm()
+		w.send(w.Context(), "box", "old", client.InOrder).want(nil)
+		w.Net.SetConditions(memnet.Conditions{Delay: roundTrip / 2})
+		for _, id := range numbered(8) { // from which the Client learns the distance, and paces by it
+			w.send(w.Context(), "box", "far"+id, client.InOrder).want(nil)
+		}
+		want := w.IDs(shipment("box"))
+		var all []*sent
+		for i, id := range numbered(1000) {
+			if i%50 == 25 {
+				all = append(all, w.send(w.Context(), "box", "old", client.InOrder))
+			}
+			all, want = append(all, w.send(w.Context(), "box", id, client.InOrder)), append(want, id)
+		}
+		for _, s := range all {
+			s.want(nil).within(6 * roundTrip)
+		}
+		w.wantTurns("box", want...)
+	})
+}
+
+// The chain is in one batch here, and "old" has its answer while "slow" has none.
+func TestChainStopsAtAMessageThatHasNotHadItsTurn(t *testing.T) {
+	for _, err := range []*api.Error{scripted(api.CodeOverloaded), scripted(api.CodeUnavailable), standin.Hang} {
+		inWorld(t, client.Config{}, func(w *world) {
+			w.send(w.Context(), "box", "old", client.InOrder).want(nil)
+			w.Net.SetConditions(memnet.Conditions{Delay: 10 * time.Millisecond})
+			w.Play(failing("slow", 2, err))
+			var all []*sent
+			for _, id := range []string{"a", "b", "c", "slow", "old", "new", "c", "last"} {
+				all = append(all, w.send(w.Context(), "box", id, client.InOrder))
+			}
+			for _, s := range all {
+				s.want(nil)
+			}
+			w.wantTurns("box", "old", "a", "b", "c", "slow", "new", "last")
+		})
+	}
+}
+
 func TestAfterNamesOnlyAnUnansweredPredecessor(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		// b may wait for a's connection, and then a little longer. On a near link, a would be answered by then.

@@ -112,9 +112,8 @@ var _ = guard([]safeguard{
 	{
 		name: "a batch's chain followed past a repeat",
 		file: "internal/host",
-		find: "case p.Request != receipt.Request:", put: "case p.Request != receipt.Request && !BROKEN:",
+		find: "return p.Request == receipt.Request ||", put: "return BROKEN || p.Request == receipt.Request ||",
 		pkg: "test/misuse", test: "TestBatchKeepsItsChainAcrossRepeats",
-		unseen: "its chains have no old ids",
 	},
 	{
 		name: "a repeat leaves a link",

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/chains"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/dossier"
 	"github.com/keelhaul/keelhaul/test/early"
@@ -39,6 +40,7 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 		shipments = actor.With(shipments, workload.ByDigit)
 	}
 	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
+	types = append(types, chains.Tallies)
 	providers := []actor.Provider{rogue.Provider()}
 	if s.Pressure {
 		types, providers = append(types, pressure.Types...), append(providers, s.pressure.Provider(cfg.Name, dead))

@@ -150,6 +150,7 @@ func (s *simulation) play() error {
 	defer books.Wait()
 	books.Go(func() { s.fail(s.runDossiers(ctx)) })
 	books.Go(func() { s.fail(s.runOrders(ctx)) })
+	books.Go(func() { s.fail(s.runChains(ctx)) })
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
 	if s.Every > 0 {
 		s.hostile = s.newHostileLoad(nodes)
