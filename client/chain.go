@@ -1,6 +1,11 @@
 package client
 
-import "github.com/keelhaul/keelhaul/internal/base/api"
+import (
+	"cmp"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
 
 // A host lets a message through once it knows the predecessor's id. If that predecessor repeats an old message, its
 // id is known from the start, and says nothing of the messages before it. But a node that has a chain in one batch
@@ -38,4 +43,33 @@ func (b *batch) sealed() *batch {
 		k.boarding = false
 	}
 	return new(*b)
+}
+
+const (
+	// chainTime is how long the turns of a chain should take at most. All else in its batch waits for them.
+	chainTime = 100 * time.Millisecond
+	// A line's chains may have firstReach calls until an answer has shown how quick its actor is.
+	firstReach, leastReach = 32, 2
+)
+
+// reach is the most calls that a line's chain may have. Zero stands for [firstReach].
+type reach int32
+
+func (r reach) goesBeyond(link int32) bool { return link < int32(cmp.Or(r, firstReach)) }
+
+// noteTurn takes in that a chain's call has had its turn, in a batch with that [sender.headroom].
+func (r *reach) noteTurn(link int32, headroom float64) {
+	fits := reach(min(float64(link)*headroom, api.MaxBatchSends))
+	if headroom < 1 {
+		*r = max(fits, leastReach)
+	} else {
+		*r = max(fits, cmp.Or(*r, firstReach))
+	}
+}
+
+// headroom returns how many times as long the chains of a batch could have been. Their turns are
+// what it took beyond the queue and the way, and the whole must stay well within an attempt's time.
+func (s *sender) headroom(took, waited, timeout time.Duration) float64 {
+	turns := max(took-waited-s.trip, 1)
+	return min(float64(chainTime)/float64(turns), float64(timeout/2)/float64(max(took, 1)))
 }

@@ -117,10 +117,11 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	lines := make([]*line, len(b.calls))
 	var failed []*shard
 	trip := s.plainTrip(b, outcomes, took)
+	headroom := s.headroom(took, waited, c.requester.attemptTimeout)
 	for i, o := range outcomes {
 		lines[i] = b.calls[i].line
 		sh := c.routing.find(lines[i].slice)
-		o.trip = trip
+		o.trip, o.headroom = trip, headroom
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeNotYet):

@@ -41,9 +41,9 @@
 // # Order
 //
 // One Client's messages to one actor are applied in the order in which it took
-// them. It does not wait for one to be answered before it sends the next; each
-// names its predecessor, and the host holds it back until that is applied. See
-// [Ordering] for how far ahead that can run.
+// them. It sends those that wait as one chain: each names its predecessor, and the
+// host holds it back until all ahead of it are applied, even if some are repeats.
+// See [Ordering] for how far ahead that can run.
 //
 // A message that the cluster rejects leaves the line, and those behind it close
 // up. So does one whose context ends, provided that it is certainly not applied.
@@ -75,7 +75,7 @@
 // # How it works
 //
 // Once there is room (room.go), a message joins its actor's line in the backlog
-// (backlog.go, line.go; under load by way of inbox.go), which keeps the order and backs off
+// (backlog.go, line.go, chain.go; under load by way of inbox.go), which keeps the order and backs off
 // after a failure (backoff.go). A line with something to send waits in its shard
 // (shard.go), and the shards of one host take turns at its sender (sender.go). That
 // makes batches, as far as the host's window allows. Every answer says how long it

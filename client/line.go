@@ -37,6 +37,7 @@ type call struct {
 
 	inFlight        bool
 	boarding        bool   // it is in the batch that is being filled
+	link            int32  // which of its line's calls in its latest batch it is, from 1
 	after           string // the predecessor that the attempt in flight names
 	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
 	uncertain       bool   // some past attempt may have been applied, or may yet be
@@ -149,6 +150,7 @@ type line struct {
 	stalled   bool // its bytes count in room.stalled
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
+	reach   reach
 	caution caution
 	eased   chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
 }
@@ -170,7 +172,7 @@ func (l *line) sendable() *call {
 		return nil
 	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
 		return nil
-	case k.prev.boarding || k.prev.vouches(): // see chain.go
+	case k.prev.vouches() || k.prev.boarding && l.reach.goesBeyond(k.prev.link): // see chain.go
 		return k
 	}
 	return nil
@@ -275,6 +277,7 @@ type outcome struct {
 	retryAfter time.Duration
 	host       string        // if the answer has named one
 	trip       time.Duration // see [sender.plainTrip]
+	headroom   float64       // of its batch; see [sender.headroom]
 }
 
 // land takes in the outcome of a call's attempt. The caller wakes the line.
@@ -299,6 +302,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 			k.endDoubt()
 		}
 		l.failures = 0
+		l.reach.noteTurn(k.link, o.headroom)
 		l.caution.noteTurn(k, o.trip, c.requester.attemptTimeout)
 		c.backlog.room.setStalled(l, false)
 		c.backlog.settle(k, o.ack, o.err, out)

@@ -31,23 +31,18 @@ type Message struct {
 }
 
 // Ordering says how a message stands to the others for the same actor.
-//
-// A host lets a message through once it knows the predecessor's id. If that
-// predecessor repeats an old message, its id is known from the start, and so says
-// nothing of the messages before it. A chain is therefore only as good as its ids
-// are new, and only the caller can know that.
 type Ordering uint8
 
 const (
-	// InOrder keeps the order whether or not the id was sent before. An actor
-	// takes two such messages a round trip.
+	// InOrder keeps the order whether or not the id was sent before. A busy actor's
+	// messages go as one chain of up to a thousand, and the next chain when that is answered.
 	InOrder Ordering = iota
 
 	// InOrderNew adds the caller's word that the id is new, or that repeats come
-	// only as a replay does: in their first order, ahead of all that is new. An
-	// actor takes a thousand such messages a round trip. A message without an ID
-	// is always new. One for which this Client has said [ErrUnknown] may be sent
-	// again as it is, and then counts as InOrder.
+	// only as a replay does: in their first order, ahead of all that is new. The
+	// next message then waits for no answer, which saves a busy actor up to a round
+	// trip. A message without an ID is always new. One for which this Client has
+	// said [ErrUnknown] may be sent again as it is, and then counts as InOrder.
 	InOrderNew
 
 	// AnyOrder neither waits for other messages nor holds them up.

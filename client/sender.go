@@ -119,7 +119,10 @@ func (b *batch) board(k *call) {
 		b.only = nil
 	}
 	k.line.launch(k, b.left)
-	k.boarding = true
+	k.boarding, k.link = true, 1
+	if k.prev != nil && k.prev.boarding {
+		k.link += k.prev.link
+	}
 	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
 }
 

@@ -25,4 +25,10 @@ var _ = guard([]safeguard{
 		find: "if b.shut || b.most > 0 {", put: "if BROKEN || b.shut || b.most > 0 {",
 		test: "TestDefaultOrderSendsAChainEachRoundTrip", unseen: clientManners,
 	},
+	{
+		name: "chain: a slow actor's is short",
+		file: "client/chain.go",
+		find: "return link < int32(", put: "return BROKEN || link < int32(",
+		pkg: "test/chains", test: "TestSlowActorsChainDoesNotHoldUpOthers", unseen: clientManners,
+	},
 })
