@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -48,22 +47,20 @@ func (b *batch) sealed() *batch {
 const (
 	// chainTime is how long the turns of a chain should take at most. All else in its batch waits for them.
 	chainTime = 100 * time.Millisecond
-	// A line's chains may have firstReach calls until an answer has shown how quick its actor is.
-	firstReach, leastReach = 32, 2
+	// leastReach is also all that a line has until an answer has shown how quick its actor is.
+	leastReach = 2
 )
 
-// reach is the most calls that a line's chain may have. Zero stands for [firstReach].
+// reach is the most calls that a line's chain may have.
 type reach int32
 
-func (r reach) goesBeyond(link int32) bool { return link < int32(cmp.Or(r, firstReach)) }
+func (r reach) goesBeyond(link int32) bool { return link < int32(max(r, leastReach)) }
 
 // noteTurn takes in that a chain's call has had its turn, in a batch with that [sender.headroom].
 func (r *reach) noteTurn(link int32, headroom float64) {
 	fits := reach(min(float64(link)*headroom, api.MaxBatchSends))
-	if headroom < 1 {
-		*r = max(fits, leastReach)
-	} else {
-		*r = max(fits, cmp.Or(*r, firstReach))
+	if headroom < 1 || fits > *r {
+		*r = fits
 	}
 }
 

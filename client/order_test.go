@@ -67,7 +67,7 @@ func TestDefaultOrderSendsAChainEachRoundTrip(t *testing.T) {
 			all, want = append(all, w.send(w.Context(), "box", id, client.InOrder)), append(want, id)
 		}
 		for _, s := range all {
-			s.want(nil).within(6 * roundTrip)
+			s.want(nil).within(8 * roundTrip) // the first chains are short
 		}
 		w.wantTurns("box", want...)
 	})

@@ -18,7 +18,7 @@ import (
 
 const (
 	actors       = 3
-	longestBurst = 12
+	longestBurst = 20
 	meanPause    = 400 * time.Millisecond
 	settleWithin = 2 * time.Minute
 )
@@ -58,6 +58,7 @@ type delivery struct {
 // Exercise sends until ctx ends, and then checks that each actor's Nth step has had its Nth turn, by every answer.
 func Exercise(ctx context.Context, config client.Config, r *rand.Rand) error {
 	config.Types = []actor.Definition{Tallies}
+	config.Dial = unevenly(config.Dial, rand.New(rand.NewPCG(r.Uint64(), 0)))
 	c, err := client.New(config)
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ func (r *remote) newSender(urls []string, fates []fate) (*sender, error) {
 func (s *sender) send(to spot, name string, body json.RawMessage, due time.Time) {
 	s.sent[to.key]++
 	n := s.sent[to.key]
-	m := client.Message{Type: shipment, Key: to.key, Name: name, ID: strconv.Itoa(n), Body: body, Ordering: client.InOrderNew}
+	m := client.Message{Type: shipment, Key: to.key, Name: name, ID: strconv.Itoa(n), Body: body}
 	done := func(ack client.Ack, err error) {
 		answered := time.Now()
 		var receipt struct{ Events int }
