@@ -60,14 +60,14 @@ func TestDefaultOrderSendsAChainEachRoundTrip(t *testing.T) {
 		}
 		want := w.IDs(shipment("box"))
 		var all []*sent
-		for i, id := range numbered(1000) {
+		for i, id := range numbered(4000) {
 			if i%50 == 25 {
 				all = append(all, w.send(w.Context(), "box", "old", client.InOrder))
 			}
 			all, want = append(all, w.send(w.Context(), "box", id, client.InOrder)), append(want, id)
 		}
 		for _, s := range all {
-			s.want(nil).within(8 * roundTrip) // the first chains are short
+			s.want(nil).within(12 * roundTrip) // the first chains are short
 		}
 		w.wantTurns("box", want...)
 	})

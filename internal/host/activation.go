@@ -41,9 +41,8 @@ type activation struct {
 	// These belong to the worker.
 	journal        *journal.Actor // is read by the first turn
 	lane           *lane
-	passed         uint64 // see [activation.notePassed]
-	quota          int16  // how many more jobs it may run before it leaves that
-	sinceLookAhead int16  // jobs
+	quota          int16 // how many more jobs it may run before it leaves that
+	sinceLookAhead int16 // jobs
 
 	// Guarded by shard.mu.
 	phase       phase

@@ -48,7 +48,7 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 			if j.linked = a.followLinks(j.linked, p.ID, j.id); len(j.linked) > api.MaxAfter {
 				return "", false, errTooManyLinked
 			}
-		case !a.vouches(p, receipt):
+		case p.Request != receipt.Request:
 			return "", false, errPredecessorRepeated
 		}
 	}
@@ -60,28 +60,30 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 	return "", false, nil
 }
 
-// vouches reports whether all that is ahead of a predecessor in its batch has had its turn.
-func (a *activation) vouches(p api.Predecessor, receipt *pb.Receipt) bool {
-	return p.Request == receipt.Request || p.Request == a.passed
+// passRepeat takes a repeat that would not have had to wait if it had been new, and frees its successor in the batch
+// if that is the next job. That then need not go back to the gateway, while the rest of its chain is set aside.
+func (a *activation) passRepeat(j *job) {
+	if len(j.linked) > 0 || slices.ContainsFunc(j.after, a.mayHoldBack) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	this := api.Predecessor{ID: j.id, Request: j.send.Request}
+	if next := a.mailbox.first; next != nil && this.Request != 0 && len(next.after) > 0 && next.after[0] == this {
+		next.after = next.after[1:]
+	}
 }
 
-// notePassed remembers the request of a repeat that would not have had to wait if it had been new. Its successor,
-// which is mostly the next job, then need not go back to the gateway while the rest of its chain is set aside.
-func (a *activation) notePassed(j *job) {
-	for _, p := range j.after {
-		receipt, _ := a.predecessor(p.ID) // after an error the successor takes the long way
-		switch {
-		case receipt == nil:
-			return
-		case p.Request == 0 && len(a.followLinks(nil, p.ID, j.id)) > 0:
-			return
-		case p.Request != 0 && !a.vouches(p, receipt):
-			return
-		}
+// mayHoldBack is false if a predecessor has had its turn, and so have all that it stands for.
+func (a *activation) mayHoldBack(p api.Predecessor) bool {
+	receipt, _ := a.predecessor(p.ID) // after an error the successor takes the long way
+	switch {
+	case receipt == nil:
+		return true
+	case p.Request == 0:
+		return len(a.followLinks(nil, p.ID, "")) > 0
 	}
-	if len(j.linked) == 0 {
-		a.passed = j.send.Request
-	}
+	return receipt.Request != p.Request
 }
 
 // predecessor is [journal.Actor.Receipt] for an id that is likely to be the last turn's, as in a busy actor's chain.

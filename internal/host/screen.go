@@ -59,7 +59,7 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	if receipt, err := a.journal.Receipt(j.id); err != nil {
 		return false, err
 	} else if receipt != nil {
-		a.notePassed(j)
+		a.passRepeat(j)
 		return false, redelivery{w, a, j, receipt, a.typ.Handlers[j.message]}.answer()
 	}
 	if j.send.OldDoubt > 0 && a.shard.session.MayHaveForgotten(a.actor.Type, j.message, j.send.OldDoubt) {

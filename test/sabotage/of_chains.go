@@ -1,23 +1,25 @@
 package main
 
+const chainsJudge = "the simulator runs test/chains, which judges its own answers"
+
 var _ = guard([]safeguard{
 	{
 		name: "chain: a call follows a possible repeat only in its batch",
 		file: "client/chain.go",
 		find: "k.boarding = false", put: "k.boarding = BROKEN",
-		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies",
+		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
 		name: "chain: a repeat is passed only if its predecessor has had its turn",
 		file: "internal/host/links.go",
-		find: "// after an error the successor takes the long way", put: "\nif BROKEN && receipt == nil { continue }",
-		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies",
+		find: "case receipt == nil: return true", put: "case receipt == nil: return !BROKEN",
+		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
 		name: "chain: a repeat behind a repeat is passed only if that one is",
 		file: "internal/host/links.go",
-		find: "case p.Request != 0 && !a.vouches(p, receipt):", put: "case !BROKEN && p.Request != 0 && !a.vouches(p, receipt):",
-		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies",
+		find: "return receipt.Request != p.Request", put: "return !BROKEN && receipt.Request != p.Request",
+		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
 		name: "chain: neither the pace nor the size of a batch cuts it short",

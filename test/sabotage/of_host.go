@@ -112,8 +112,9 @@ var _ = guard([]safeguard{
 	{
 		name: "a batch's chain followed past a repeat",
 		file: "internal/host",
-		find: "return p.Request == receipt.Request ||", put: "return BROKEN || p.Request == receipt.Request ||",
+		find: "case p.Request != receipt.Request:", put: "case p.Request != receipt.Request && !BROKEN:",
 		pkg: "test/misuse", test: "TestBatchKeepsItsChainAcrossRepeats",
+		unseen: chainsJudge,
 	},
 	{
 		name: "a repeat leaves a link",
