@@ -18,7 +18,7 @@ down the client's invariants. With the plain chain put back, the randomised orde
 **Choice.** The first is the default, since a default must not cost a right answer, and 994/s is five times what the
 busiest actor of our target takes. The second is `InOrderNew`, which is the caller's word, and is automatic when the client
 draws the id. Different actors never wait for each other under either. If hot actors with ids from outside become common,
-the mark is the thing to build.
+the mark is the thing to build. They did, and [352](352-chains-in-the-default-order.md) needed no mark.
 
 **A cancelled context.** The natural thing is to forget the message. But a paused node may hold a copy, and apply it
 after its successors when it wakes. A test does that, and with forgetting it sees `b, a`. So the caller is released with

@@ -40,5 +40,5 @@ with the attempt that carried it, which the receipt's request already shows. Tha
 ## Tests
 
 `test/chains` sends bursts with repeats and refusals, and holds that an actor's Nth step has its Nth turn. It delays writes, so that batches pass each other.
-The simulator runs it under all its faults. With each of the four safeguards of order broken, seeds among the first three failed; whole, those pass.
+The simulator runs it under all its faults. With each of the four safeguards of order broken, seeds among the first three failed (with the first form of passing a repeat); whole, seeds 1 to 6 pass.
 Its own test freezes and kills each node, and also passed with this client's changes applied to `5002eb52`.
