@@ -122,7 +122,7 @@ func (a *activation) settleFailure(j *job, failure *api.Error) {
 var errNotDue = errors.New("the clock stepped back")
 
 func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
-	timer, err := a.journal.Timer(j.timer)
+	timer, err := a.journal.TimerOrder().Read(j.timer)
 	switch {
 	case err != nil:
 		return false, err
