@@ -13,7 +13,7 @@ import (
 
 var churnSeeds = flag.Uint64("churn", 0, "how many seeds TestChurn tries, instead of those that once failed")
 
-// These found the two faults in journal/22-repair.md. A seed fixes the schedule
+// These found the two faults in journal/decisions/22-repair.md. A seed fixes the schedule
 // but not the order of goroutines, so each failed in only some of its runs.
 var onceFailed = []uint64{67, 137, 186, 363}
 

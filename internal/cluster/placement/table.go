@@ -64,7 +64,7 @@ type Settings struct {
 
 	// DisksNeverRestored is the operator's word that no data folder is ever put back from a copy. A rebooted node then
 	// trusts its disk unless a peer knows better, so a power cut that kills a machine needs no operator. It is off by default, since
-	// an old copy that is put back all the same can lose acknowledged turns. See journal/193-a-power-cut-that-kills-a-machine.md.
+	// an old copy that is put back all the same can lose acknowledged turns. See journal/decisions/193-a-power-cut-that-kills-a-machine.md.
 	DisksNeverRestored bool
 
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].

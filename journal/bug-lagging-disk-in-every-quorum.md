@@ -1,23 +1,0 @@
-# Actors wait over 15 s when one node is lost and every quorum needs a lagging disk
-
-`lagging_disk_in_every_quorum`. **It is still open.**
-
-**Who found it.** A test: the simulator, on seeds 9000379 and 9000387.
-
-**How it showed.** One node's syncs take 1.1 to 1.4 s, and another node dies or loses its disk. Actors wait 19 to 28 s, and a repair misses its 57 s. Only checks of time fail.
-
-**The cause.** Each commit then takes one or two slow syncs, and several things add to them.
-
-- In 9000387 the slow node is first in line, wins the failover, and hands over ten seconds later. The second election, the repair's changes of membership and the new host's fence take seven seconds more.
-- In 9000379 the slow node receives the repair's snapshots, and its trace shows no progress for 12 s at a stretch. That looks like [the log's brake](245-the-simulator-after-the-new-store.md#a-lagging-disk-stood-still-behind-the-logs-brake), which we did not confirm.
-  Also, a move that was planned just before the death goes on, and drops a sound replica while it keeps the dead one. That is what puts the slow disk into that shard's every quorum.
-
-**What was tried.** [Ballots now wait for the slow vote](bug-slow-vote-is-thrown-away.md), and [a sound leader keeps its shard](bug-hand-back-waits-for-a-slow-vote.md).
-In 9000379 the longest wait of a fee fell from 53 s to 18.5. 9000387 is as it was. Left to try: a node that knows its disk to lag stands last, and a move drops no sound voter while its target has a dead one.
-
-**Test.** `make sim SEEDS="9000379 9000387"` fails. CI does not run these.
-
-## Runs that pass 3 GiB
-
-Seeds 9000176, 9000304 and 9000449 are long, since a lagging node takes up to 110 s to refill. They reach the limit after 165 to 330 s of load, with the cluster whole after each round so far. Seed 2817 needs 3.2 GiB.
-A profile of 9000379, which allocates 2.2 GiB, is flat: the largest part is the memtable's chunks, at 9%. So we saw nothing to cut, and left the limit as it is.
