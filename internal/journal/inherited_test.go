@@ -168,12 +168,13 @@ func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
 				ids = append(ids, oldID(e, i))
 			}
 		}
+		time.Sleep(sevenEras - era)
 		for _, id := range ids {
 			if r, err := w.activate(s, box).Receipt(id); r == nil || err != nil {
-				t.Fatalf("at first, %s has the receipt %v, %v", id, r, err)
+				t.Fatalf("before its time, %s has the receipt %v, %v", id, r, err)
 			}
 		}
-		time.Sleep(sevenEras + era)
+		time.Sleep(2 * era)
 		for _, id := range ids {
 			if r, err := w.activate(s, box).Receipt(id); r != nil || err != nil {
 				t.Fatalf("%s still has the receipt %v, %v", id, r, err)

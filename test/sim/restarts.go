@@ -84,7 +84,7 @@ func rebootWithOneDown(s *Scenario, r *rand.Rand, a, b, c int) Round {
 }
 
 // outlasting has a kill or a power loss go on until another machine's fault has ended too.
-// A clean stop takes up to 12 s if a peer is catching up, so no fixed length would do.
+// A clean stop takes up to 12 s if a peer is behind, so no fixed length would do.
 func outlasting(down *Kind, other int) *Kind {
 	longer, stop := *down, (*machine).kill
 	if down.reboots {
