@@ -227,6 +227,27 @@ class CallsTest(unittest.TestCase):
                 patient.result()
                 self.assertEqual(self.applied, ["a"])
 
+    def test_a_webhook_that_knows_its_pointers_denies_an_event_with_another_id_or_key(self) -> None:
+        hook, asked, answer = self.client().webhook("t", "m"), threading.Event(), threading.Event()
+        hook.send(UNRELATED)
+
+        def hold(path: str) -> None:
+            asked.set()
+            answer.wait()
+
+        self.before = hold
+        with ThreadPoolExecutor() as pool:
+            patient = pool.submit(hook.send, {"id": "a", "key": "k", "n": 5}, timeout=60)
+            asked.wait()
+            try:
+                self.assertRaises(keelhaul.Unavailable, hook.send, {"id": "b", "key": "k", "n": 5}, timeout=0.02)
+                self.before, self.results = lambda path: None, [problem(429, "overloaded")]
+                self.assertRaises(keelhaul.Unavailable, hook.send, {"id": "a", "key": "third", "n": 5}, timeout=30)
+            finally:
+                answer.set()
+            patient.result()
+        self.assertEqual(self.applied, ["z", "a"])
+
     def test_a_kept_webhook_calls_no_sound_event_invalid_after_a_deploy(self) -> None:
         client, body = self.client(), {"id": "a", "new": "b", "newer": "c", "key": "k"}
         hook = client.webhook("t", "m")

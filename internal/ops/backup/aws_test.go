@@ -87,9 +87,10 @@ source_profile = work
 		{config, "AWS_PROFILE=private AWS_ENDPOINT_URL=https://env.example", "https://env.example  role"},
 		{config, "AWS_PROFILE=by-service", "https://s3.example  role"},
 		{config, "AWS_PROFILE=assuming", amazon + "  assumed"},
-		{config, "AWS_PROFILE=half", "half"},
+		{config, "AWS_PROFILE=half", "partial credentials found"},
 		{config, "AWS_PROFILE=absent", "profile, absent"},
 		{"", "AWS_EC2_METADATA_DISABLED=true", errNoCredentials.Error()},
+		{"", "AWS_EC2_METADATA_DISABLED=true", "no EC2 IMDS role found"},
 	} {
 		setAWS(t, c.config, fmt.Sprintf(
 			"AWS_EC2_METADATA_DISABLED=false AWS_EC2_METADATA_SERVICE_ENDPOINT=%s AWS_ENDPOINT_URL_STS=%[1]s %s",
