@@ -42,3 +42,5 @@ No timing can mend both: a node says where an actor is when the question reaches
 ## The end
 
 That last sentence was wrong: a late question can say how late it is, and the host can look back. See entry 343.
+
+That ended only the late starts. Watches still fail on a starved machine, so the bug is **open again**: see entry 361.

@@ -21,4 +21,4 @@ A crowd that asks about a stuck shard takes longer to fail.
 **What is left.** `crowd_of_watches_fails_on_a_sound_cluster` is **open again**. On a machine with far more work than it could do, 4,833 of those 5,000 failed, as the process was too slow to hear their answers. The last release does likewise.
 We tried giving a first question that fails in a crowd a paced second turn. On such a machine most then ran out of their 15 s instead.
 
-Entry 343 has since ended that.
+Entry 343 has since made that rarer, and entry 361 found that it still happens.
