@@ -630,7 +630,7 @@ test("a call gets past a queue of calls that hang", async (t) => {
 test("only the watches of a large crowd wait to ask their first node", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let asked = 0;
-  const fetch: Fetch = (url) => new Promise(() => (asked += Number(url.endsWith("peek=true"))));
+  const fetch: Fetch = (url) => new Promise(() => (asked += Number(url.includes("peek=true"))));
   const client = new Client({ urls: ["http://far"], fetch });
   for (let i = 0; i < 1000; i++) void client.actor("t", `k${i}`).watch().next();
   await settle();
@@ -643,11 +643,12 @@ test("a spare question that has waited in a crowd has a second turn", async (t) 
   t.mock.method(performance, "now", () => now);
   const asked = new Set<string>();
   const fetch: Fetch = async (url) => {
-    if (!url.endsWith("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
-    const fails = url.includes("/last/") && !asked.has(url);
-    asked.add(url);
+    if (!url.includes("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+    const path = url.split("?")[0]!;
+    const fails = path.includes("/last/") && !asked.has(path);
+    asked.add(path);
     await settle();
-    if (!fails) return new Response("id: 0\n\n");
+    if (!fails) return new Response("id: 0\n\n", { headers: { "Keelhaul-Looked-Back": "true" } });
     now += 1000; // too late for a repeat at once
     throw new Error("silence");
   };
