@@ -63,19 +63,26 @@ func (m count) Apply(t *actor.Turn[voyage]) error {
 
 func TestChainsKeepTheirOrderAfterAnOutage(t *testing.T) {
 	for _, m := range []sail{{1, 0}, {50, 0}, {1, 300}, {50, 300}} {
-		t.Run(fmt.Sprint(m), func(t *testing.T) {
-			inWorld(t, func(t *testing.T, w *world) {
-				w.moreTypes = []actor.Definition{
-					actor.Define("dues", actor.On[sail]("sail"), actor.On[leg]("leg"), actor.On[count]("count")),
-				}
-				w.moveTo(w.Nodes[1])
-				w.Must((<-w.beginDue("sail", "1", fmt.Sprintf(`{"Chains":%d,"Others":%d}`, m.Chains, m.Others))).err)
-				w.room.Store(int32(ident.RoomGone))
-				time.Sleep(20 * time.Second)
-				w.room.Store(int32(ident.RoomAmple))
-				time.Sleep(10 * time.Second)
-				w.Must((<-w.beginDue("count", "2", fmt.Sprintf(`{"Want":%d}`, 5*m.Chains+1))).err)
-			})
-		})
+		t.Run(fmt.Sprint(m, " on the same host"), func(t *testing.T) { sailThroughOutage(t, m, false) })
+		t.Run(fmt.Sprint(m, " on another host"), func(t *testing.T) { sailThroughOutage(t, m, true) })
 	}
+}
+
+// sailThroughOutage lets all the timers fall overdue. Another host knows of them only what is on its disk.
+func sailThroughOutage(t *testing.T, m sail, moves bool) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moreTypes = []actor.Definition{
+			actor.Define("dues", actor.On[sail]("sail"), actor.On[leg]("leg"), actor.On[count]("count")),
+		}
+		w.moveTo(w.Nodes[1])
+		w.Must((<-w.beginDue("sail", "1", fmt.Sprintf(`{"Chains":%d,"Others":%d}`, m.Chains, m.Others))).err)
+		w.room.Store(int32(ident.RoomGone))
+		time.Sleep(20 * time.Second)
+		if moves {
+			w.moveTo(w.Nodes[2])
+		}
+		w.room.Store(int32(ident.RoomAmple))
+		time.Sleep(10 * time.Second)
+		w.Must((<-w.beginDue("count", "2", fmt.Sprintf(`{"Want":%d}`, 5*m.Chains+1))).err)
+	})
 }
