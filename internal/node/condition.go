@@ -242,10 +242,10 @@ func (l *life) leave() {
 	l.cfg.Env.Log.Info("stopping", "shards_to_hand_over", l.store.Leading())
 	l.leaving.Store(true)
 	l.members.SetWilling(false)
-	heirs := func() bool {
+	haveTransferees := func() bool {
 		return slices.ContainsFunc(l.members.View().Members(), func(m membership.Member) bool { return m.Willing })
 	}
-	for start := time.Now(); l.store.Leading() > 0 && heirs() && time.Since(start) < handOverLimit; {
+	for start := time.Now(); l.store.Leading() > 0 && haveTransferees() && time.Since(start) < handOverLimit; {
 		time.Sleep(reviewBriskly)
 	}
 	for start := time.Now(); l.standsIn() && time.Since(start) < catchUpLimit; {

@@ -22,7 +22,7 @@ func (w *world) readFor(ctx context.Context, l *replication.Lead, d time.Duratio
 }
 
 func TestBarriersAskOnlyTheQuickerFollower(t *testing.T) {
-	inLull(t, func(t *testing.T, w *world, lead *replication.Lead) {
+	onQuietShard(t, func(t *testing.T, w *world, lead *replication.Lead) {
 		const writes = "keelhaul_transport_writes_total"
 		leader, near, far := w.Nodes[0], w.Nodes[1], w.Nodes[2]
 		for _, delay := range []time.Duration{100 * time.Microsecond, 100 * time.Microsecond, 8 * time.Millisecond} {
@@ -45,7 +45,7 @@ func TestBarriersAskOnlyTheQuickerFollower(t *testing.T) {
 }
 
 func TestBarrierSoonTurnsFromASilentFollower(t *testing.T) {
-	inLull(t, func(t *testing.T, w *world, lead *replication.Lead) {
+	onQuietShard(t, func(t *testing.T, w *world, lead *replication.Lead) {
 		w.Net.Degrade(ips(w.Nodes[0]), ips(w.Nodes[2]), memnet.Conditions{Delay: time.Millisecond})
 		w.readFor(t.Context(), lead, 1500*time.Millisecond)
 		w.Isolate(w.Nodes[1])

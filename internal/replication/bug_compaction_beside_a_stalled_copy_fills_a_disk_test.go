@@ -60,7 +60,7 @@ func TestBugCompactionBesideAStalledCopyFillsADisk(t *testing.T) {
 			full.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: total, AvailBytes: uint64(free)})
 			time.Sleep(10 * time.Millisecond)
 		}
-		if !full.Store.Cramped() {
+		if !full.Store.LowDisk() {
 			t.Error("the story failed: there was room for both")
 		}
 	})

@@ -52,7 +52,7 @@ func hostKeepsPausing(t *testing.T, hidden int, within time.Duration) {
 					until.Store(time.Now().Add(200 * time.Millisecond).UnixNano())
 					time.Sleep(230 * time.Millisecond)
 				}
-				stutter := func(d time.Duration) {
+				keepPausing := func(d time.Duration) {
 					for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(30 * time.Millisecond) {
 						until.Store(time.Now().Add(pause).UnixNano())
 						time.Sleep(pause)
@@ -63,15 +63,15 @@ func hostKeepsPausing(t *testing.T, hidden int, within time.Duration) {
 					spared.Store(uint64(w.Nodes[2].ID))
 					time.AfterFunc(time.Duration(hidden)*pause, func() { spared.Store(0) })
 				}
-				stutter(within)
-				heir := w.Nodes[1].Lead(rig.Shard)
-				if heir == nil {
-					heir = w.Nodes[2].Lead(rig.Shard)
+				keepPausing(within)
+				successor := w.Nodes[1].Lead(rig.Shard)
+				if successor == nil {
+					successor = w.Nodes[2].Lead(rig.Shard)
 				}
-				if heir == nil {
+				if successor == nil {
 					t.Fatal("the followers have not replaced a leader that keeps pausing")
 				}
-				if stutter(30 * time.Second); heir.Over() {
+				if keepPausing(30 * time.Second); successor.Over() {
 					t.Error("the shard moved again")
 				}
 				w.Leader(rig.Shard, host)

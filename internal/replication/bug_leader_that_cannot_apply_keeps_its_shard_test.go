@@ -28,12 +28,12 @@ func TestBugLeaderThatCannotApplyKeepsItsShard(t *testing.T) {
 		if _, err := l.Commit(ctx, cellKey(1)); err != replication.ErrLeadOver {
 			t.Fatalf("after 5 s the command has got %v", err)
 		}
-		_, heir := w.Leader(rig.Shard, w.Nodes[1:]...)
-		w.set(heir, 2, []byte("served"))
+		_, successor := w.Leader(rig.Shard, w.Nodes[1:]...)
+		w.set(successor, 2, []byte("served"))
 
 		// With no work it looks as well as any, and must not have the shard straight back.
 		held.Store(false)
-		if time.Sleep(10 * time.Second); heir.Over() {
+		if time.Sleep(10 * time.Second); successor.Over() {
 			t.Error("the shard has gone back at once")
 		}
 		time.Sleep(30 * time.Second)

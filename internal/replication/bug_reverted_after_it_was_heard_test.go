@@ -90,7 +90,7 @@ func TestRevertedLeaderIsNotFollowed(t *testing.T) {
 		a, b, c := w.Nodes[0], w.Nodes[1], w.Nodes[2]
 		w.Prefer(b, rig.Shard)
 		time.Sleep(2 * time.Second)
-		then := b.Store.MomentWith(c.ID)
+		then := b.Store.PeerSeqWith(c.ID)
 		time.Sleep(2 * time.Second)
 		a.Crash()
 		h.busy.Store(true)
@@ -101,7 +101,7 @@ func TestRevertedLeaderIsNotFollowed(t *testing.T) {
 			Entries: []*pb.Entry{{Term: before.Term, Index: before.LastIndex + 1}}, Syncs: b.Disk.Syncs(), Moment: then,
 		}))
 		if c.Store.Replicas()[0].LastIndex != before.LastIndex {
-			t.Error("it took an entry from a moment that its leader had left behind")
+			t.Error("it took an entry with a peer sequence number that its leader had left behind")
 		}
 	})
 }

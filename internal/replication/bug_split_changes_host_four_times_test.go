@@ -41,24 +41,24 @@ func TestLeaderElectedAfterACutYieldsOnlyOnceItHasMetAMajority(t *testing.T) {
 	})
 }
 
-func TestHeirDoesNotHostForTheLastMomentOfItsLease(t *testing.T) {
+func TestTransfereeDoesNotHostForTheLastMomentOfItsLease(t *testing.T) {
 	var ending atomic.Bool
 	config := three
 	config.Tune = func(c *replication.Config) { c.LeaseEnding = ending.Load }
 	inWorld(t, config, func(t *testing.T, w *world) {
-		first, heir := w.Nodes[0], w.Nodes[1]
+		first, transferee := w.Nodes[0], w.Nodes[1]
 		l := w.Prefer(first, rig.Shard)
 		ending.Store(true)
 		time.Sleep(time.Second)
 		w.set(l, 1, []byte("a host goes on to the end of its lease"))
 
-		first.Store.HandOver(rig.Shard, heir.ID)
+		first.Store.HandOver(rig.Shard, transferee.ID)
 		time.Sleep(250 * time.Millisecond)
-		if leader := heir.Store.Replicas()[0].Leader; leader != heir.ID || heir.Lead(rig.Shard) != nil {
-			t.Fatalf("%v leads, and the heir has the Lead %p", leader, heir.Lead(rig.Shard))
+		if leader := transferee.Store.Replicas()[0].Leader; leader != transferee.ID || transferee.Lead(rig.Shard) != nil {
+			t.Fatalf("%v leads, and the transferee has the Lead %p", leader, transferee.Lead(rig.Shard))
 		}
 		ending.Store(false)
-		if time.Sleep(150 * time.Millisecond); heir.Lead(rig.Shard) == nil {
+		if time.Sleep(150 * time.Millisecond); transferee.Lead(rig.Shard) == nil {
 			t.Error("it does not host, although its lease was renewed")
 		}
 	})
@@ -78,7 +78,7 @@ func (l leaseless) Willing(n ident.Node) bool {
 	return leased == nil || (*leased)(n)
 }
 
-// A leader with no lease and no heir stops beating. After the heal it is the first to have a lease again.
+// A leader with no lease and no transferee stops beating. After the heal it is the first to have a lease again.
 func TestLeaderThatResumesAfterAHealIsNotTakenForStale(t *testing.T) { resumeAfterAHeal(t, 0) }
 
 // On a slow network a leader does not beat early just because it is out of touch.

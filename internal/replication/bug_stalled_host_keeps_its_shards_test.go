@@ -8,7 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// The leader's last entries are neither in memory nor synced, so no heir can fetch them.
+// The leader's last entries are neither in memory nor synced, so no transferee can fetch them.
 func TestBugStalledHostKeepsItsShards(t *testing.T) {
 	var unfit bench
 	config := rig.Config{Nodes: 3, Replicas: 3, StoreMemory: 256 << 20, Tune: func(c *replication.Config) {

@@ -19,11 +19,11 @@ func TestBugVotersCopyAsksForNoRoom(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		voter.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 800 << 20, AvailBytes: 10 << 20})
 		voter.Restart()
-		if time.Sleep(5 * time.Second); !voter.Store.Cramped() {
+		if time.Sleep(5 * time.Second); !voter.Store.LowDisk() {
 			t.Error("its store does not say that it lacks room")
 		}
 		voter.FS.TestingSetDiskUsage(vfs.DiskUsage{})
-		if time.Sleep(time.Minute); voter.Store.Cramped() {
+		if time.Sleep(time.Minute); voter.Store.LowDisk() {
 			t.Error("it still does")
 		}
 		w.converge(voter)

@@ -61,13 +61,13 @@ type election struct {
 	campaignAt  tick       // the earliest time, for the first in line
 	ballots     int        // real elections seen since there was a leader
 
-	commits   [2]uint64 // the commit index at the last beat, and at the one before
-	heirReady int       // beats for which the preferred replica has kept up
-	takeover  takeover
-	streak    streak
-	order     order
-	mute      bool // it was heirless at the last tick
-	resigned  bool // it is unfit, and has begun a hand-over for that
+	commits         [2]uint64 // the commit index at the last beat, and at the one before
+	transfereeReady int       // beats for which the preferred replica has kept up
+	takeover        takeover
+	streak          streak
+	order           order
+	mute            bool // it lacked a transferee at the last tick
+	resigned        bool // it is unfit, and has begun a hand-over for that
 }
 
 // streak is the latest run of ticks in each of which a follower has heard from its leader.
@@ -85,10 +85,10 @@ func (g *group) fit() bool {
 	return (g.store.fit.Load() || g.shard == ident.Directory && g.store.fitForDirectory.Load()) && !g.removed
 }
 
-// heirless reports whether this replica leads though it is unfit, and gossip knows of
+// lacksTransferee reports whether this replica leads though it is unfit, and gossip knows of
 // nobody to hand over to. It may only be this node's gossip that has failed. So it
 // stops beating, and any follower that is fit will show it by standing for election.
-func (g *group) heirless() bool {
+func (g *group) lacksTransferee() bool {
 	return g.role == raft.StateLeader && !g.fit() && len(g.candidates()) == 0 && !g.handingOver()
 }
 
@@ -97,13 +97,13 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	now := g.store.now()
 	switch {
 	case leader != raft.None:
-		g.ballots, g.lost, g.gait.backUntil = 0, 0, 0
+		g.ballots, g.lost, g.health.backUntil = 0, 0, 0
 		if p := g.peers[leader]; p != nil {
 			p.offer = offer{}
 		}
 	case role == raft.StateCandidate:
 		g.awaitBallot(now)
-	case g.role == raft.StateLeader && g.gait.commits >= limpAt/2:
+	case g.role == raft.StateLeader && g.health.commits >= degradedAt/2:
 		g.standBack(now) // having the longest log, it would win the shard straight back
 	case g.leader != raft.None:
 		g.campaignAt = now
@@ -118,9 +118,9 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	}
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
-	g.resetGait(now)
+	g.resetHealth(now)
 	g.order, g.takeover, g.streak, g.resigned = order{}, takeover{}, streak{}, false
-	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
+	g.role, g.leader, g.transfereeReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
 // awaitBallot leaves a real election time to finish, and more after each that
@@ -175,7 +175,7 @@ func (g *group) tick(now tick) {
 	if now%beat == 0 {
 		g.commits = [2]uint64{g.hard.commit, g.commits[0]}
 		g.answerLate(now)
-		g.askOfDescent()
+		g.checkIncarnations()
 	}
 }
 
@@ -187,7 +187,7 @@ func (g *group) doubtsLeader(now tick) bool {
 	silence, starved := now-p.heard, p.starved || g.store.starved.Load()
 	g.streak.note(p.heard)
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
-		silence > beat+1 && (!g.store.Advisor.Willing(p.node) || g.stutters(p)) ||
+		silence > beat+1 && (!g.store.Advisor.Willing(p.node) || g.keepsPausing(p)) ||
 		silence > busyPatience && g.streak.last-g.streak.first >= beat && !starved && g.store.slack() == 0 ||
 		silence > lenient(patience, starved) ||
 		p.reply.age(g.hard.term, now) > lenient(staleAfter, p.starved || g.store.wouldLeadBadly())
@@ -207,9 +207,9 @@ func (g *group) canvassed(by uint64, now tick) {
 	if g.role == raft.StateFollower && g.leader != raft.None && (by == g.leader || g.doubtsLeader(now+stagger)) {
 		g.forgetLeader()
 	}
-	if heir, _ := g.desc.on(g.peers[by].node); heir.ID == by && g.heirless() {
+	if transferee, _ := g.desc.on(g.peers[by].node); transferee.ID == by && g.lacksTransferee() {
 		g.raft.Tick() // a beat makes it a follower again; a candidate would ignore the hand-over
-		g.handOver(heir)
+		g.handOver(transferee)
 	}
 }
 
@@ -271,34 +271,34 @@ func (g *group) tickLeader(now tick) {
 	if now%roundTime == 0 {
 		g.nextRound()
 	}
-	g.watchGait(now)
+	g.watchHealth(now)
 	g.reviewOrder(now)
 	g.takeover.note(g.applied.Index, g.entries.last)
 	g.resigned = g.resigned && !g.fit()
 	// A hand-over that has just timed out is renewed before a Lead can begin, or
-	// its proposals would put the heir behind again.
+	// its proposals would put the transferee behind again.
 	switch {
 	case g.role != raft.StateLeader:
 	case g.handingOver():
-		g.remindHeir()
+		g.remindTransferee()
 	case !g.fit():
 		g.resignUnfit(now)
 	case g.outOfReach(now):
 		complainers := g.complainers(now) // they will not hand the shard back
 		g.stepAside(now, slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return !slices.Contains(complainers, n) }))
-	case g.limps(now):
+	case g.degraded(now):
 		g.stepAside(now, g.candidates())
 	case g.replaying(now):
 		g.yieldToApplied(now)
 	case now%beat != 0:
 	case g.appliesLate(now):
 		if g.yieldToApplied(now); g.handingOver() {
-			g.gait.decline.renew(now)
+			g.health.decline.renew(now)
 		}
 	case g.store.reach.isolated(now, g.store.slack()):
 		g.yieldToBetterLinked(now)
 	case len(g.unreachedLearners(now, learnerPatience)) > 0:
-		g.gait.decline.renew(now) // or the shard would come straight back
+		g.health.decline.renew(now) // or the shard would come straight back
 		g.yieldToBetterLinked(now)
 	default:
 		g.yieldToPreferred(now)
@@ -306,12 +306,12 @@ func (g *group) tickLeader(now tick) {
 	g.reviewLead()
 }
 
-// endsSilence reports whether a leader that was heirless is so no longer. The last replies that it has are old only
-// because it has not asked since. Told of those, its followers would take it for stale, and depose it just as it
+// endsSilence reports whether a leader that lacked a transferee no longer does. The last replies that it has are old
+// only because it has not asked since. Told of those, its followers would take it for stale, and depose it just as it
 // began to serve again. So it forgets them, and must beat before it sends anything else.
 func (g *group) endsSilence() bool {
 	was := g.mute
-	if g.mute = g.heirless(); !was || g.mute {
+	if g.mute = g.lacksTransferee(); !was || g.mute {
 		return false
 	}
 	for _, p := range g.peers {
@@ -353,20 +353,20 @@ func (g *group) keepsUp(r Replica, now tick) bool {
 func (g *group) yieldToPreferred(now tick) {
 	line := g.candidates()
 	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {
-		g.heirReady = 0
+		g.transfereeReady = 0
 		return
 	}
-	heir, _ := g.desc.on(line[0])
-	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].returning || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
-		g.heirReady = 0
+	transferee, _ := g.desc.on(line[0])
+	if g.transfereeReady++; !g.keepsUp(transferee, now) || g.peers[transferee.ID].lateness > 0 || g.peers[transferee.ID].returning || g.peers[transferee.ID].starved || g.store.reach.lacks(transferee.Node) {
+		g.transfereeReady = 0
 	}
-	if g.heirReady >= 2 && !g.peers[heir.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[heir.ID], now) {
-		g.handOver(heir)
+	if g.transfereeReady >= 2 && !g.peers[transferee.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[transferee.ID], now) {
+		g.handOver(transferee)
 	}
 }
 
 // majoritySinceElected reports whether the node has been in touch with a majority of all nodes since this
-// replica became the leader. If not, it may have been elected on the smaller side of a cut. Its heir's
+// replica became the leader. If not, it may have been elected on the smaller side of a cut. Its transferee's
 // lease would then be about to lapse like its own, and the heal would undo the hand-over.
 func (g *group) majoritySinceElected(now tick) bool {
 	age := g.store.LeaseAge
@@ -389,7 +389,7 @@ func (g *group) yieldToApplied(now tick) {
 	}
 }
 
-// resignUnfit hands the shard over, and stands back as well if that has failed before. An heir must have the
+// resignUnfit hands the shard over, and stands back as well if that has failed before. A transferee must have the
 // whole log, which a leader whose disk has stalled may be unable to read. The others can elect one of
 // themselves without the entries that are not committed, but not while its beats keep them loyal.
 func (g *group) resignUnfit(now tick) {
@@ -421,17 +421,17 @@ func (g *group) resign(nodes []ident.Node) {
 }
 
 func (g *group) handingOver() bool {
-	return g.order.heir != raft.None || g.raft.BasicStatus().LeadTransferee != raft.None
+	return g.order.transferee != raft.None || g.raft.BasicStatus().LeadTransferee != raft.None
 }
 
-// remindHeir repeats the order to take over, which Raft gives only once. An heir
+// remindTransferee repeats the order to take over, which Raft gives only once. A transferee
 // ignores it until it has applied every change of membership, its own promotion
 // above all, and the shard would then stand still until the hand-over timed out.
-func (g *group) remindHeir() {
-	heir := g.raft.BasicStatus().LeadTransferee
+func (g *group) remindTransferee() {
+	transferee := g.raft.BasicStatus().LeadTransferee
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if id == heir && pr.Match == g.entries.last {
-			g.send(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: new(g.id), To: new(heir), Term: new(g.hard.term)})
+		if id == transferee && pr.Match == g.entries.last {
+			g.send(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: new(g.id), To: new(transferee), Term: new(g.hard.term)})
 		}
 	})
 }
@@ -439,7 +439,7 @@ func (g *group) remindHeir() {
 func (g *group) handOver(to Replica) {
 	g.log.Debug("handing over", "to", to.Node)
 	g.endLead()
-	g.heirReady = 0
+	g.transfereeReady = 0
 	g.peers[to.ID].offer.note(g.store.now())
 	g.raft.TransferLeader(to.ID)
 }

@@ -106,18 +106,18 @@ func (c lateApplier) Apply(tx *replication.Tx, command []byte) (any, error) {
 	return c.cells.Apply(tx, command)
 }
 
-// An heir ignores the order to take over while it has a change of membership to apply.
-func TestHeirThatWasNotReadyIsOrderedAgain(t *testing.T) {
+// A transferee ignores the order to take over while it has a change of membership to apply.
+func TestTransfereeThatWasNotReadyIsOrderedAgain(t *testing.T) {
 	var held atomic.Bool
-	const heirAt = 1
+	const transfereeAt = 1
 	tuned := 0
 	config := rig.Config{Nodes: 4, Replicas: 3, Tune: func(c *replication.Config) {
-		if tuned++; tuned == heirAt+1 {
+		if tuned++; tuned == transfereeAt+1 {
 			c.Actors = lateApplier{held: &held}
 		}
 	}}
 	inWorld(t, config, func(t *testing.T, w *world) {
-		leader, heir := w.Nodes[0], w.Nodes[heirAt]
+		leader, transferee := w.Nodes[0], w.Nodes[transfereeAt]
 		l := w.Prefer(leader, rig.Shard)
 		held.Store(true)
 		defer held.Store(false)
@@ -125,14 +125,14 @@ func TestHeirThatWasNotReadyIsOrderedAgain(t *testing.T) {
 		l.Reshape(rig.IDs(w.Nodes...))
 		time.Sleep(time.Second)
 
-		leader.Store.HandOver(rig.Shard, heir.ID)
+		leader.Store.HandOver(rig.Shard, transferee.ID)
 		time.Sleep(200 * time.Millisecond)
-		if heir.Store.Replicas()[0].Leader != leader.ID {
-			t.Fatal("the heir took the first order")
+		if transferee.Store.Replicas()[0].Leader != leader.ID {
+			t.Fatal("the transferee took the first order")
 		}
 		held.Store(false)
 		time.Sleep(300 * time.Millisecond)
-		if heir.Store.Replicas()[0].Leader != heir.ID {
+		if transferee.Store.Replicas()[0].Leader != transferee.ID {
 			t.Error("the shard stands still, waiting for the hand-over to time out")
 		}
 	})

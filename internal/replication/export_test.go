@@ -25,28 +25,28 @@ func (s *Store) Call(leader ident.Node, ask *pb.Fetch) *pb.Message { return s.ca
 func (s *Store) HandOver(shard ident.Shard, to ident.Node) {
 	g := s.group(shard)
 	g.do(func() {
-		heir, _ := g.desc.on(to)
-		g.handOver(heir)
+		transferee, _ := g.desc.on(to)
+		g.handOver(transferee)
 	})
 }
 
-// CopyMemory returns a function that gives a new store this one's moments as they are now.
+// CopyMemory returns a function that gives a new store this one's peer sequence numbers as they are now.
 func (s *Store) CopyMemory() (restore func(*Store)) {
-	s.moments.mu.Lock()
-	defer s.moments.mu.Unlock()
-	first, with := s.moments.first, map[ident.Node]*exchange{}
-	for peer, e := range s.moments.with {
+	s.peerSeqs.mu.Lock()
+	defer s.peerSeqs.mu.Unlock()
+	first, with := s.peerSeqs.first, map[ident.Node]*exchange{}
+	for peer, e := range s.peerSeqs.with {
 		with[peer] = &exchange{ours: e.ours, theirs: e.theirs, bar: e.bar} // a new store's ticks start again
 	}
 	return func(to *Store) {
-		to.moments.mu.Lock()
-		defer to.moments.mu.Unlock()
-		to.moments.first, to.moments.with = first, with
+		to.peerSeqs.mu.Lock()
+		defer to.peerSeqs.mu.Unlock()
+		to.peerSeqs.first, to.peerSeqs.with = first, with
 	}
 }
 
 // MomentWith is what the store's next message to that peer would carry.
-func (s *Store) MomentWith(peer ident.Node) uint64 { return uint64(s.moments.get(peer).ours) }
+func (s *Store) PeerSeqWith(peer ident.Node) uint64 { return uint64(s.peerSeqs.get(peer).ours) }
 
 // Connected is called as if the peer had made a new connection.
 func (s *Store) Connected(peer ident.Node) { s.connected(peer) }

@@ -28,13 +28,13 @@ const firstWindow = 4 << 10
 
 // feed is what a leader has sent to one follower.
 type feed struct {
-	window  int
-	sent    uint64   // the follower has the log up to here, or will if nothing is lost
-	flights []flight // not yet acknowledged
-	flying  int      // their bytes
-	offered uint64   // the entry that it was last told to fetch
-	fetches fetches
-	joining joining
+	window    int
+	sent      uint64     // the follower has the log up to here, or will if nothing is lost
+	inflights []inflight // not yet acknowledged
+	flying    int        // their bytes
+	offered   uint64     // the entry that it was last told to fetch
+	fetches   fetches
+	joining   joining
 	// check is set by the answer to a heartbeat, and by a rejection. Raft's next cue is then
 	// followed even with nothing to send, since the answer to an empty append shows what was lost.
 	check bool
@@ -58,16 +58,16 @@ func (g *group) evictable(now tick) uint64 {
 	return last
 }
 
-type flight struct {
+type inflight struct {
 	last  uint64
 	bytes int
 }
 
 func (f *feed) acknowledged(index uint64) {
 	f.sent = max(f.sent, index)
-	for len(f.flights) > 0 && f.flights[0].last <= index {
-		f.flying -= f.flights[0].bytes
-		f.flights = f.flights[1:]
+	for len(f.inflights) > 0 && f.inflights[0].last <= index {
+		f.flying -= f.inflights[0].bytes
+		f.inflights = f.inflights[1:]
 	}
 }
 
@@ -115,7 +115,7 @@ func (g *group) feed(id uint64, cued bool) {
 		f.offered, w.Withheld = f.sent+1, g.withheld(id, f.sent+1)
 	} else if len(entries) > 0 {
 		f.sent += uint64(len(entries))
-		f.flights, f.flying = append(f.flights, flight{f.sent, bytes}), f.flying+bytes
+		f.inflights, f.flying = append(f.inflights, inflight{f.sent, bytes}), f.flying+bytes
 	}
 	var by poster = g.store.Transport
 	if g.proposing {

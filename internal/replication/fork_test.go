@@ -28,7 +28,7 @@ func TestAuditFindsALogThatHasForked(t *testing.T) {
 				forked.Store.Receive(leader.ID, codec.Encode(&pb.Message{
 					Shard: uint32(rig.Shard), Type: int32(raftpb.MsgApp), From: 1, To: 3, Term: at.Term, Index: at.LastIndex, LogTerm: at.LastTerm,
 					Entries: []*pb.Entry{{Term: at.Term, Index: at.LastIndex + 1, Data: dead}},
-					Syncs:   leader.Disk.Syncs(), Moment: leader.Store.MomentWith(forked.ID),
+					Syncs:   leader.Disk.Syncs(), Moment: leader.Store.PeerSeqWith(forked.ID),
 				}))
 				w.set(l, 1, []byte("acknowledged"))
 

@@ -62,7 +62,7 @@ func FuzzSnapshot(f *testing.F) {
 			return
 		}
 		span := Span{Start: []byte("a"), End: []byte("m")}
-		noRoom := func(int, bool) (func(), error) { return nil, errCramped }
+		noRoom := func(int, bool) (func(), error) { return nil, errLowDisk }
 		if (&staging{spans: []Span{span}, claim: noRoom}).add(&chunk) != nil {
 			return
 		}

@@ -60,12 +60,12 @@ type group struct {
 	lead      *Lead // while this node may propose
 	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
 	hearing   bool  // or it follows from a post, on the connection's reader
-	gait      gait
+	health    leaderHealth
 	fetcher
 	election
 	recall
 	audit
-	lull
+	heartbeatCoalescer
 	currency
 }
 
@@ -89,14 +89,15 @@ type peer struct {
 
 	willVoteIn uint64 // the term for which it has granted a pre-vote or handed over, until it votes; see [group.awaitsVote]
 
-	beat     tick     // on its latest heartbeat, by its own count
-	echoed   tick     // the latest of our heartbeats that it answered
-	reply    reply    // from the follower, if one of us leads the other
-	starved  bool     // as it last said
-	stutter  stutter  // while it leads
-	lateness lateness // of its acknowledgements; a late replica is not made leader
-	// limpsUntil is how long its own word counts that it limps. To a leader that limps itself, all followers look late.
-	limpsUntil tick
+	beat     tick        // on its latest heartbeat, by its own count
+	echoed   tick        // the latest of our heartbeats that it answered
+	reply    reply       // from the follower, if one of us leads the other
+	starved  bool        // as it last said
+	pauses   pauseStreak // while it leads
+	lateness lateness    // of its acknowledgements; a late replica is not made leader
+	// degradedUntil is how long we go by its own report that it is degraded.
+	// To a leader that is degraded itself, all followers look late.
+	degradedUntil tick
 
 	nodeBehind   bool   // its node is catching up, as it last said; see handback.go
 	returning    bool   // it was absent, and has not been prompt since
@@ -421,13 +422,13 @@ func (g *group) sendBy(by poster, m *raftpb.Message) {
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
 		w.CatchingUp = g.store.handBacks.catchingUp(g.store.now()) || g.store.Unprepared != nil && g.store.Unprepared(g.shard)
-		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
+		w.Limping, w.FailedTrials = g.store.now() < g.health.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
 	case raftpb.MsgVoteResp:
 		w.Boots = g.knownBoots()
 	case raftpb.MsgTimeoutNow:
-		w.Limping = g.limps(g.store.now())
+		w.Limping = g.degraded(g.store.now())
 		g.noteOrder(m.GetTo())
 	}
 	g.store.postBy(by, p.node, w)
@@ -461,7 +462,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	}
 	now := g.store.now()
 	if t := raftpb.MessageType(w.Type); t == raftpb.MsgHeartbeat || t == raftpb.MsgApp { // even from a leader that it has given up
-		p.stutter.note(p.heard, now)
+		p.pauses.note(p.heard, now)
 	}
 	p.heard = now
 	g.floor = max(g.floor, w.Floor)
@@ -514,7 +515,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 	}
 	if w.Limping {
-		p.lateness, p.limpsUntil = maxLateness, now+minDecline
+		p.lateness, p.degradedUntil = maxLateness, now+minDecline
 	}
 	term := g.hard.term
 	_ = g.raft.Step(raftMessage(w)) // fails only for an answer from a replica that has left

@@ -17,7 +17,7 @@ const (
 	handBackShare = 16
 )
 
-// handBacks is a node's part in that, as an heir and as a leader.
+// handBacks is a node's part in that, as a transferee and as a leader.
 type handBacks struct {
 	behindUntil atomic.Int64
 
@@ -43,10 +43,10 @@ func (h *handBacks) take(leading int, now tick) bool {
 	return h.given <= 1+leading/handBackShare
 }
 
-// mayHandBack is asked last, when the heir is otherwise ready. A leader that is starved,
+// mayHandBack is asked last, when the transferee is otherwise ready. A leader that is starved,
 // or that the table has put last, may be what the shard suffers from, and does not wait.
 // Any other also waits for a prompt quorum, or the shard would stand still until a slow disk had synced its vote.
-func (g *group) mayHandBack(heir *peer, now tick) bool {
+func (g *group) mayHandBack(transferee *peer, now tick) bool {
 	s := g.store
 	order := s.Advisor.Preference(g.shard)
 	if g.shard == ident.Directory || s.starved.Load() || len(order) > 2 && order[len(order)-1] == s.self {
@@ -56,7 +56,7 @@ func (g *group) mayHandBack(heir *peer, now tick) bool {
 		return false
 	}
 	idle := g.commits[1] == g.entries.last
-	return !heir.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
+	return !transferee.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
 }
 
 func (g *group) quorumIsPrompt(now tick) bool {

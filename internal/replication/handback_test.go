@@ -80,7 +80,7 @@ func TestCatchingUpDoesNotCountAsLateness(t *testing.T) {
 func TestBusyShardsGoBackAFewAtATime(t *testing.T) {
 	const shards = 6
 	inWorld(t, three, func(t *testing.T, w *world) {
-		leads, heir := w.divide(shards), w.Nodes[2]
+		leads, transferee := w.divide(shards), w.Nodes[2]
 		work := func(d time.Duration) {
 			for began := time.Now(); time.Since(began) < d; time.Sleep(50 * time.Millisecond) {
 				for i, l := range leads {
@@ -89,14 +89,14 @@ func TestBusyShardsGoBackAFewAtATime(t *testing.T) {
 			}
 		}
 		work(time.Second)
-		w.Favour(heir)
+		w.Favour(transferee)
 		for range 2 * (shards + 3) {
-			before := heir.Store.Leading()
-			if work(250 * time.Millisecond); heir.Store.Leading() > before+1 {
-				t.Fatalf("it had %d shards, and then %d at once", before, heir.Store.Leading())
+			before := transferee.Store.Leading()
+			if work(250 * time.Millisecond); transferee.Store.Leading() > before+1 {
+				t.Fatalf("it had %d shards, and then %d at once", before, transferee.Store.Leading())
 			}
 		}
-		if got := heir.Store.Leading(); got != shards {
+		if got := transferee.Store.Leading(); got != shards {
 			t.Errorf("only %d shards have gone back", got)
 		}
 	})

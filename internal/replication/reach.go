@@ -266,7 +266,7 @@ func (l *Lead) Unreached() (nodes []ident.Node) {
 func (g *group) yieldToBetterLinked(now tick) {
 	for _, n := range g.candidates() {
 		r, _ := g.desc.on(n)
-		if p := g.peers[r.ID]; r.ID != g.id && g.keepsUp(r, now) && p.lateness < limpAt && !p.starved && !p.offer.putsOff(now) {
+		if p := g.peers[r.ID]; r.ID != g.id && g.keepsUp(r, now) && p.lateness < degradedAt && !p.starved && !p.offer.putsOff(now) {
 			g.handOver(r)
 			return
 		}

@@ -337,7 +337,7 @@ type Wait struct {
 }
 
 // Unsure lists the voters that have yet to recall what they promised, or that have
-// no leader and lack entries which they may have acknowledged, or whose disk is in dispute (descent.go).
+// no leader and lack entries which they may have acknowledged, or whose disk is in dispute (incarnation.go).
 func (s *Store) Unsure() (waits []Wait) {
 	if s.Disk.Boot() == 0 {
 		return nil

@@ -27,7 +27,7 @@ type bars struct {
 }
 
 func (s *Store) connected(peer ident.Node) {
-	s.moments.connected(peer)
+	s.peerSeqs.connected(peer)
 	s.bars.mu.Lock()
 	defer s.bars.mu.Unlock()
 	s.bars.marks[peer] = s.Disk.Mark(peer)
@@ -41,24 +41,24 @@ func (s *Store) bar(peer ident.Node) uint64 {
 
 // bothCurrent reports whether a message shows neither this node nor its sender to have gone back.
 func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
-	switch syncs, with := s.Disk.Syncs(), s.moments.get(from); {
+	switch syncs, with := s.Disk.Syncs(), s.peerSeqs.get(from); {
 	case w.Seen > syncs:
 		s.Disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
 	case s.Disk.Rival(w.Seen) && !s.Disk.Vouched():
 		s.Disk.Fail(fmt.Errorf("%w: node %v saw another copy of it make sync %d", disk.ErrStale, from, w.Seen))
-	case moment(w.SeenMoment).after(with.ours):
+	case peerSeq(w.SeenMoment).after(with.ours):
 		s.Disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))
 	case w.Refused:
 		s.estranged(from, w)
-	case w.Syncs < s.bar(from), with.bar.after(moment(w.Moment)):
+	case w.Syncs < s.bar(from), with.bar.after(peerSeq(w.Moment)):
 		s.post(from, &pb.Message{Refused: true})
 	case s.estranged(from, w):
 		s.post(from, &pb.Message{Refused: true, Disowns: true})
-		s.Disk.Witness(from, w.Syncs) // the questions of descent.go may yet tell which is the copy
+		s.Disk.Witness(from, w.Syncs) // the questions of incarnation.go may yet tell which is the copy
 		return w.Shard == noShard
 	default:
 		s.hearStamp(from, w, with.ours)
-		s.moments.hear(from, moment(w.Moment), moment(w.SeenMoment), s.now())
+		s.peerSeqs.hear(from, peerSeq(w.Moment), peerSeq(w.SeenMoment), s.now())
 		return true
 	}
 	return false

@@ -17,11 +17,11 @@ import (
 
 var errNeedless = errors.New("the replica has all that the snapshot holds")
 
-var errCramped = errors.New("the disk is nearly full")
+var errLowDisk = errors.New("the disk is nearly full")
 
 // No replica is worth a node. Its copy stops before the disk is full, and is not begun again for
-// crampedFor after that, or the disk would be filled and emptied without a pause.
-const crampedFor = 30 * time.Second
+// lowDiskFor after that, or the disk would be filled and emptied without a pause.
+const lowDiskFor = 30 * time.Second
 
 // roomEvery is less than compactions need to write an eighth of the reserve.
 const roomEvery = 50 * time.Millisecond
@@ -30,8 +30,8 @@ const roomEvery = 50 * time.Millisecond
 func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 	if d.votes(s.self) {
 		return s.roomForVoter(d.Shard, bytes)
-	} else if since := s.cramped.Load(); since != nil && time.Since(*since) < crampedFor {
-		return errCramped
+	} else if since := s.lowDiskAt.Load(); since != nil && time.Since(*since) < lowDiskFor {
+		return errLowDisk
 	} else if s.Disk.AlmostFull() {
 		return s.refuseNewcomer(d.Shard)
 	}
@@ -39,25 +39,25 @@ func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 }
 
 func (s *Store) refuseNewcomer(shard ident.Shard) error {
-	s.cramped.Store(new(time.Now()))
+	s.lowDiskAt.Store(new(time.Now()))
 	s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", shard)
 	aside, _ := s.Disk.SetAside() // it is only advice
 	for _, old := range aside {
 		s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; unless this node soon deletes it, move its folder to another disk",
 			"path", old.Path)
 	}
-	return errCramped
+	return errLowDisk
 }
 
-// Cramped reports whether a snapshot, a newcomer's or a voter's, has lately been refused for want of room.
-func (s *Store) Cramped() bool {
-	lately := func(since time.Time) bool { return time.Since(since) < 2*crampedFor }
+// LowDisk reports whether a snapshot, a newcomer's or a voter's, has lately been refused for want of room.
+func (s *Store) LowDisk() bool {
+	lately := func(since time.Time) bool { return time.Since(since) < 2*lowDiskFor }
 	for _, last := range s.unfitting.Range {
 		if lately(last.(refusedCopy).at) {
 			return true
 		}
 	}
-	since := s.cramped.Load()
+	since := s.lowDiskAt.Load()
 	return since != nil && lately(*since)
 }
 
@@ -80,7 +80,7 @@ type refusedCopy struct {
 func (s *Store) roomToBegin(d Descriptor, urgent bool) error {
 	stored, _ := s.unfitting.Load(d.Shard)
 	last, refused := stored.(refusedCopy)
-	if !refused || !d.votes(s.self) || time.Since(last.at) >= crampedFor {
+	if !refused || !d.votes(s.self) || time.Since(last.at) >= lowDiskFor {
 		return s.roomForCopy(d, 0)
 	}
 	if last.bytes <= smallSnapshot {
@@ -89,13 +89,13 @@ func (s *Store) roomToBegin(d Descriptor, urgent bool) error {
 			return nil
 		}
 	}
-	return errCramped
+	return errLowDisk
 }
 
 func (s *Store) refuseVoter(shard ident.Shard, bytes int) error {
 	s.unfitting.Store(shard, refusedCopy{time.Now(), bytes})
 	s.Env.Log.Error("the disk has no room for a new copy of a shard beside the old one, so its replica stays behind; make room", "shard", shard, "copied_mib", bytes>>20)
-	return errCramped
+	return errLowDisk
 }
 
 // newStaging refuses a write for which the disk has no room. The directory is small, and a node needs it whatever else it lacks.
@@ -163,7 +163,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if offer.Applied == nil || offer.Desc.GetStart() > offer.Desc.GetEnd() || offer.Desc.GetEnd() > ident.Slices {
 		return errors.New("malformed offer")
 	}
-	if !s.descends(from) {
+	if !s.checkIncarnation(from) {
 		return errors.New("the sender has yet to own to its earlier boots")
 	}
 	rows := at(descriptorOf(offer.Desc), offer.Applied)

@@ -45,8 +45,8 @@ func (s *Store) estranged(from ident.Node, w *pb.Message) bool {
 
 // hearStamp waits until the peer has accepted a message of this process. If it
 // disowns the stamp that this node has of it, that evidence must not be replaced.
-func (s *Store) hearStamp(from ident.Node, w *pb.Message, ours moment) {
-	if seen := moment(w.SeenMoment); w.StampSyncs != 0 && (seen == ours || ours.after(seen)) {
+func (s *Store) hearStamp(from ident.Node, w *pb.Message, ours peerSeq) {
+	if seen := peerSeq(w.SeenMoment); w.StampSyncs != 0 && (seen == ours || ours.after(seen)) {
 		s.Disk.HearStamp(from, disk.Stamp{Syncs: w.StampSyncs, Time: w.StampTime})
 	}
 }

@@ -5,7 +5,7 @@ import "time"
 // A node that is kept waiting for its processors reads and answers late, just as if its links
 // were bad. But moving its shards would only move the load, and throw away the turns under way.
 // So a node tells its peers when it is starved, and lateness with a starved node at either end is
-// not blamed on the link: nobody limps for it, followers wait longer, and no shard is handed to it.
+// not blamed on the link: no leader counts as degraded for it, followers wait longer, and no shard is handed to it.
 //
 // If it is the kernel or the network that is overloaded, the process feels nothing. But then the
 // shards that a follower leads are as late as the one that it follows. It would lead that no better,
@@ -27,10 +27,10 @@ func (s *Store) watchStarvation(score *lateness, due time.Time) {
 	s.starved.Store(*score > latePenalty)
 }
 
-// stutter is a run of long silences from a leader, with only moments between them, as from a throttled or
+// pauseStreak is a run of long silences from a leader, with only moments between them, as from a throttled or
 // swapping machine. Such a leader is starved, but cannot be excused: no turn ends in a moment,
 // and its callers drop their connections in each silence.
-type stutter struct {
+type pauseStreak struct {
 	silences int
 	ended    tick // the last of them
 }
@@ -38,12 +38,12 @@ type stutter struct {
 const (
 	// longSilence is a little less than the transport bears.
 	longSilence tick = 10
-	// stutterAt silences in a row are no accident.
-	stutterAt = 3
+	// pauseStreakAt silences in a row are no accident.
+	pauseStreakAt = 3
 )
 
 // note runs at each message from the leader, whose last came at heard.
-func (s *stutter) note(heard, now tick) {
+func (s *pauseStreak) note(heard, now tick) {
 	if now-heard >= longSilence {
 		s.silences, s.ended = s.silences+1, now
 	} else if now-s.ended > beat {
@@ -51,9 +51,9 @@ func (s *stutter) note(heard, now tick) {
 	}
 }
 
-// stutters reports whether a leader does. A follower that is starved itself cannot tell.
-func (g *group) stutters(leader *peer) bool {
-	return leader.starved && leader.stutter.silences >= stutterAt && !g.store.starved.Load()
+// keepsPausing reports whether a leader is in such a streak. A follower that is starved itself cannot tell.
+func (g *group) keepsPausing(leader *peer) bool {
+	return leader.starved && leader.pauses.silences >= pauseStreakAt && !g.store.starved.Load()
 }
 
 // census counts, at one tick, the busy shards that a node leads.

@@ -68,12 +68,12 @@ func TestStarvedLeaderThatDiesIsReplacedAndNotHandedTheShardWhileStarved(t *test
 		starve(time.Millisecond, 0)
 		w.Isolate(preferred)
 		began := time.Now()
-		_, heir := w.Leader(rig.Shard, w.Nodes[1:]...)
+		_, successor := w.Leader(rig.Shard, w.Nodes[1:]...)
 		if took := time.Since(began); took > 6*time.Second {
 			t.Errorf("the others had no leader for %v", took)
 		}
 		w.Net.Heal()
-		if time.Sleep(30 * time.Second); heir.Over() {
+		if time.Sleep(30 * time.Second); successor.Over() {
 			t.Error("the shard went back to a starved node")
 		}
 		starve(0, 0)

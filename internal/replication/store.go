@@ -92,7 +92,7 @@ type Store struct {
 	openings  atomic.Uint64 // of replicas
 	throttle  throttle
 	bars      bars
-	moments   *moments
+	peerSeqs  *peerSeqs
 	dispute   dispute
 	strangers strangers
 	reach     reach
@@ -103,7 +103,7 @@ type Store struct {
 	tasks  sync.WaitGroup
 
 	started   atomic.Bool
-	cramped   atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
+	lowDiskAt atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
 	unfitting sync.Map                  // likewise for a voter's: a refusedCopy by shard
 	vouched   atomic.Bool
 	vouchedAt atomic.Uint64 // the disk's sync number then
@@ -158,7 +158,7 @@ func New(c Config) *Store {
 		groups:     map[ident.Shard]*group{},
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
-		moments:    newMoments(),
+		peerSeqs:   newPeerSeqs(),
 		strangers:  strangers{at: map[ident.Node]tick{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -92,7 +92,7 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 		return false
 	}
 	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
-	with := s.moments.get(to)
+	with := s.peerSeqs.get(to)
 	w.Moment, w.SeenMoment = uint64(with.ours), uint64(with.theirs)
 	own, theirs := s.Disk.Stamps(to)
 	w.StampSyncs, w.StampTime, w.SeenStampSyncs, w.SeenStampTime = own.Syncs, own.Time, theirs.Syncs, theirs.Time
@@ -119,11 +119,11 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	}
 	s.Disk.Witness(from, w.Syncs)
 	if w.Shard == noShard {
-		s.hearOfDescent(from, w)
+		s.hearIncarnationCheck(from, w)
 		return
 	}
 	// To answer a recall does no harm, and saves a node that has rebooted a tick.
-	if s.disputed() || !s.descends(from) && (w.Recall == 0 || w.Recollection != nil) {
+	if s.disputed() || !s.checkIncarnation(from) && (w.Recall == 0 || w.Recollection != nil) {
 		return
 	}
 

@@ -4,10 +4,10 @@ const onlyLate = "without it a shard is late, and only beside two faults that fe
 
 var _ = guard([]safeguard{
 	{
-		name: "elections: no shard goes back to a leader that limped",
-		file: "internal/replication/limp.go",
-		find: "now < g.peers[r.ID].limpsUntil", put: "!BROKEN && now < g.peers[r.ID].limpsUntil",
-		test: "TestShardIsNotHandedBackToALeaderThatLimped", unseen: onlyLate,
+		name: "elections: no shard goes back to a leader that was degraded",
+		file: "internal/replication/leader_health.go",
+		find: "now < g.peers[r.ID].degradedUntil", put: "!BROKEN && now < g.peers[r.ID].degradedUntil",
+		test: "TestShardIsNotHandedBackToALeaderThatWasDegraded", unseen: onlyLate,
 	},
 	{
 		name: "elections: a hand-back waits for a prompt quorum",

@@ -27,10 +27,10 @@ var _ = guard([]safeguard{
 		test: "TestBugLeaderElectedTwiceInOneTerm", seed: 4000001,
 	},
 	{
-		name: "a hand-over waits for its heir's sync",
+		name: "a hand-over waits for its transferee's sync",
 		file: "internal/replication",
 		find: "if !silent || gone", put: "if BROKEN || !silent || gone",
-		test:   "TestBugHandOverTimesOutBeforeHeirAsks",
+		test:   "TestBugHandOverTimesOutBeforeTransfereeAsks",
 		unseen: "without it answers are late, and only if most disks are slow",
 	},
 	{
@@ -304,14 +304,14 @@ var _ = guard([]safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
-		name: "old disk: a running node is told of a later moment",
+		name: "old disk: a running node is told of a later peer sequence number",
 		file: "internal/replication",
-		find: "case moment(w.SeenMoment)", put: "case !BROKEN && moment(w.SeenMoment)",
+		find: "case peerSeq(w.SeenMoment)", put: "case !BROKEN && peerSeq(w.SeenMoment)",
 		test:   "TestBugRevertedAfterItWasHeard",
 		unseen: "no simulated process goes back with its disk",
 	},
 	{
-		name: "old disk: a peer drops what is from an earlier moment",
+		name: "old disk: a peer drops what has an earlier peer sequence number",
 		file: "internal/replication",
 		find: ", with.bar.after(", put: ", !BROKEN && with.bar.after(",
 		test:   "TestRevertedLeaderIsNotFollowed",

@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "no shard goes back to a node that is catching up",
 		file: "internal/replication/handback.go",
-		find: "return !heir.nodeBehind &&", put: "return (BROKEN || !heir.nodeBehind) &&",
+		find: "return !transferee.nodeBehind &&", put: "return (BROKEN || !transferee.nodeBehind) &&",
 		test:   "TestNodeGetsNoShardBackWhileItCatchesUpOnAnother",
 		unseen: "it costs only time",
 	},

@@ -13,7 +13,7 @@ import (
 // that wait for the roster are taken in any order, and the dead one's must not retire the living.
 func TestBugDeadNewcomerRetiresItsSuccessor(t *testing.T) {
 	withFounded(t, 3, func(c *testCluster) {
-		g, busy := c.directoryLeader().governor.Load(), make(chan struct{})
+		g, busy := c.directoryLeader().controller.Load(), make(chan struct{})
 		go g.submit(c.Context(), func(*placement.Table) (placement.Rows, error) {
 			select {
 			case <-busy:

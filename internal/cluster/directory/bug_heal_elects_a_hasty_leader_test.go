@@ -28,7 +28,7 @@ func TestBugHealElectsAHastyLeader(t *testing.T) {
 		time.Sleep(12 * testGrace)
 		c.net.Heal()
 		c.await(15*time.Second, func() error {
-			if !slices.ContainsFunc(stayed, func(n *testNode) bool { return n.governor.Load() != nil }) {
+			if !slices.ContainsFunc(stayed, func(n *testNode) bool { return n.controller.Load() != nil }) {
 				return errors.New("none of the larger side leads the directory")
 			}
 			return nil

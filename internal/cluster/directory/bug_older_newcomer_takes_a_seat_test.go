@@ -11,7 +11,7 @@ import (
 // The cluster's version rises while a newcomer's request waits. It had found the version fit, and now cannot run.
 func TestBugOlderNewcomerTakesASeat(t *testing.T) {
 	withFounded(t, 3, func(c *testCluster) {
-		g, rise := c.directoryLeader().governor.Load(), make(chan struct{})
+		g, rise := c.directoryLeader().controller.Load(), make(chan struct{})
 		go g.submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
 			<-rise
 			settings := t.Settings

@@ -59,7 +59,7 @@ func TestBugRecoveredTableReusesANumber(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		// This is the planner's round in the moment at which gossip shows the voter back.
-		c.must(c.directoryLeader().governor.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
+		c.must(c.directoryLeader().controller.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
 			settings := t.Settings
 			settings.Pieces *= 2
 			rows := placement.Plan(t.With(t.Version, placement.Rows{Settings: &settings}), placement.Outlook{})
@@ -88,7 +88,7 @@ func TestAShardThatAnEarlierReleaseNumberedIsHeard(t *testing.T) {
 		c.must(c.nodes[0].Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
 		c.awaitWhole(10 * time.Second)
 		const upper = 3*ident.Slices - 1
-		c.must(c.directoryLeader().governor.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
+		c.must(c.directoryLeader().controller.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
 			row := t.Shards[0]
 			row.SplitTo = upper
 			return placement.Rows{Shards: []placement.Shard{row}}, nil
@@ -100,6 +100,6 @@ func TestAShardThatAnEarlierReleaseNumberedIsHeard(t *testing.T) {
 		}
 		// Without its own reports, no move of it would end. After a recovery, nor would the split.
 		report := placement.Report{Shard: upper, Range: row.Range, Generation: row.Generation, Epoch: row.Epoch, Voters: row.Replicas}
-		c.must(c.directoryLeader().governor.Load().receive(report))
+		c.must(c.directoryLeader().controller.Load().receive(report))
 	})
 }

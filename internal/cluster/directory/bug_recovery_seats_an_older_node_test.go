@@ -12,7 +12,7 @@ import (
 // The nodes set their disks aside, and run a program that is too old for the cluster.
 func TestBugRecoverySeatsAnOlderNode(t *testing.T) {
 	withFounded(t, 3, func(c *testCluster) {
-		c.directoryLeader().governor.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
+		c.directoryLeader().controller.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
 			settings := t.Settings
 			settings.ClusterVersion++
 			return placement.Rows{Settings: &settings}, nil

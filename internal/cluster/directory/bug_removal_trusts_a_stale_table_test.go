@@ -23,14 +23,14 @@ func TestBugRemovalTrustsAStaleTable(t *testing.T) {
 		voter := node(func(id ident.Node) bool { return id == row.Replicas[1] })
 		newcomer := node(func(id ident.Node) bool { return !row.Involves(id) })
 		keeper := c.directoryLeader().life
-		governor := keeper.governor.Swap(nil) // as during an election, it takes no reports
+		controller := keeper.controller.Swap(nil) // as during an election, it takes no reports
 		for !leader.leading(0).Reshape([]ident.Node{leader.Self.ID, voter.Self.ID, newcomer.Self.ID}) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		voter.kill()
 		newcomer.kill()
 		time.Sleep(6 * time.Second)
-		keeper.governor.CompareAndSwap(nil, governor)
+		keeper.controller.CompareAndSwap(nil, controller)
 		time.Sleep(time.Second)
 		if now := leader.Table().Locate(0); now.Generation != row.Generation {
 			t.Fatalf("the story failed: the table has %+v", *now)

@@ -51,7 +51,7 @@ func TestDiskThatMayBeNeededIsNotDeletedForItsRoom(t *testing.T) {
 		"it may be an original": func(n, _ *testNode) { n.setAsideOnASmallDisk(disk.ErrStale, true) },
 		"one other disk is left": func(n, other *testNode) {
 			n.setAsideOnASmallDisk(disk.ErrCorrupt, true)
-			for !n.store.Cramped() {
+			for !n.store.LowDisk() {
 				time.Sleep(10 * time.Millisecond)
 			}
 			other.kill()
@@ -78,7 +78,7 @@ func TestDiskIsNotDeletedOnTheWordOfOneVoter(t *testing.T) {
 			other.calls += calls
 		}
 		n.setAsideOnASmallDisk(disk.ErrCorrupt, true)
-		for !n.store.Cramped() {
+		for !n.store.LowDisk() {
 			time.Sleep(10 * time.Millisecond)
 		}
 		busy(maxCalls)

@@ -92,8 +92,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 			err = d.describeHoldings(ctx, &a, &request)
 		}
 	default:
-		if g := d.governor.Load(); g != nil && d.members.InMajority() {
-			err = g.serve(ctx, from, &request)
+		if c := d.controller.Load(); c != nil && d.members.InMajority() {
+			err = c.serve(ctx, from, &request)
 		} else if t := d.Table(); request.Relay && relayable(&request) && t != nil {
 			err = d.relay(ctx, t, &request)
 		} else {

@@ -69,56 +69,56 @@ func (m *capacityMeter) next(t *placement.Table, now readings) capacities {
 }
 
 // watchCapacity measures the nodes for the planner, while any is absent or a plan depends on their room.
-func (g *governor) watchCapacity(ctx context.Context) {
+func (c *controller) watchCapacity(ctx context.Context) {
 	var meter capacityMeter
 	for {
 		select {
-		case <-time.After(g.Env.Pulse.Until(placement.SampleEvery)):
-		case <-g.measureNow:
+		case <-time.After(c.Env.Pulse.Until(placement.SampleEvery)):
+		case <-c.measureNow:
 		case <-ctx.Done():
 			return
 		}
-		t, view := g.Table(), g.members.View()
-		if g.weighsRoom.Load() || slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Willing(m.ID) }) {
-			g.capacities.Store(new(meter.next(t, g.readAll(ctx))))
-			if g.weighsRoom.Load() {
-				wake.Up(g.wake)
+		t, view := c.Table(), c.members.View()
+		if c.weighsRoom.Load() || slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Willing(m.ID) }) {
+			c.capacities.Store(new(meter.next(t, c.readAll(ctx))))
+			if c.weighsRoom.Load() {
+				wake.Up(c.wake)
 			}
 		} else {
 			meter = capacityMeter{}
-			g.capacities.Store(nil)
+			c.capacities.Store(nil)
 		}
 	}
 }
 
 // plan is [placement.Plan] within the capacities that were last measured.
-func (g *governor) plan(t *placement.Table, outlook placement.Outlook) placement.Rows {
+func (c *controller) plan(t *placement.Table, outlook placement.Outlook) placement.Rows {
 	outlook.Capacities = make(capacities, len(t.Members))
 	for _, m := range t.Members {
 		outlook.Capacities[m.ID] = placement.Capacity{Unmeasured: true}
 	}
-	known := g.capacities.Load()
+	known := c.capacities.Load()
 	if known != nil {
 		maps.Copy(outlook.Capacities, *known)
 	}
 	rows, held := placement.PlanAndExplain(t, outlook)
-	if !g.weighsRoom.Swap(held.WeighedRoom) && held.WeighedRoom && known == nil {
-		wake.Up(g.measureNow)
+	if !c.weighsRoom.Swap(held.WeighedRoom) && held.WeighedRoom && known == nil {
+		wake.Up(c.measureNow)
 	}
 	var wait *api.RepairWait
 	if len(held.Shards) > 0 && known != nil {
 		wait = &api.RepairWait{Shards: len(held.Shards), Room: held.Nodes(placement.ShortOfRoom), Processors: held.Nodes(placement.ShortOfProcessors)}
 	}
-	if g.repairWait.Swap(wait) == nil && wait != nil {
-		g.Env.Log.Warn("repairs wait for capacity; see `keelhaul status`", "shards", wait.Shards, "short_of_room", wait.Room, "too_busy", wait.Processors)
+	if c.repairWait.Swap(wait) == nil && wait != nil {
+		c.Env.Log.Warn("repairs wait for capacity; see `keelhaul status`", "shards", wait.Shards, "short_of_room", wait.Room, "too_busy", wait.Processors)
 	}
 	return rows
 }
 
 // RepairWait is nil unless this node leads the directory, and holds repairs back.
 func (d *Directory) RepairWait() *api.RepairWait {
-	if g := d.governor.Load(); g != nil {
-		return g.repairWait.Load()
+	if c := d.controller.Load(); c != nil {
+		return c.repairWait.Load()
 	}
 	return nil
 }

@@ -2,7 +2,7 @@
 // where each shard's replicas are and should be.
 //
 // The table is the state of one small Raft group. That group's leader admits
-// nodes and plans repair (govern.go), but nothing that a send or a failover needs
+// nodes and plans repair (controller.go), but nothing that a send or a failover needs
 // waits for it, since a cut may leave it on either side. Each node works from a
 // copy on its own disk, and copies spread from any node to any other (copy.go).
 //
@@ -102,12 +102,12 @@ type Directory struct {
 
 	leapRequest leapRequest
 
-	rumour   rumour
-	absences absences
-	surveyor surveyor
-	governor atomic.Pointer[governor] // while this node leads the directory
-	leader   atomic.Uint64            // the node that last answered as its leader
-	refusal  atomic.Pointer[string]   // why this node was last refused admission
+	rumour     rumour
+	absences   absences
+	surveyor   surveyor
+	controller atomic.Pointer[controller] // while this node leads the directory
+	leader     atomic.Uint64              // the node that last answered as its leader
+	refusal    atomic.Pointer[string]     // why this node was last refused admission
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -183,10 +183,10 @@ func (d *Directory) Lead(l *replication.Lead) {
 	defer cancel()
 	defer context.AfterFunc(d.ctx, cancel)()
 
-	var governing sync.WaitGroup
-	defer governing.Wait()
+	var controlling sync.WaitGroup
+	defer controlling.Wait()
 	if l.Descriptor().Shard == ident.Directory {
-		governing.Go(func() { d.govern(ctx, l) })
+		controlling.Go(func() { d.runController(ctx, l) })
 	}
 	d.steer(ctx, l)
 }

@@ -29,12 +29,12 @@ func (d *Directory) ChangeNode(ctx context.Context, change api.NodeChange) error
 	return d.change(ctx, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
 }
 
-func (g *governor) setState(t *placement.Table, change *pb.StateChange, present func(ident.Node) bool) (placement.Rows, error) {
+func (c *controller) setState(t *placement.Table, change *pb.StateChange, present func(ident.Node) bool) (placement.Rows, error) {
 	m := t.Named(change.Name)
 	if m == nil {
 		return placement.Rows{}, api.Errorf(api.CodeNotFound, "no member is named %.100q; `keelhaul status` lists them", change.Name)
 	}
-	view, state := g.members.View(), placement.State(change.State)
+	view, state := c.members.View(), placement.State(change.State)
 	working := func(n ident.Node) bool { return view.Willing(n) && (n == m.ID || present(n)) }
 	rows, err := t.SetState(m.ID, state, working)
 	if err == nil && state == placement.Retired {
@@ -45,11 +45,11 @@ func (g *governor) setState(t *placement.Table, change *pb.StateChange, present 
 
 // askReplicas returns the latest that any running replica knows of each group. The table learns of
 // a move only from the group's leader, so it stays behind if the group loses its majority just then.
-func (g *governor) askReplicas(ctx context.Context) map[ident.Shard]placement.Report {
-	view := g.members.View()
-	running := slices.DeleteFunc(memberIDs(g.Table().Members), func(n ident.Node) bool { return !view.Alive(n) })
+func (c *controller) askReplicas(ctx context.Context) map[ident.Shard]placement.Report {
+	view := c.members.View()
+	running := slices.DeleteFunc(memberIDs(c.Table().Members), func(n ident.Node) bool { return !view.Alive(n) })
 	latest := make(map[ident.Shard]placement.Report)
-	for _, o := range g.callAll(ctx, running, &pb.Request{Kind: &pb.Request_Survey{Survey: true}, OnlyRunning: true}) {
+	for _, o := range c.callAll(ctx, running, &pb.Request{Kind: &pb.Request_Survey{Survey: true}, OnlyRunning: true}) {
 		for _, h := range mapped(o.answer.GetHoldings(), decodeHolding) { // none, if it did not answer
 			known := latest[h.Shard]
 			if !h.SetAside && !h.Remnant && cmp.Or(cmp.Compare(h.Epoch, known.Epoch), cmp.Compare(h.Generation, known.Generation)) > 0 {

@@ -11,11 +11,11 @@ import (
 )
 
 // watchForGrey has a loop of its own, since it cannot wait as long for a distant node.
-func (g *governor) watchForGrey(ctx context.Context, balancer *sharedBalancer) {
+func (c *controller) watchForGrey(ctx context.Context, balancer *sharedBalancer) {
 	before := make(readings)
-	for wake.After(ctx, g.Env.Pulse.Until(placement.GlanceEvery)) {
-		now := g.read(ctx, &pb.Request{Kind: &pb.Request_Glance{Glance: true}}, placement.GlanceEvery)
-		g.rehost(ctx, balancer, func(t *placement.Table) placement.StandIns { return balancer.Glance(t, now.since(before, 1).Health) })
+	for wake.After(ctx, c.Env.Pulse.Until(placement.GlanceEvery)) {
+		now := c.read(ctx, &pb.Request{Kind: &pb.Request_Glance{Glance: true}}, placement.GlanceEvery)
+		c.rehost(ctx, balancer, func(t *placement.Table) placement.StandIns { return balancer.Glance(t, now.since(before, 1).Health) })
 		maps.Copy(before, now) // a grey node may miss a reading
 	}
 }
@@ -26,14 +26,14 @@ type sharedBalancer struct {
 	turn chan struct{}
 }
 
-func (g *governor) rehost(ctx context.Context, b *sharedBalancer, decide func(*placement.Table) placement.StandIns) {
+func (c *controller) rehost(ctx context.Context, b *sharedBalancer, decide func(*placement.Table) placement.StandIns) {
 	b.turn <- struct{}{}
 	defer func() { <-b.turn }()
-	if changes := decide(g.Table()); len(changes) > 0 {
+	if changes := decide(c.Table()); len(changes) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		// If this fails, the next reading leads to the same changes.
-		_ = g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
+		_ = c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
 	}
 }
 

@@ -189,7 +189,7 @@ func (c *testCluster) directoryLeader() (leader *testNode) {
 	c.Helper()
 	c.await(15*time.Second, func() error {
 		for _, leader = range c.running() {
-			if leader.governor.Load() != nil {
+			if leader.controller.Load() != nil {
 				return nil
 			}
 		}

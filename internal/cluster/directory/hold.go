@@ -20,7 +20,7 @@ func (d *Directory) ReleaseCalls(ctx context.Context, hold string) error {
 	return d.change(ctx, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
 }
 
-func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placement.Rows, _ error) {
+func (c *controller) releaseCalls(t *placement.Table, history uint64) (rows placement.Rows, _ error) {
 	switch {
 	case ident.History(history) != t.History:
 		return rows, api.Errorf(api.CodeConflict, "the cluster's latest hold is not %v, and nothing was released: another restore or recovery may have followed; see `keelhaul calls list` again", ident.History(history))
@@ -30,12 +30,12 @@ func (g *governor) releaseCalls(t *placement.Table, history uint64) (rows placem
 		return rows, api.Errorf(api.CodeConflict, "some shards have yet to be restored or recovered, so nobody can have seen their calls; nothing was released")
 	}
 	rows.Settings = new(t.Settings)
-	g.endHold(rows.Settings)
+	c.endHold(rows.Settings)
 	return rows, nil
 }
 
-func (g *governor) endHold(s *placement.Settings) {
-	now, _ := g.members.Time()
+func (c *controller) endHold(s *placement.Settings) {
+	now, _ := c.members.Time()
 	s.CallsReleased, s.CallsReleasedMs = s.History, now.UnixMilli()
 }
 

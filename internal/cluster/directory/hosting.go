@@ -18,17 +18,17 @@ const fewestSyncs = 20
 
 // balanceHosting drives a [placement.HostBalancer]: it reads every node's counters, and writes
 // what the balancer decides into the table. A shard's leader then hands over as for any change of preference.
-func (g *governor) balanceHosting(ctx context.Context) {
+func (c *controller) balanceHosting(ctx context.Context) {
 	balancer := sharedBalancer{turn: make(chan struct{}, 1)}
 	var glancing sync.WaitGroup
 	defer glancing.Wait()
-	glancing.Go(func() { g.watchForGrey(ctx, &balancer) })
+	glancing.Go(func() { c.watchForGrey(ctx, &balancer) })
 	var before readings
 	var sweep sweepWatch
-	for wake.After(ctx, g.Env.Pulse.Until(placement.SampleEvery)) {
-		now := g.readAll(ctx)
-		g.noteSweep(ctx, &sweep, now)
-		g.rehost(ctx, &balancer, func(t *placement.Table) placement.StandIns { return balancer.Next(t, now.since(before, fewestSyncs)) })
+	for wake.After(ctx, c.Env.Pulse.Until(placement.SampleEvery)) {
+		now := c.readAll(ctx)
+		c.noteSweep(ctx, &sweep, now)
+		c.rehost(ctx, &balancer, func(t *placement.Table) placement.StandIns { return balancer.Next(t, now.since(before, fewestSyncs)) })
 		before = now
 	}
 }
@@ -36,18 +36,18 @@ func (g *governor) balanceHosting(ctx context.Context) {
 // readings are the counters of the nodes that answered.
 type readings map[ident.Node]*pb.Counters
 
-func (g *governor) readAll(ctx context.Context) readings {
-	return g.read(ctx, &pb.Request{Kind: &pb.Request_Count{Count: true}}, placement.SampleEvery)
+func (c *controller) readAll(ctx context.Context) readings {
+	return c.read(ctx, &pb.Request{Kind: &pb.Request_Count{Count: true}}, placement.SampleEvery)
 }
 
-func (g *governor) read(ctx context.Context, request *pb.Request, every time.Duration) readings {
-	view := g.members.View()
-	nodes := slices.DeleteFunc(memberIDs(g.Table().Members), func(n ident.Node) bool { return !view.Willing(n) })
+func (c *controller) read(ctx context.Context, request *pb.Request, every time.Duration) readings {
+	view := c.members.View()
+	nodes := slices.DeleteFunc(memberIDs(c.Table().Members), func(n ident.Node) bool { return !view.Willing(n) })
 	all := make(readings, len(nodes))
 	// One node that hangs must not cost the others a sample.
 	ctx, cancel := context.WithTimeout(ctx, every*2/3)
 	defer cancel()
-	for i, o := range g.callAll(ctx, nodes, request) {
+	for i, o := range c.callAll(ctx, nodes, request) {
 		if c := o.answer.GetCounters(); c != nil {
 			all[nodes[i]] = c
 		}
@@ -117,7 +117,7 @@ func (d *Directory) counters() *pb.Counters {
 }
 
 // logStandIns says which nodes a version of the table has relieved of shards, or given some back.
-func (g *governor) logStandIns(old, next *placement.Table, changed []placement.Shard) {
+func (c *controller) logStandIns(old, next *placement.Table, changed []placement.Shard) {
 	relieved, restored := make(map[string]int), make(map[string]int)
 	for _, s := range changed {
 		switch was, first := old.Shard(s.ID), next.Member(s.Replicas[0]).Name; {
@@ -129,9 +129,9 @@ func (g *governor) logStandIns(old, next *placement.Table, changed []placement.S
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(relieved)) {
-		g.Env.Log.Info("moving hosting off a node that is slower or busier than its fellow replicas", "name", name, "shards", relieved[name])
+		c.Env.Log.Info("moving hosting off a node that is slower or busier than its fellow replicas", "name", name, "shards", relieved[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(restored)) {
-		g.Env.Log.Info("giving a node its shards back", "name", name, "shards", restored[name])
+		c.Env.Log.Info("giving a node its shards back", "name", name, "shards", restored[name])
 	}
 }

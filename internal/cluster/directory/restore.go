@@ -65,12 +65,12 @@ func (d *Directory) FinishRestore(ctx context.Context, releaseCalls bool) error 
 	return d.change(ctx, &pb.Request{Kind: &pb.Request_FinishRestore{FinishRestore: true}})
 }
 
-func (g *governor) finishRestore(t *placement.Table, unheld bool) (rows placement.Rows, _ error) {
+func (c *controller) finishRestore(t *placement.Table, unheld bool) (rows placement.Rows, _ error) {
 	if t.Restoring {
 		rows.Settings = new(t.Settings)
 		rows.Settings.Restoring = false
 		if unheld {
-			g.endHold(rows.Settings)
+			c.endHold(rows.Settings)
 		}
 	}
 	return rows, nil

@@ -27,8 +27,8 @@ const (
 
 var errUnsettled = errors.New("the roster's last change has not settled")
 
-// changeRoster is [governor.submit] for a change that may admit or retire a member.
-func (g *governor) changeRoster(ctx context.Context, change func(*placement.Table) (placement.Rows, error)) error {
+// changeRoster is [controller.submit] for a change that may admit or retire a member.
+func (c *controller) changeRoster(ctx context.Context, change func(*placement.Table) (placement.Rows, error)) error {
 	step := func(t *placement.Table) (placement.Rows, error) {
 		rows, err := change(t)
 		var subject ident.Node // in a replacement, the new disk
@@ -44,15 +44,15 @@ func (g *governor) changeRoster(ctx context.Context, change func(*placement.Tabl
 			return placement.Rows{}, errUnsettled
 		}
 		if len(rows.Members) == 1 && t.Member(subject) == nil {
-			g.lastAdmitted = time.Now()
+			c.lastAdmitted = time.Now()
 		}
 		rows.Settings = new(t.Settings)
 		rows.Settings.Changing = subject
 		return rows, nil
 	}
 	for deadline := time.Now().Add(rosterPatience); ; {
-		changed := g.Changed()
-		if err := g.submit(ctx, step); !errors.Is(err, errUnsettled) {
+		changed := c.Changed()
+		if err := c.submit(ctx, step); !errors.Is(err, errUnsettled) {
 			return err
 		}
 		if !pause(ctx, time.Until(deadline), changed, nil) || !time.Now().Before(deadline) {
@@ -63,11 +63,11 @@ func (g *governor) changeRoster(ctx context.Context, change func(*placement.Tabl
 }
 
 // settleRoster ends each change of the roster once a quorum has saved it.
-func (g *governor) settleRoster(ctx context.Context) {
+func (c *controller) settleRoster(ctx context.Context) {
 	for ctx.Err() == nil {
-		changed, t := g.Changed(), g.Table()
-		if t.Changing != 0 && g.awaitQuorum(ctx, t, changed) {
-			_ = g.submit(ctx, func(now *placement.Table) (rows placement.Rows, _ error) { // a failure is tried again
+		changed, t := c.Changed(), c.Table()
+		if t.Changing != 0 && c.awaitQuorum(ctx, t, changed) {
+			_ = c.submit(ctx, func(now *placement.Table) (rows placement.Rows, _ error) { // a failure is tried again
 				if now.Changing == t.Changing && now.Seated(t.Changing) == t.Seated(t.Changing) {
 					rows.Settings = new(now.Settings)
 					rows.Settings.Changing = 0
@@ -85,7 +85,7 @@ func (g *governor) settleRoster(ctx context.Context) {
 
 // awaitQuorum reports whether a quorum has that version of the table, or a later one. It
 // asks until that is so, or until a later one has another roster.
-func (g *governor) awaitQuorum(ctx context.Context, t *placement.Table, changed <-chan struct{}) bool {
+func (c *controller) awaitQuorum(ctx context.Context, t *placement.Table, changed <-chan struct{}) bool {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -94,7 +94,7 @@ func (g *governor) awaitQuorum(ctx context.Context, t *placement.Table, changed 
 	saved := make(chan ident.Node, len(t.Members))
 	for _, m := range t.Members {
 		asking.Go(func() {
-			for wait := settlePoll; m.ID != g.Self.ID && !g.hasSaved(ctx, m.ID, t.Version); wait = min(2*wait, settlePollMax) {
+			for wait := settlePoll; m.ID != c.Self.ID && !c.hasSaved(ctx, m.ID, t.Version); wait = min(2*wait, settlePollMax) {
 				if !pause(ctx, wait, nil, nil) {
 					return
 				}
@@ -107,7 +107,7 @@ func (g *governor) awaitQuorum(ctx context.Context, t *placement.Table, changed 
 		case n := <-saved:
 			have[n] = true
 		case <-changed:
-			if changed = g.Changed(); !slices.Equal(memberIDs(g.Table().Members), memberIDs(t.Members)) {
+			if changed = c.Changed(); !slices.Equal(memberIDs(c.Table().Members), memberIDs(t.Members)) {
 				return false // by a recovery
 			}
 		case <-ctx.Done():
@@ -118,10 +118,10 @@ func (g *governor) awaitQuorum(ctx context.Context, t *placement.Table, changed 
 }
 
 // hasSaved asks a node whether it has that version, and has it fetch it if not.
-func (g *governor) hasSaved(ctx context.Context, n ident.Node, version uint64) bool {
-	if !g.members.View().Alive(n) {
+func (c *controller) hasSaved(ctx context.Context, n ident.Node, version uint64) bool {
+	if !c.members.View().Alive(n) {
 		return false
 	}
-	a, err := g.call(ctx, n, &pb.Request{Kind: &pb.Request_Nudge{Nudge: version}})
+	a, err := c.call(ctx, n, &pb.Request{Kind: &pb.Request_Nudge{Nudge: version}})
 	return err == nil && a.Version >= version
 }

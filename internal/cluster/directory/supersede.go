@@ -49,7 +49,7 @@ func (d *Directory) supersedeSetAside() {
 		none := func(ident.Node) bool { return false } // a disk that is nearly full has the data, and needs the room
 		counts := countShards(t, d.members.View(), true, none)
 		whole := counts.Unavailable+counts.UnderReplicated == 0
-		if !whole && (counts.Unavailable > 0 || !d.store.Cramped()) {
+		if !whole && (counts.Unavailable > 0 || !d.store.LowDisk()) {
 			continue
 		}
 		left, err := d.Disk.SetAside()

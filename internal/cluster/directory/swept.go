@@ -49,21 +49,21 @@ func (w *sweepWatch) next(t *placement.Table, now readings) uint64 {
 }
 
 // noteSweep saves a change of that fact. If it fails, the next reading leads to the same change.
-func (g *governor) noteSweep(ctx context.Context, w *sweepWatch, now readings) {
-	t := g.Table()
+func (c *controller) noteSweep(ctx context.Context, w *sweepWatch, now readings) {
+	t := c.Table()
 	sweptAt := w.next(t, now)
 	if sweptAt == t.SweptAt {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err := g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
+	err := c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 		settings := t.Settings
 		settings.SweptAt = sweptAt
 		return placement.Rows{Settings: &settings}, nil
 	})
 	if err == nil && sweptAt != 0 {
-		g.Env.Log.Info("the sweep has ended: every old value that this program can read is in the present form")
+		c.Env.Log.Info("the sweep has ended: every old value that this program can read is in the present form")
 	}
 }
 

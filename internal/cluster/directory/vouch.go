@@ -51,9 +51,9 @@ func (r *leapRequest) run(d *Directory) {
 }
 
 // leapIfAsked does nothing for a version that another vouch's leap has left behind.
-func (g *governor) leapIfAsked(ctx context.Context) error {
-	if from := g.leapFrom.Swap(0); from != 0 && leadsTo(from, g.state) {
-		return g.commit(ctx, leap(g.state, g.Env.Now()))
+func (c *controller) leapIfAsked(ctx context.Context) error {
+	if from := c.leapFrom.Swap(0); from != 0 && leadsTo(from, c.state) {
+		return c.commit(ctx, leap(c.state, c.Env.Now()))
 	}
 	return nil
 }

@@ -37,22 +37,22 @@ const clockWait = leaseTerm + 2*beatInterval
 // Failing that, the time cannot be earlier than one that had been reached before, so a clock that is behind that holds nothing up.
 type wallClocks struct {
 	readings atomic.Pointer[[]reading] // oldest first; replaced whole
-	passed   atomic.Pointer[moment]    // nil until there is one
+	passed   atomic.Pointer[timeBound] // nil until there is one
 
 	alone       atomic.Bool  // no seat is on another machine
 	firstLeased atomic.Int64 // an instant, or never
 }
 
-// moment says that a time of day, in Unix nanoseconds, had come by an instant.
-type moment struct {
+// timeBound says that a time of day, in Unix nanoseconds, had come by an instant.
+type timeBound struct {
 	wall int64
 	at   instant
 }
 
 // by is a time that has come by a later instant, even if our [clock] runs 240 millionths fast.
-func (m *moment) by(now instant) int64 {
-	since := int64(now.since(m.at))
-	return m.wall + since - since>>12
+func (b *timeBound) by(now instant) int64 {
+	since := int64(now.since(b.at))
+	return b.wall + since - since>>12
 }
 
 // reading says that a machine's wall clock, in Unix nanoseconds, is from least to most more than our [clock].
@@ -225,7 +225,7 @@ func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, h
 			return // the peer's clock may seem to have gone back, and ours, which may run fast, would then go on alone
 		}
 		_, reached := m.Time()
-		m.wallClocks.passed.Store(&moment{reached.UnixNano(), m.clock.now()})
+		m.wallClocks.passed.Store(&timeBound{reached.UnixNano(), m.clock.now()})
 		if m.cfg.Passed != nil {
 			m.cfg.Passed.SetPassed(reached.Unix())
 		}
@@ -235,6 +235,6 @@ func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, h
 // recallPassed goes on from the time that an earlier life saved. Nothing says how long the node was down since.
 func (m *Membership) recallPassed() {
 	if m.wallClocks.passed.Load() == nil && m.cfg.Passed != nil {
-		m.wallClocks.passed.Store(&moment{m.cfg.Passed.Passed() * int64(time.Second), m.clock.origin})
+		m.wallClocks.passed.Store(&timeBound{m.cfg.Passed.Passed() * int64(time.Second), m.clock.origin})
 	}
 }

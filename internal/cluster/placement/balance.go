@@ -69,12 +69,12 @@ func (p *planner) passHosting(from *site, kept map[*site][]*Shard, reached map[*
 	return false
 }
 
-// balanceHeirs varies the second preference among each host's shards, so that
+// balanceSuccessors varies the second preference among each host's shards, so that
 // when it dies its work falls on many nodes and not on one.
-func (p *planner) balanceHeirs() {
-	type bequest struct{ host, heir *site }
-	left := make(map[bequest]int)
-	to := func(s *Shard, i int) bequest { return bequest{p.sites[s.Replicas[0]], p.sites[s.Replicas[i]]} }
+func (p *planner) balanceSuccessors() {
+	type succession struct{ host, successor *site }
+	left := make(map[succession]int)
+	to := func(s *Shard, i int) succession { return succession{p.sites[s.Replicas[0]], p.sites[s.Replicas[i]]} }
 	for _, s := range p.shards {
 		if len(s.Replicas) > 1 {
 			left[to(s, 1)]++

@@ -70,9 +70,9 @@ func (m margin) worse(a, b Health) bool {
 	// difference. They count only against a node that does as much work, or far more.
 	// But a few turns more are no excuse if its threads wait longer too, since no shard would move for those.
 	excused := b.Turns < 0.75*a.Turns && (a.Turns > b.Turns+fewTurns || !narrow.crowded(a, b))
-	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && !excused
+	shortOfCPU := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && !excused
 	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+fewTurns
-	return m.crowded(a, b) || m.slowDisk(a, b) || cramped || outrun
+	return m.crowded(a, b) || m.slowDisk(a, b) || shortOfCPU || outrun
 }
 
 func (m margin) slowDisk(a, b Health) bool {

@@ -55,7 +55,7 @@ func (p *planner) balanceReplicas() {
 	takers := slices.Clone(l.donors)
 	slices.Reverse(takers)
 	for len(takers) > 0 {
-		takers = slices.DeleteFunc(takers, func(to *site) bool { return to.incoming >= p.Moves || p.Cramped[to.ID] || !l.feed(to) })
+		takers = slices.DeleteFunc(takers, func(to *site) bool { return to.incoming >= p.Moves || p.LowDisk[to.ID] || !l.feed(to) })
 	}
 }
 

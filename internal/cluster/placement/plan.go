@@ -11,8 +11,8 @@ import (
 type Outlook struct {
 	// Absent has each member that is dead or unwilling, and for how long it has been.
 	Absent map[ident.Node]time.Duration
-	// Cramped has each member whose disk is nearly full, or lately was. It may refuse a replica.
-	Cramped map[ident.Node]bool
+	// LowDisk has each member whose disk is nearly full, or lately was. It may refuse a replica.
+	LowDisk map[ident.Node]bool
 	// Stuck has those of them that have long been behind. One of their replicas may have no room to catch up.
 	Stuck map[ident.Node]bool
 	// Unreached has the nodes that a shard has lately been unable to reach, when it was to move there.
@@ -61,7 +61,7 @@ func PlanAndExplain(t *Table, o Outlook) (Rows, HeldRepairs) {
 		p.balanceReplicas()
 		if !slices.ContainsFunc(p.groups, busy) {
 			p.balanceHosts()
-			p.balanceHeirs()
+			p.balanceSuccessors()
 		}
 	}
 	return p.changes(), p.held

@@ -84,22 +84,22 @@ func TestSuccessorInheritsEverythingAtOnce(t *testing.T) {
 	for _, size := range []int{3, 9} {
 		w := newWorld(t, nodes(size, 1), Charter{})
 		before := w.table
-		heir := w.wipe(2)
+		successor := w.wipe(2)
 
-		w.absent[heir] = 0
+		w.absent[successor] = 0
 		if w.plan() {
 			t.Fatal("gave replicas away while the successor was starting")
 		}
-		delete(w.absent, heir)
+		delete(w.absent, successor)
 		w.plan()
-		if got := w.keeps(heir); got != w.keeps(2) {
+		if got := w.keeps(successor); got != w.keeps(2) {
 			t.Fatalf("one plan gave the successor %d of %d groups", got, w.keeps(2))
 		}
 		w.settle()
 		for s := range before.Groups {
 			want := slices.Clone(s.Replicas)
 			if i := slices.Index(want, 2); i >= 0 {
-				want[i] = heir
+				want[i] = successor
 			}
 			if got := w.table.Shard(s.ID).Replicas; !slices.Equal(got, want) {
 				t.Fatalf("%v is on %v, want %v", s, got, want)

@@ -112,7 +112,7 @@ func (p *planner) mustLeave(s *Shard, site *site) bool {
 // lacksRoom reports whether a site may be unable to take a replica of the group, or to bring its own up to date.
 // One that the group cannot reach is treated like one whose disk is full.
 func (p *planner) lacksRoom(s *Shard, site *site) bool {
-	return p.Stuck[site.ID] || (p.Cramped[site.ID] || p.Unreached[Newcomer{s.ID, site.ID}]) && !slices.Contains(s.Replicas, site.ID)
+	return p.Stuck[site.ID] || (p.LowDisk[site.ID] || p.Unreached[Newcomer{s.ID, site.ID}]) && !slices.Contains(s.Replicas, site.ID)
 }
 
 // remaining lists the group's replicas that are not lost. Some may be on their way out, or briefly absent.
@@ -128,7 +128,7 @@ func (p *planner) remaining(s *Shard) []*site {
 // One that has lost a replica keeps the leaver, since a move that waits would keep the dead voter in.
 func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
 	safest := p.safest(set, size)
-	if len(p.Cramped)+len(p.Unreached) == 0 {
+	if len(p.LowDisk)+len(p.Unreached) == 0 {
 		return safest
 	}
 	lacksRoom := func(c *site) bool { return p.lacksRoom(s, c) }
@@ -170,11 +170,11 @@ func (p *planner) mostDispensable(set []*site) (worst int) {
 func (p *planner) replace(s *Shard, old *site, rest []*site, size int) *site {
 	if old.State == Retired {
 		if m := p.table.Named(old.Name); m != nil {
-			if heir := p.sites[m.ID]; !slices.Contains(rest, heir) && !p.mustLeave(s, heir) {
-				if !p.present(heir.ID) {
+			if successor := p.sites[m.ID]; !slices.Contains(rest, successor) && !p.mustLeave(s, successor) {
+				if !p.present(successor.ID) {
 					return nil // it was admitted a moment ago
 				}
-				return heir
+				return successor
 			}
 		}
 	}

@@ -34,13 +34,13 @@ func TestAMoveThatStallsAnywhereKeepsItsMajority(t *testing.T) {
 		if row.Replicas == nil || row.Target == nil {
 			continue
 		}
-		w.cramped = make(map[ident.Node]bool)
+		w.lowDisk = make(map[ident.Node]bool)
 		for _, n := range row.Target {
-			w.cramped[n] = true
+			w.lowDisk[n] = true
 		}
 		g := &steered{Report: Report{Voters: row.Replicas}}
 		for _, i := range r.Perm(size) {
-			for w.cramped[row.Target[i]] = false; g.step(w, row); {
+			for w.lowDisk[row.Target[i]] = false; g.step(w, row); {
 				voters := p.lookup(slices.DeleteFunc(slices.Clone(g.Voters), func(n ident.Node) bool { return n == g.outgoing }))
 				for _, v := range voters {
 					machine := count(voters, func(o *site) bool { return o.machine == v.machine })

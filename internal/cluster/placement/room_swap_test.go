@@ -46,7 +46,7 @@ func (g *steered) step(w *world, row *Shard) bool {
 			return true
 		}
 	}
-	ready := slices.IndexFunc(g.learners, func(n ident.Node) bool { return w.up(n) && !w.cramped[n] })
+	ready := slices.IndexFunc(g.learners, func(n ident.Node) bool { return w.up(n) && !w.lowDisk[n] })
 	gone := slices.IndexFunc(g.Voters, func(n ident.Node) bool { return unwanted(n) && !w.up(n) })
 	leaving := slices.IndexFunc(g.Voters, unwanted)
 	switch spare := len(g.Voters) - len(target); {
@@ -74,7 +74,7 @@ func TestMovesThatAreRedirectedForRoomEnd(t *testing.T) {
 			members[i].Machine, members[i].Zone = node(1+i%machines).Machine, fmt.Sprint("z", i%machines%zones)
 		}
 		w := newWorld(t, members, Charter{Shards: 1 + r.IntN(8), Replicas: 3 + 2*(r.IntN(4)/3)})
-		w.cramped, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
+		w.lowDisk, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
 		groups := make(map[ident.Shard]*steered)
 		for id, g := range w.groups {
 			groups[id] = &steered{Report: g.Report}
@@ -129,7 +129,7 @@ func TestMovesThatAreRedirectedForRoomEnd(t *testing.T) {
 			case 4: // a new leader has yet to see the disks
 				w.commit(Plan(w.table, Outlook{Absent: w.absent, Grace: testGrace, Moves: testMoves}), nil)
 			default:
-				w.cramped[n], w.stuck[n] = true, r.IntN(3) == 0
+				w.lowDisk[n], w.stuck[n] = true, r.IntN(3) == 0
 			}
 			for range r.IntN(4) {
 				plan()
@@ -146,7 +146,7 @@ func TestMovesThatAreRedirectedForRoomEnd(t *testing.T) {
 				}
 			}
 			couldTake := func(m Member) bool {
-				return m.State == Active && w.up(m.ID) && !w.cramped[m.ID] && !s.Involves(m.ID)
+				return m.State == Active && w.up(m.ID) && !w.lowDisk[m.ID] && !s.Involves(m.ID)
 			}
 			dead := len(s.Replicas) - count(s.Replicas, w.up)
 			if dead > 0 && s.Quorate(w.up) && groups[s.ID].outgoing == 0 && count(w.table.Members, couldTake) >= dead {
@@ -154,7 +154,7 @@ func TestMovesThatAreRedirectedForRoomEnd(t *testing.T) {
 			}
 		}
 
-		w.cramped, w.stuck = nil, nil
+		w.lowDisk, w.stuck = nil, nil
 		clear(w.absent)
 		for _, n := range everyone(w.table) {
 			w.commit(w.table.SetState(n, Active, w.up))

@@ -15,14 +15,14 @@ func TestRepairPassesOverAFullDisk(t *testing.T) {
 		w := newWorld(t, nodes(size, 3), Charter{})
 		w.absent[1] = testGrace
 		w.plan()
-		w.cramped = map[ident.Node]bool{4: true}
+		w.lowDisk = map[ident.Node]bool{4: true}
 		w.settle()
 		w.checkWhole()
 		if size == 9 {
 			checkSpread(t, w.table)
 		}
 
-		w.cramped = nil
+		w.lowDisk = nil
 		w.settle()
 		checkSpread(t, w.table)
 	}
@@ -30,8 +30,8 @@ func TestRepairPassesOverAFullDisk(t *testing.T) {
 
 func TestNoSafetyIsGivenUpForRoomWhileAGroupIsWhole(t *testing.T) {
 	w := newWorld(t, nodes(6, 3), Charter{})
-	w.cramped = map[ident.Node]bool{4: true}
-	w.stuck = w.cramped
+	w.lowDisk = map[ident.Node]bool{4: true}
+	w.stuck = w.lowDisk
 	w.commit(w.table.SetState(1, Draining, w.up))
 	w.settle()
 	for _, s := range w.table.Shards {
@@ -46,11 +46,11 @@ func TestMovesToAFullNewcomerAreCalledOff(t *testing.T) {
 	n := w.join("z0")
 	w.plan()
 	w.advance()
-	w.cramped = map[ident.Node]bool{n: true}
+	w.lowDisk = map[ident.Node]bool{n: true}
 	w.settle()
 	w.checkWhole()
 
-	w.cramped = nil
+	w.lowDisk = nil
 	w.settle()
 	replicas, _ := loads(w.table, 0)
 	checkEven(t, "replicas once it has room", replicas)
@@ -62,7 +62,7 @@ func TestPlannerComesToRestWhateverDisksAreFull(t *testing.T) {
 		size := 4 + r.IntN(8)
 		w := newWorld(t, nodes(size, 1+r.IntN(3)), Charter{Shards: 1 + r.IntN(30)})
 		anyone := func() ident.Node { return ident.Node(1 + r.IntN(size)) }
-		w.cramped, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
+		w.lowDisk, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
 		for range 8 {
 			switch n := anyone(); r.IntN(6) {
 			case 0:
@@ -73,16 +73,16 @@ func TestPlannerComesToRestWhateverDisksAreFull(t *testing.T) {
 			case 2:
 				w.join(w.table.Member(n).Zone)
 			case 3:
-				w.cramped[n], w.stuck[n] = true, true
+				w.lowDisk[n], w.stuck[n] = true, true
 			default:
-				w.cramped[n] = true
+				w.lowDisk[n] = true
 			}
 			w.plan()
 			w.advance()
 		}
 		w.settle()
 
-		w.cramped, w.stuck = nil, nil
+		w.lowDisk, w.stuck = nil, nil
 		clear(w.absent)
 		for _, n := range everyone(w.table) {
 			w.commit(w.table.SetState(n, Active, w.up))
@@ -112,11 +112,11 @@ func TestAShortGroupGivesUpNoMoreSafetyThanItMust(t *testing.T) {
 		for _, pair := range [][2]ident.Node{{2, 3}, {3, 2}} {
 			w, dead, leaver := crowded(t), pair[0], pair[1]
 			w.absent[dead] = testGrace
-			w.cramped = map[ident.Node]bool{6: true, 7: true}
+			w.lowDisk = map[ident.Node]bool{6: true, 7: true}
 			if drains {
 				w.commit(w.table.SetState(leaver, Draining, w.up))
 			} else {
-				w.cramped[leaver], w.stuck = true, map[ident.Node]bool{leaver: true}
+				w.lowDisk[leaver], w.stuck = true, map[ident.Node]bool{leaver: true}
 			}
 			w.settle()
 			if kept := w.table.Shards[0].Replicas; !slices.Contains(kept, leaver) || slices.Contains(kept, dead) || len(kept) != 3 {
@@ -130,7 +130,7 @@ func TestAShortGroupGivesUpNoMoreSafetyThanItMust(t *testing.T) {
 func TestAReplicaRebuiltBesideAnotherCountsAsMisplaced(t *testing.T) {
 	w := crowded(t)
 	w.absent[2] = testGrace
-	w.cramped = map[ident.Node]bool{6: true}
+	w.lowDisk = map[ident.Node]bool{6: true}
 	w.settle()
 	if s := &w.table.Shards[0]; slices.Contains(s.Replicas, 2) || !w.table.Exposure(w.up).Misplaced(s) {
 		t.Errorf("the shard is on %v, and is not misplaced", s.Replicas)
@@ -142,8 +142,8 @@ func TestGroupsThatWaitForAFullDiskHoldUpNoRepair(t *testing.T) {
 	w := newWorld(t, nodes(5, 1), Charter{Shards: 120})
 	const full, dead = 1, 2
 	w.absent[dead] = testGrace
-	w.cramped = map[ident.Node]bool{full: true}
-	w.stuck = w.cramped
+	w.lowDisk = map[ident.Node]bool{full: true}
+	w.stuck = w.lowDisk
 	for id, g := range w.groups {
 		if id != ident.Directory && containsAll(g.Voters, []ident.Node{full, dead}) {
 			g.halted = true
@@ -166,7 +166,7 @@ func TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom(t *testing.T) {
 			members[i].Machine = node(1 + i%machines).Machine
 		}
 		w := newWorld(t, members, Charter{Shards: 1 + r.IntN(20)})
-		w.cramped, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
+		w.lowDisk, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
 		const dead = 1
 		for step, dies := 0, r.IntN(5); step < 5; step++ {
 			switch n := ident.Node(2 + r.IntN(len(members)-1)); {
@@ -176,7 +176,7 @@ func TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom(t *testing.T) {
 				rows, _ := w.table.SetState(n, Draining, w.up)
 				w.commit(rows, nil)
 			default:
-				w.cramped[n], w.stuck[n] = true, r.IntN(2) == 0
+				w.lowDisk[n], w.stuck[n] = true, r.IntN(2) == 0
 			}
 			w.plan()
 			w.advance()
@@ -184,7 +184,7 @@ func TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom(t *testing.T) {
 		w.settle()
 		for s := range w.table.Groups {
 			couldTake := func(m Member) bool {
-				return m.State == Active && !w.cramped[m.ID] && !slices.Contains(s.Replicas, m.ID)
+				return m.State == Active && !w.lowDisk[m.ID] && !slices.Contains(s.Replicas, m.ID)
 			}
 			if slices.Contains(s.Replicas, dead) && slices.ContainsFunc(w.table.Members, couldTake) {
 				t.Fatalf("seed %d: %v stays on %v, and waits for %v", seed, s, s.Replicas, s.Target)
@@ -205,7 +205,7 @@ func squeezed(t *testing.T) *world {
 		w.next++
 		w.commit(w.table.Admit(m, w.up))
 	}
-	w.cramped = map[ident.Node]bool{6: true}
+	w.lowDisk = map[ident.Node]bool{6: true}
 	return w
 }
 
@@ -258,7 +258,7 @@ func TestNoMoveWaitsForRoomThatCostsNoSafety(t *testing.T) {
 	}{
 		"two on a machine": {4, func(*world) {}},
 		"drain":            {1, func(w *world) { w.commit(w.table.SetState(1, Draining, w.up)) }},
-		"full and behind":  {1, func(w *world) { w.cramped[1], w.stuck = true, map[ident.Node]bool{1: true} }},
+		"full and behind":  {1, func(w *world) { w.lowDisk[1], w.stuck = true, map[ident.Node]bool{1: true} }},
 	} {
 		w, want := squeezed(t), []ident.Node{3, 4, 5}
 		w.commit(w.table.SetState(2, Draining, w.up))

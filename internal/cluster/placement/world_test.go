@@ -25,7 +25,7 @@ type world struct {
 	groups map[ident.Shard]*group
 	next   int // the next node's number
 
-	cramped, stuck map[ident.Node]bool // a learner on a cramped node never gets its copy
+	lowDisk, stuck map[ident.Node]bool // a learner on a nearly full disk never gets its copy
 
 	copies int // replicas copied so far
 }
@@ -101,7 +101,7 @@ func (w *world) wait(d time.Duration) {
 }
 
 func (w *world) plan() bool {
-	rows := Plan(w.table, Outlook{Absent: w.absent, Cramped: w.cramped, Stuck: w.stuck, Grace: testGrace, Moves: testMoves})
+	rows := Plan(w.table, Outlook{Absent: w.absent, LowDisk: w.lowDisk, Stuck: w.stuck, Grace: testGrace, Moves: testMoves})
 	w.commit(rows, nil)
 	return !rows.Empty()
 }
@@ -145,7 +145,7 @@ func (w *world) step(g *group, row *Shard) bool {
 		return false
 	case g.learner != 0 && !slices.Contains(row.Target, g.learner):
 		g.learner = 0
-	case g.learner != 0 && w.up(g.learner) && !w.cramped[g.learner]:
+	case g.learner != 0 && w.up(g.learner) && !w.lowDisk[g.learner]:
 		g.Voters, g.learner = append(slices.Clone(g.Voters), g.learner), 0
 		w.copies++
 	case g.learner == 0 && missing >= 0:

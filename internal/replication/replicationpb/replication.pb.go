@@ -1078,7 +1078,7 @@ type Message struct {
 	Recollection *Recollection `protobuf:"bytes,43,opt,name=recollection,proto3" json:"recollection,omitempty"`
 	// On a vote: the latest boots that the sender knows of the other replicas' disks.
 	Boots []*Boot `protobuf:"bytes,44,rep,name=boots,proto3" json:"boots,omitempty"`
-	// From cluster version 4 on: the sender's moment, and the latest that it has heard of the receiver's. See moments.go.
+	// From cluster version 4 on: the sender's peer sequence number, and the latest that it has heard of the receiver's. See peerseq.go.
 	Moment     uint64 `protobuf:"fixed64,45,opt,name=moment,proto3" json:"moment,omitempty"`
 	SeenMoment uint64 `protobuf:"fixed64,46,opt,name=seen_moment,json=seenMoment,proto3" json:"seen_moment,omitempty"`
 	// From cluster version 6 on: the latest stamp of the sender's disk, and the latest that it has of the receiver's. See stamps.go.

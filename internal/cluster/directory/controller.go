@@ -47,16 +47,16 @@ const (
 	nudgeAllBelow = 32
 )
 
-// A governor is the directory's leader: the only writer of the table. It works
+// A controller is the directory's leader: the only writer of the table. It works
 // in rounds, each of which commits at most one version.
-type governor struct {
+type controller struct {
 	*Directory
 	lead  *replication.Lead
 	state *placement.Table // as the group has committed it
 
 	wake         chan struct{}
 	lastAdmitted time.Time
-	cramps       cramps
+	lowDisks     lowDisks
 	unreached    unreached
 	capacities   atomic.Pointer[capacities]
 	weighsRoom   atomic.Bool // the last plan did
@@ -80,21 +80,21 @@ type edit struct {
 	done   chan error
 }
 
-func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
-	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), measureNow: make(chan struct{}, 1), unreached: unreached{}, reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
-	defer d.governor.CompareAndSwap(g, nil)
+func (d *Directory) runController(ctx context.Context, l *replication.Lead) {
+	c := &controller{Directory: d, lead: l, wake: make(chan struct{}, 1), measureNow: make(chan struct{}, 1), unreached: unreached{}, reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
+	defer d.controller.CompareAndSwap(c, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { g.balanceHosting(ctx) })
-	watching.Go(func() { g.settleRoster(ctx) })
-	watching.Go(func() { g.watchCapacity(ctx) })
+	watching.Go(func() { c.balanceHosting(ctx) })
+	watching.Go(func() { c.settleRoster(ctx) })
+	watching.Go(func() { c.watchCapacity(ctx) })
 	for {
-		err := g.load(ctx)
+		err := c.load(ctx)
 		if err == nil {
-			d.governor.Store(g)
-			err = g.run(ctx)
+			d.controller.Store(c)
+			err = c.run(ctx)
 		}
-		d.governor.CompareAndSwap(g, nil)
+		d.controller.CompareAndSwap(c, nil)
 		if !pause(ctx, watchfulRound, nil, nil) {
 			return
 		}
@@ -104,35 +104,35 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 
 var errSuperseded = errors.New("the directory has been recovered on another node")
 
-func (g *governor) superseded(t *placement.Table) bool {
-	return t.Directory.Epoch > g.lead.Descriptor().Epoch
+func (c *controller) superseded(t *placement.Table) bool {
+	return t.Directory.Epoch > c.lead.Descriptor().Epoch
 }
 
 // load reads the group's state. A group starts empty, at founding and after a
 // forced recovery alike, and its first leader fills it from its own copy. At any
 // other time no copy can be ahead of the group, from which all copies come.
-func (g *governor) load(ctx context.Context) (err error) {
-	if err := g.lead.Barrier(ctx); err != nil {
+func (c *controller) load(ctx context.Context) (err error) {
+	if err := c.lead.Barrier(ctx); err != nil {
 		return err
 	}
-	if g.state, err = replicated.read(g.Disk.DB); err != nil {
-		g.Disk.Fail(err)
+	if c.state, err = replicated.read(c.Disk.DB); err != nil {
+		c.Disk.Fail(err)
 		return err
 	}
-	switch own := g.Table(); {
-	case g.superseded(own):
+	switch own := c.Table(); {
+	case c.superseded(own):
 		return errSuperseded
-	case own.Version > versionOf(g.state):
-		return g.commit(ctx, own)
-	case g.lead.FollowsVouch():
-		return g.commit(ctx, leap(g.state, g.Env.Now()))
+	case own.Version > versionOf(c.state):
+		return c.commit(ctx, own)
+	case c.lead.FollowsVouch():
+		return c.commit(ctx, leap(c.state, c.Env.Now()))
 	}
-	return g.adopt(ctx, g.state)
+	return c.adopt(ctx, c.state)
 }
 
-func (g *governor) commit(ctx context.Context, next *placement.Table) error {
-	for _, u := range inCommands(diff(versionOf(g.state), next)) {
-		fitted, err := g.lead.Commit(ctx, codec.Encode(u))
+func (c *controller) commit(ctx context.Context, next *placement.Table) error {
+	for _, u := range inCommands(diff(versionOf(c.state), next)) {
+		fitted, err := c.lead.Commit(ctx, codec.Encode(u))
 		if err != nil {
 			return err
 		}
@@ -140,31 +140,31 @@ func (g *governor) commit(ctx context.Context, next *placement.Table) error {
 			return errors.New("the table changed under its leader")
 		}
 	}
-	g.state = next
-	return g.adopt(ctx, next)
+	c.state = next
+	return c.adopt(ctx, next)
 }
 
-func (g *governor) run(ctx context.Context) error {
+func (c *controller) run(ctx context.Context) error {
 	began := time.Now()
-	defer g.absences.credit(began)
-	for !g.superseded(g.Table()) {
-		changed := g.members.Changed()
+	defer c.absences.credit(began)
+	for !c.superseded(c.Table()) {
+		changed := c.members.Changed()
 		next := watchfulRound
-		if g.members.InMajority() {
-			if err := g.leapIfAsked(ctx); err != nil {
+		if c.members.InMajority() {
+			if err := c.leapIfAsked(ctx); err != nil {
 				return err
 			}
-			view := g.members.View()
-			absent := g.absences.observe(g.state, view)
-			g.absences.doubt(absent, time.Since(began), g.state.Directory.Quorate(view.Willing))
-			if err := g.round(ctx, view, absent); err != nil {
+			view := c.members.View()
+			absent := c.absences.observe(c.state, view)
+			c.absences.doubt(absent, time.Since(began), c.state.Directory.Quorate(view.Willing))
+			if err := c.round(ctx, view, absent); err != nil {
 				return err
 			}
-			if len(absent) == 0 && len(g.cramps) == 0 {
+			if len(absent) == 0 && len(c.lowDisks) == 0 {
 				next = idleRound
 			}
 		}
-		if !pause(ctx, roundGap, nil, nil) || !pause(ctx, next, g.wake, changed) {
+		if !pause(ctx, roundGap, nil, nil) || !pause(ctx, next, c.wake, changed) {
 			return ctx.Err()
 		}
 	}
@@ -172,22 +172,22 @@ func (g *governor) run(ctx context.Context) error {
 }
 
 // round folds what has come in, and then the planner's moves, into one version.
-func (g *governor) round(ctx context.Context, view *membership.View, absent map[ident.Node]time.Duration) (err error) {
-	g.inbox.Lock()
-	reports, edits := g.reports, g.edits
-	g.reports, g.edits = make(map[ident.Shard]placement.Report), nil
-	g.inbox.Unlock()
+func (c *controller) round(ctx context.Context, view *membership.View, absent map[ident.Node]time.Duration) (err error) {
+	c.inbox.Lock()
+	reports, edits := c.reports, c.edits
+	c.reports, c.edits = make(map[ident.Shard]placement.Report), nil
+	c.inbox.Unlock()
 
 	// An edit that is refused, or that changes nothing, is answered without a commit.
 	// A leader that has been replaced would judge it by an old table.
 	if len(edits) > 0 {
-		if err := g.lead.Barrier(ctx); err != nil {
+		if err := c.lead.Barrier(ctx); err != nil {
 			return err // and their callers see the lead end
 		}
 	}
 
 	// The draft keeps the old version until the end; its new rows bear the next.
-	old, draft := g.state, g.state
+	old, draft := c.state, c.state
 	write := func(rows placement.Rows) {
 		if !rows.Empty() {
 			draft = draft.With(old.Version, rows.Stamped(old.Version+1))
@@ -210,16 +210,16 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 		reported.Shards = append(reported.Shards, draft.AbsorbReported(reports[shard])...)
 	}
 	write(reported)
-	write(refresh(draft, view, g.Baseline))
-	write(g.firstHistory(draft))
+	write(refresh(draft, view, c.Baseline))
+	write(c.firstHistory(draft))
 	for _, m := range draft.Members {
 		if _, timed := absent[m.ID]; !timed && !view.Willing(m.ID) {
 			absent[m.ID] = 0 // admitted just now
 		}
 	}
-	outlook := placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode, Unreached: g.unreached.observe(reports)}
-	outlook.Cramped, outlook.Stuck = g.cramps.observe(draft, view, g.RepairAfter)
-	write(g.plan(draft, outlook))
+	outlook := placement.Outlook{Absent: absent, Grace: c.RepairAfter, Moves: movesPerNode, Unreached: c.unreached.observe(reports)}
+	outlook.LowDisk, outlook.Stuck = c.lowDisks.observe(draft, view, c.RepairAfter)
+	write(c.plan(draft, outlook))
 	if draft == old {
 		return nil
 	}
@@ -228,11 +228,11 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 	if err := next.Check(); err != nil {
 		return err
 	}
-	if err := g.commit(ctx, next); err != nil {
+	if err := c.commit(ctx, next); err != nil {
 		return err
 	}
-	g.announce(old, next)
-	wake.Up(g.wake) // one step may have made room for another
+	c.announce(old, next)
+	wake.Up(c.wake) // one step may have made room for another
 	return nil
 }
 
@@ -264,12 +264,12 @@ func refresh(t *placement.Table, view *membership.View, baseline uint32) (rows p
 }
 
 // announce logs what a version changed, and tells the nodes that it concerns.
-func (g *governor) announce(old, next *placement.Table) {
+func (c *controller) announce(old, next *placement.Table) {
 	rows := next.Since(old.Version)
 	for _, m := range rows.Members {
-		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
+		c.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
 	}
-	g.logStandIns(old, next, rows.Shards)
+	c.logStandIns(old, next, rows.Shards)
 	var concerned []ident.Node
 	begun := 0
 	for _, s := range rows.Shards {
@@ -282,13 +282,13 @@ func (g *governor) announce(old, next *placement.Table) {
 		}
 	}
 	if begun > 0 {
-		g.Env.Log.Info("moving replicas", "shards", begun, "version", next.Version)
+		c.Env.Log.Info("moving replicas", "shards", begun, "version", next.Version)
 	}
 	if len(rows.Members) > 0 || rows.Schemas != nil || len(next.Members) < nudgeAllBelow {
 		concerned = slices.Concat(concerned, memberIDs(next.Members), memberIDs(rows.Members))
 	}
 	slices.Sort(concerned)
-	g.nudge(slices.Compact(concerned), next.Version)
+	c.nudge(slices.Compact(concerned), next.Version)
 }
 
 func memberIDs(members []placement.Member) []ident.Node {
@@ -296,55 +296,55 @@ func memberIDs(members []placement.Member) []ident.Node {
 }
 
 // serve handles the requests that only the leader can.
-func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Request) error {
+func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Request) error {
 	switch r := request.Kind.(type) {
 	case *pb.Request_Report:
-		return g.receive(decodeReport(r.Report))
+		return c.receive(decodeReport(r.Report))
 	case *pb.Request_Admit:
 		m := decodeMember(r.Admit)
 		m.ID = from
-		former := holder(g.Table(), m.Name) // before the call, which shows that the newcomer ran later than this one was admitted
-		calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
+		former := holder(c.Table(), m.Name) // before the call, which shows that the newcomer ran later than this one was admitted
+		calling, cancel := context.WithTimeout(ctx, callBackTimeout+c.Transport.Slack())
 		defer cancel()
-		if err := g.callBack(calling, m); err != nil {
+		if err := c.callBack(calling, m); err != nil {
 			return err
 		}
-		present := g.members.View().Alive
+		present := c.members.View().Alive
 		if former != m.ID {
-			present = g.callFellows(calling, former)
+			present = c.callFellows(calling, former)
 		}
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, former, present) })
+		return c.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return c.admit(t, m, former, present) })
 	case *pb.Request_SetState:
-		present := g.members.View().Alive
+		present := c.members.View().Alive
 		var reports map[ident.Shard]placement.Report
 		if placement.State(r.SetState.GetState()) == placement.Retired {
-			calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
+			calling, cancel := context.WithTimeout(ctx, callBackTimeout+c.Transport.Slack())
 			defer cancel()
 			var asking sync.WaitGroup
-			asking.Go(func() { reports = g.askReplicas(calling) })
-			present = g.callFellows(calling, holder(g.Table(), r.SetState.GetName()))
+			asking.Go(func() { reports = c.askReplicas(calling) })
+			present = c.callFellows(calling, holder(c.Table(), r.SetState.GetName()))
 			asking.Wait()
 		}
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) {
-			return g.setState(withReports(t, reports), r.SetState, present)
+		return c.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) {
+			return c.setState(withReports(t, reports), r.SetState, present)
 		})
 	case *pb.Request_Amend:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_SwapSchemas:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return swapSchemas(t, r.SwapSchemas) })
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return swapSchemas(t, r.SwapSchemas) })
 	case *pb.Request_DisksNeverRestored:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return setDisksNeverRestored(t, r.DisksNeverRestored)
 		})
 	case *pb.Request_ReleaseCalls:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.releaseCalls(t, r.ReleaseCalls) })
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls) })
 	case *pb.Request_FinishRestore, *pb.Request_FinishUnheld:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
-			return g.finishRestore(t, request.GetFinishUnheld())
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
+			return c.finishRestore(t, request.GetFinishUnheld())
 		})
 	case *pb.Request_LeapFrom: // the caller repeats it until it sees the result
-		g.leapFrom.Store(r.LeapFrom)
-		wake.Up(g.wake)
+		c.leapFrom.Store(r.LeapFrom)
+		wake.Up(c.wake)
 		return nil
 	}
 	return api.Errorf(api.CodeInvalid, "the directory does not know this request; is the caller of a newer version?")
@@ -360,31 +360,31 @@ func conflictIf(rows placement.Rows, err error) (placement.Rows, error) {
 
 // receive does not wait for the commit: a shard's leader repeats its report
 // until it sees it in the table.
-func (g *governor) receive(r placement.Report) error {
+func (c *controller) receive(r placement.Report) error {
 	// A recovered table numbers up to 2*Slices, and an earlier release that leads the directory counts on from there.
 	if r.Shard > 4*ident.Slices {
 		return api.Errorf(api.CodeInvalid, "there is no shard %d", r.Shard)
 	}
-	g.inbox.Lock()
-	defer g.inbox.Unlock()
-	if r.Generation >= g.reports[r.Shard].Generation {
-		g.reports[r.Shard] = r
+	c.inbox.Lock()
+	defer c.inbox.Unlock()
+	if r.Generation >= c.reports[r.Shard].Generation {
+		c.reports[r.Shard] = r
 	}
-	wake.Up(g.wake)
+	wake.Up(c.wake)
 	return nil
 }
 
 // submit has the next round make a change, and waits for its commit.
-func (g *governor) submit(ctx context.Context, change func(*placement.Table) (placement.Rows, error)) error {
+func (c *controller) submit(ctx context.Context, change func(*placement.Table) (placement.Rows, error)) error {
 	e := edit{ctx, change, make(chan error, 1)}
-	g.inbox.Lock()
-	g.edits = append(slices.DeleteFunc(g.edits, func(e edit) bool { return e.ctx.Err() != nil }), e)
-	g.inbox.Unlock()
-	wake.Up(g.wake)
+	c.inbox.Lock()
+	c.edits = append(slices.DeleteFunc(c.edits, func(e edit) bool { return e.ctx.Err() != nil }), e)
+	c.inbox.Unlock()
+	wake.Up(c.wake)
 	select {
 	case err := <-e.done:
 		return err
-	case <-g.lead.Done():
+	case <-c.lead.Done():
 		return errors.New("the directory's leader stepped down")
 	case <-ctx.Done():
 		return ctx.Err()
@@ -393,16 +393,16 @@ func (g *governor) submit(ctx context.Context, change func(*placement.Table) (pl
 
 // callBack makes sure that a newcomer answers at the address that it advertises. One that
 // can only call out would count as dead, and a few such seats cost the roster its majority.
-func (g *governor) callBack(ctx context.Context, m placement.Member) error {
+func (c *controller) callBack(ctx context.Context, m placement.Member) error {
 	const advice = "check its --advertise, and that the other nodes can reach that port and the next"
-	if !g.members.View().Alive(m.ID) { // as is usual for a moment, so the code is one that passes
+	if !c.members.View().Alive(m.ID) { // as is usual for a moment, so the code is one that passes
 		return api.Errorf(api.CodeOverloaded, "gossip does not show %s alive at %s yet; if this lasts, %s", m.Name, m.Addr, advice)
 	}
-	if _, err := g.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
-		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", g.Self.Name, m.Name, m.Addr, advice)
+	if _, err := c.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
+		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", c.Self.Name, m.Name, m.Addr, advice)
 	}
 	// An address that works from one other node alone is likelier wrong than behind a cut link. A new disk adds no seat.
-	if g.Table().Named(m.Name) == nil && g.Transport.ReliantFor(m.ID) {
+	if c.Table().Named(m.Name) == nil && c.Transport.ReliantFor(m.ID) {
 		return api.Errorf(api.CodeOverloaded, "only one node can call %s at %s so far; if this lasts, %s", m.Name, m.Addr, advice)
 	}
 	return nil
@@ -410,8 +410,8 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 
 // callFellows tells which nodes are present, before a disk is retired. It calls those that share a group with that disk,
 // and all if they are few, or many are dead. Gossip is slow to give up on a disk, and whatever took this one away may have just taken theirs.
-func (g *governor) callFellows(ctx context.Context, disk ident.Node) (isPresent func(ident.Node) bool) {
-	t, view, present := g.Table(), g.members.View(), map[ident.Node]bool{g.Self.ID: true}
+func (c *controller) callFellows(ctx context.Context, disk ident.Node) (isPresent func(ident.Node) bool) {
+	t, view, present := c.Table(), c.members.View(), map[ident.Node]bool{c.Self.ID: true}
 	if !t.Seated(disk) {
 		return view.Alive
 	}
@@ -427,20 +427,20 @@ func (g *governor) callFellows(ctx context.Context, disk ident.Node) (isPresent 
 	slices.Sort(fellows)
 	fellows = slices.DeleteFunc(slices.Compact(fellows), func(n ident.Node) bool { return n == disk || present[n] || !view.Alive(n) })
 	asked := time.Now()
-	outcomes := g.callAll(ctx, fellows, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
+	outcomes := c.callAll(ctx, fellows, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
 
-	g.inbox.Lock()
-	defer g.inbox.Unlock()
+	c.inbox.Lock()
+	defer c.inbox.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(g.silences, func(_ ident.Node, s silence) bool { return asked.Sub(s.latest) > silenceGap+2*g.Transport.Slack() })
+	maps.DeleteFunc(c.silences, func(_ ident.Node, s silence) bool { return asked.Sub(s.latest) > silenceGap+2*c.Transport.Slack() })
 	for i, n := range fellows {
 		if outcomes[i].err == nil {
-			delete(g.silences, n)
+			delete(c.silences, n)
 			present[n] = true
 			continue
 		}
-		began := cmp.Or(g.silences[n].began, now)
-		g.silences[n] = silence{began, now}
+		began := cmp.Or(c.silences[n].began, now)
+		c.silences[n] = silence{began, now}
 		present[n] = now.Sub(began) >= gossipLag // it runs, then, and only the way from here is cut
 	}
 	return func(n ident.Node) bool {
@@ -464,8 +464,8 @@ func wasReplaced(t *placement.Table, view *membership.View, m placement.Member, 
 	return seen.SetAside && holder.Addr != m.Addr && slices.ContainsFunc(t.Retired, ranThere)
 }
 
-func (g *governor) admit(t *placement.Table, m placement.Member, former ident.Node, present func(ident.Node) bool) (placement.Rows, error) {
-	view := g.members.View()
+func (c *controller) admit(t *placement.Table, m placement.Member, former ident.Node, present func(ident.Node) bool) (placement.Rows, error) {
+	view := c.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
 	if err != nil || rows.Empty() {
 		return rows, err
@@ -482,7 +482,7 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		if view.Alive(old.ID) && membership.IsHostName(old.Addr) {
 			return placement.Rows{}, api.Errorf(api.CodeConflict, "a node named %q seems still to run, at an address that %s has stood for: stop it first, or choose another --name", m.Name, old.Addr)
 		}
-		if wasReplaced(t, view, m, old) && g.absences.observe(t, view)[old.ID] < g.RepairAfter {
+		if wasReplaced(t, view, m, old) && c.absences.observe(t, view)[old.ID] < c.RepairAfter {
 			return placement.Rows{}, api.Errorf(api.CodeConflict, "this machine was replaced by the %s at %s, which may only be restarting: "+
 				"stop this node, or if that one is gone for good, wait for --repair-after", m.Name, old.Addr)
 		}
@@ -492,7 +492,7 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		return rows, nil
 	}
 	working := len(slices.DeleteFunc(memberIDs(t.Members), func(n ident.Node) bool { return !view.Willing(n) }))
-	if 2*working <= len(t.Members)+1 && time.Since(g.lastAdmitted) < admissionGap {
+	if 2*working <= len(t.Members)+1 && time.Since(c.lastAdmitted) < admissionGap {
 		return placement.Rows{}, api.Errorf(api.CodeOverloaded, "nodes are admitted a few at a time")
 	}
 	return rows, nil

@@ -40,47 +40,47 @@ func ips(nodes ...*rig.Node) (ips []string) {
 // slowLink is too slow for a leader, and good enough for Raft and the transport.
 var slowLink = memnet.Conditions{Delay: 600 * time.Millisecond}
 
-func TestLimpingLeaderStandsBackUntilItsLinksAreWell(t *testing.T) {
+func TestDegradedLeaderStandsBackUntilItsLinksAreWell(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {
-		limper, others := w.Nodes[0], w.Nodes[1:]
-		lead := w.Prefer(limper, rig.Shard)
+		degraded, others := w.Nodes[0], w.Nodes[1:]
+		lead := w.Prefer(degraded, rig.Shard)
 		defer w.keepProposing()()
 		time.Sleep(10 * time.Second)
-		w.Net.Degrade(ips(others...), ips(limper), slowLink)
+		w.Net.Degrade(ips(others...), ips(degraded), slowLink)
 		time.Sleep(1500 * time.Millisecond)
 
 		// The hand-over will wait for an answer that does not come. The followers still
 		// hear their leader well, and would stay loyal for as long as it beat.
-		w.Net.Degrade(ips(others...), ips(limper), memnet.Conditions{Delay: 10 * time.Second})
+		w.Net.Degrade(ips(others...), ips(degraded), memnet.Conditions{Delay: 10 * time.Second})
 		w.Await("the leader to step aside", lead.Over)
 		start := time.Now()
-		_, heir := w.Leader(rig.Shard, others...)
+		_, transferee := w.Leader(rig.Shard, others...)
 		if took := time.Since(start); took > 2200*time.Millisecond {
 			t.Errorf("the others had no leader for %v", took)
 		}
 
 		w.Net.Heal()
-		w.Net.Degrade(ips(others...), ips(limper), slowLink)
+		w.Net.Degrade(ips(others...), ips(degraded), slowLink)
 		time.Sleep(30 * time.Second)
-		if heir.Over() {
+		if transferee.Over() {
 			t.Error("the shard moved again while the links were still bad")
 		}
 		w.Net.Heal()
-		w.Leader(rig.Shard, limper)
+		w.Leader(rig.Shard, degraded)
 	})
 }
 
 // A lossy link backs up. The followers then hear their leader every moment, and ever later.
 func TestFollowersGiveUpALeaderWhoseNewsIsStale(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {
-		limper, others := w.Nodes[0], w.Nodes[1:]
-		w.Prefer(limper, rig.Shard)
+		degraded, others := w.Nodes[0], w.Nodes[1:]
+		w.Prefer(degraded, rig.Shard)
 		defer w.keepProposing()()
 		time.Sleep(10 * time.Second)
 		start := time.Now()
 		for time.Since(start) < 2*time.Second {
 			time.Sleep(50 * time.Millisecond)
-			w.Net.Degrade(ips(limper), ips(others...), memnet.Conditions{Delay: 8 * time.Since(start)})
+			w.Net.Degrade(ips(degraded), ips(others...), memnet.Conditions{Delay: 8 * time.Since(start)})
 		}
 		w.Leader(rig.Shard, others...)
 		if took := time.Since(start); took > 4*time.Second {
@@ -141,33 +141,34 @@ func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
 	})
 }
 
-// Two nodes of five have slow links to the rest. A leader that limps draws its heir by lot, so this tries many lots.
-func TestShardIsNotHandedBackToALeaderThatLimped(t *testing.T) {
+// Two nodes of five have slow links to the rest. A degraded leader draws its transferee by lot,
+// so this tries many lots.
+func TestShardIsNotHandedBackToALeaderThatWasDegraded(t *testing.T) {
 	for draws := range 32 {
 		for _, delay := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
-			t.Run(strconv.Itoa(draws)+"/"+delay.String(), func(t *testing.T) { limpInTwos(t, draws, delay) })
+			t.Run(strconv.Itoa(draws)+"/"+delay.String(), func(t *testing.T) { degradeInTwos(t, draws, delay) })
 		}
 	}
 }
 
-// knowsOneHeir is gossip that finds only one other node willing to lead.
-type knowsOneHeir struct {
+// knowsOneTransferee is gossip that finds only one other node willing to lead.
+type knowsOneTransferee struct {
 	replication.Advisor
-	heir *atomic.Uint64
+	transferee *atomic.Uint64
 }
 
-func (k knowsOneHeir) Willing(n ident.Node) bool { return uint64(n) == k.heir.Load() }
+func (k knowsOneTransferee) Willing(n ident.Node) bool { return uint64(n) == k.transferee.Load() }
 
 // The first slow node can hand over only to the second, so that every run comes to the second's choice.
-func limpInTwos(t *testing.T, draws int, delay time.Duration) {
-	var heir atomic.Uint64
+func degradeInTwos(t *testing.T, draws int, delay time.Duration) {
+	var transferee atomic.Uint64
 	var firstNode sync.Once
 	config := rig.Config{Nodes: 5, Replicas: 5, Tune: func(c *replication.Config) {
-		firstNode.Do(func() { c.Advisor = knowsOneHeir{c.Advisor, &heir} })
+		firstNode.Do(func() { c.Advisor = knowsOneTransferee{c.Advisor, &transferee} })
 	}}
 	inWorld(t, config, func(t *testing.T, w *world) {
 		slow, rest := w.Nodes[:2], w.Nodes[2:]
-		heir.Store(uint64(slow[1].ID))
+		transferee.Store(uint64(slow[1].ID))
 		lead := w.Prefer(slow[0], rig.Shard)
 		defer w.keepProposing()()
 		time.Sleep(2 * time.Second)

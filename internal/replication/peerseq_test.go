@@ -8,15 +8,15 @@ import (
 )
 
 // Any message that was ever sent may arrive at any time, and again, also from a process that has ended.
-func TestNoLateOrRepeatedMessageNamesAMomentToCome(t *testing.T) {
-	type message struct{ ours, theirs moment }
+func TestNoLateOrRepeatedMessageNamesAPeerSeqToCome(t *testing.T) {
+	type message struct{ ours, theirs peerSeq }
 	random := rand.New(rand.NewPCG(1, 1))
-	start := func() *moments {
-		ms := newMoments()
-		ms.first = moment(random.Uint64())
-		return ms
+	start := func() *peerSeqs {
+		ps := newPeerSeqs()
+		ps.first = peerSeq(random.Uint64())
+		return ps
 	}
-	nodes, steps := [2]*moments{start(), start()}, 0
+	nodes, steps := [2]*peerSeqs{start(), start()}, 0
 	var sent [2][]message
 	for now := range tick(100_000) {
 		self := random.IntN(2)
@@ -30,13 +30,13 @@ func TestNoLateOrRepeatedMessageNamesAMomentToCome(t *testing.T) {
 		default:
 			m := inbox[len(inbox)-1-random.IntN(min(len(inbox), 1<<random.IntN(12)))]
 			if m.theirs.after(with.ours) {
-				t.Fatalf("at %d a node at moment %d is told of %d", now, with.ours, m.theirs)
+				t.Fatalf("at %d a node at number %d is told of %d", now, with.ours, m.theirs)
 			}
 			nodes[self].hear(peer, m.ours, m.theirs, now)
 			steps += int(nodes[self].get(peer).ours - with.ours)
 		}
 	}
 	if steps < 1000 {
-		t.Errorf("the moments made only %d steps", steps)
+		t.Errorf("the numbers made only %d steps", steps)
 	}
 }

@@ -33,9 +33,9 @@ const (
 	lateAfter tick = 3
 
 	// A late tick adds latePenalty to a lateness and any other takes one off, so it
-	// rises when more than one tick in five is late. At limpAt the leader hands over.
+	// rises when more than one tick in five is late. At degradedAt the leader hands over.
 	latePenalty = 4
-	limpAt      = 60  // 1.5 s of nothing but late ticks
+	degradedAt  = 60  // 1.5 s of nothing but late ticks
 	maxLateness = 100 // forgiven after 10 s without one
 
 	// standBackFor covers the beats still on their way, the followers' patience and an election.
@@ -134,8 +134,8 @@ func (d *decline) strike(now tick) {
 	}
 }
 
-// gait is how promptly a leader's entries commit.
-type gait struct {
+// leaderHealth is how promptly a leader's entries commit.
+type leaderHealth struct {
 	synced  [lateAfter]uint64 // where its own synced log ended, at the last few ticks
 	commits lateness
 	// restUntil spaces the hand-overs out, in case every replica is as slow as this one.
@@ -150,21 +150,21 @@ type gait struct {
 	applyFrom tick
 }
 
-// watchGait scores the quorum and each follower, at each tick of a leader.
-func (g *group) watchGait(now tick) {
-	if g.applied.Index >= g.gait.applyGoal {
-		g.gait.applyGoal, g.gait.applyFrom = g.hard.commit, now
+// watchHealth scores the quorum and each follower, at each tick of a leader.
+func (g *group) watchHealth(now tick) {
+	if g.applied.Index >= g.health.applyGoal {
+		g.health.applyGoal, g.health.applyFrom = g.hard.commit, now
 	}
-	slot := &g.gait.synced[now%lateAfter]
+	slot := &g.health.synced[now%lateAfter]
 	due := *slot
 	late := g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now, false)
-	g.gait.jammed = g.hard.commit < due && (g.gait.jammed || !g.desc.hasQuorum(func(id uint64) bool {
+	g.health.jammed = g.hard.commit < due && (g.health.jammed || !g.desc.hasQuorum(func(id uint64) bool {
 		return id == g.id || g.peers[id].feed.flying < largePacket
 	}))
 	undelivered := g.undelivered(now)
-	g.gait.commits.note(undelivered || late && !g.store.starved.Load() && !g.linksPrompt(now, true))
-	if undelivered && g.limps(now) {
-		g.gait.decline.renew(now)
+	g.health.commits.note(undelivered || late && !g.store.starved.Load() && !g.linksPrompt(now, true))
+	if undelivered && g.degraded(now) {
+		g.health.decline.renew(now)
 	}
 	if late {
 		g.store.census.late++
@@ -194,7 +194,7 @@ func (g *group) undelivered(now tick) bool {
 			enough *= 2
 		}
 		// If the shard has come back all the same, the others' links are no wider, and the entry must be let through.
-		if p.feed.fetches.repeats < enough && (g.gait.unwilling || !p.feed.fetches.crawls(now)) {
+		if p.feed.fetches.repeats < enough && (g.health.unwilling || !p.feed.fetches.crawls(now)) {
 			return g.responsive(id, now)
 		}
 		pr, _ := g.progress(id)
@@ -212,31 +212,33 @@ func (g *group) linksPrompt(now tick, excuse bool) bool {
 	})
 }
 
-// limps reports whether commits have been late for long enough to hand over.
-func (g *group) limps(now tick) bool { return g.gait.commits >= limpAt && now >= g.gait.restUntil }
+// degraded reports whether commits have been late for long enough to hand over.
+func (g *group) degraded(now tick) bool {
+	return g.health.commits >= degradedAt && now >= g.health.restUntil
+}
 
 // appliesLate reports whether this leader has long failed to apply what its followers have committed for it. Such is one
 // whose disk cannot keep up with the writes, though no single one stalls. Its commits are prompt, and yet nobody is answered.
 func (g *group) appliesLate(now tick) bool {
-	return now-g.gait.applyFrom > applyPatience && !g.store.starved.Load()
+	return now-g.health.applyFrom > applyPatience && !g.store.starved.Load()
 }
 
-// resetGait runs at every change of leader.
-func (g *group) resetGait(now tick) {
-	if g.gait.jammed {
-		g.gait.decline.strike(now)
+// resetHealth runs at every change of leader.
+func (g *group) resetHealth(now tick) {
+	if g.health.jammed {
+		g.health.decline.strike(now)
 	}
-	rest := g.gait.restUntil
-	if g.limps(now) {
+	rest := g.health.restUntil
+	if g.degraded(now) {
 		rest = now + maxLateness
 	}
-	g.gait = gait{restUntil: rest, backUntil: g.gait.backUntil, decline: g.gait.decline, unwilling: now < g.gait.decline.until}
+	g.health = leaderHealth{restUntil: rest, backUntil: g.health.backUntil, decline: g.health.decline, unwilling: now < g.health.decline.until}
 }
 
 // standBack begins to leave the shard to the others, if they are enough to elect a leader.
 func (g *group) standBack(now tick) {
 	if g.othersCanElect() {
-		g.gait.backUntil = now + standBackFor
+		g.health.backUntil = now + standBackFor
 	}
 }
 
@@ -247,21 +249,21 @@ func (g *group) othersCanElect() bool {
 
 // standBackUnlessJustDone does not do so twice running: the others may be unable after all.
 func (g *group) standBackUnlessJustDone(now tick) {
-	if g.gait.backUntil+standBackFor <= now {
+	if g.health.backUntil+standBackFor <= now {
 		g.standBack(now)
 	}
 }
 
-func (g *group) standsBack(now tick) bool { return now < g.gait.backUntil }
+func (g *group) standsBack(now tick) bool { return now < g.health.backUntil }
 
 // stepAside hands over to any of the others. The next in line might have the
-// same trouble, and hand the shard straight back. One that has lately limped itself is the last resort.
+// same trouble, and hand the shard straight back. One that has lately been degraded itself is the last resort.
 func (g *group) stepAside(now tick, others []ident.Node) {
 	g.standBackUnlessJustDone(now)
 	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
 		r, _ := g.desc.on(n)
-		return r.ID == g.id || now < g.peers[r.ID].limpsUntil || g.peers[r.ID].offer.putsOff(now)
+		return r.ID == g.id || now < g.peers[r.ID].degradedUntil || g.peers[r.ID].offer.putsOff(now)
 	}))
 	if !g.handingOver() {
 		g.resign(others)

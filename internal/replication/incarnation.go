@@ -15,9 +15,9 @@ import (
 )
 
 // A copy that rebooted among other copies was checked by them. Moved here while it runs, it looks like
-// its original after a reboot, and its log may differ from ours under the same terms. So a node that sees
-// a peer's boot change, and was not asked as that started, heeds it no more until it has owned to the last
-// number that was heard of each earlier boot.
+// its original after a reboot, and its log may differ from ours under the same terms. Hence the incarnation
+// check: if a peer has a new boot, and did not ask us as it started, we ignore it until it confirms that it
+// made the last sync that we saw from each of its earlier boots.
 //
 // A sound disk does so at once, since a number leaves a node only after its sync. One that skipped the
 // number is a copy, or lost its last syncs and was cleared while this witness was away, or is being asked
@@ -73,8 +73,8 @@ func (s *Store) ask(to ident.Node, question uint32, number uint64) {
 	})
 }
 
-// descends reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
-func (s *Store) descends(peer ident.Node) bool {
+// checkIncarnation reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
+func (s *Store) checkIncarnation(peer ident.Node) bool {
 	number := s.Disk.Unowned(peer)
 	if number != 0 {
 		s.ask(peer, askOwn, number)
@@ -82,23 +82,24 @@ func (s *Store) descends(peer ident.Node) bool {
 	return number == 0
 }
 
-// Descends is false while a peer has yet to own to a mark, and then asks it. It never blocks.
-func (s *Store) Descends(peer ident.Node) bool { return s.descends(peer) }
+// CheckIncarnation is false while a peer has yet to confirm a sync of an earlier boot, and then asks it.
+// It never blocks.
+func (s *Store) CheckIncarnation(peer ident.Node) bool { return s.checkIncarnation(peer) }
 
-// askOfDescent does not wait to be spoken to, since followers have nothing to say to each other.
-func (g *group) askOfDescent() {
+// checkIncarnations does not wait to be spoken to, since followers have nothing to say to each other.
+func (g *group) checkIncarnations() {
 	for _, r := range g.desc.Replicas {
-		g.store.descends(r.Node)
+		g.store.checkIncarnation(r.Node)
 	}
 }
 
-// hearOfDescent takes in a message for [noShard].
-func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
+// hearIncarnationCheck takes in a message for [noShard].
+func (s *Store) hearIncarnationCheck(from ident.Node, w *pb.Message) {
 	answer := missing(w)
 	switch {
 	case w.Missing && w.Epoch == askOwn:
 		if s.Disk.Owned(from, w.To) {
-			s.descends(from) // there may be more boots
+			s.checkIncarnation(from) // there may be more boots
 		}
 	case w.Missing && w.Reject:
 		s.weigh(from, neutral)
@@ -112,7 +113,7 @@ func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
 		if !s.Disk.Skipped(w.From) || s.accuse(from, says) {
 			s.post(from, answer)
 		}
-	case s.descends(from):
+	case s.checkIncarnation(from):
 		answer.Reject = s.Disk.Unannounced(from)
 		s.post(from, answer)
 	}

@@ -10,12 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// inLull runs a test on a quiet shard, whose nodes' beats are out of step.
-func inLull(t *testing.T, test func(t *testing.T, w *world, lead *replication.Lead)) {
-	inTunedLull(t, func(c *replication.Config) { c.CheckEvery = time.Hour }, test)
+// onQuietShard runs a test on a quiet shard, whose nodes' beats are out of step.
+func onQuietShard(t *testing.T, test func(t *testing.T, w *world, lead *replication.Lead)) {
+	onTunedQuietShard(t, func(c *replication.Config) { c.CheckEvery = time.Hour }, test)
 }
 
-func inTunedLull(t *testing.T, tune func(*replication.Config), test func(t *testing.T, w *world, lead *replication.Lead)) {
+func onTunedQuietShard(t *testing.T, tune func(*replication.Config), test func(t *testing.T, w *world, lead *replication.Lead)) {
 	config := rig.Config{Nodes: 3, Replicas: 3, Tune: tune}
 	inWorld(t, config, func(t *testing.T, w *world) {
 		for _, n := range w.Nodes {
@@ -31,9 +31,9 @@ func inTunedLull(t *testing.T, tune func(*replication.Config), test func(t *test
 
 // The follower's beats are 130 ms after the leader's. A link that is slow by fits
 // brings the heartbeats now before them, and now after.
-func TestFollowerInALullAnswersAtEachOfItsOwnBeats(t *testing.T) {
+func TestQuietFollowerAnswersAtEachOfItsOwnBeats(t *testing.T) {
 	onlyBeats := func(c *replication.Config) { c.CheckEvery, c.TrialEvery = time.Hour, time.Hour }
-	inTunedLull(t, onlyBeats, func(t *testing.T, w *world, lead *replication.Lead) {
+	onTunedQuietShard(t, onlyBeats, func(t *testing.T, w *world, lead *replication.Lead) {
 		const step, beat = 10 * time.Millisecond, 500 * time.Millisecond
 		leader, follower := w.Nodes[0], w.Nodes[1]
 		writes := func() float64 {
@@ -60,8 +60,8 @@ func TestFollowerInALullAnswersAtEachOfItsOwnBeats(t *testing.T) {
 	})
 }
 
-func TestLullDelaysNeitherReadsNorWrites(t *testing.T) {
-	inLull(t, func(t *testing.T, w *world, lead *replication.Lead) {
+func TestCoalescedHeartbeatsDelayNeitherReadsNorWrites(t *testing.T) {
+	onQuietShard(t, func(t *testing.T, w *world, lead *replication.Lead) {
 		for range 10 {
 			start := time.Now()
 			w.Must(lead.Barrier(t.Context()))
@@ -74,8 +74,8 @@ func TestLullDelaysNeitherReadsNorWrites(t *testing.T) {
 	})
 }
 
-func TestLeaderThatIsCutOffInALullIsReplacedAsSoon(t *testing.T) {
-	inLull(t, func(t *testing.T, w *world, _ *replication.Lead) {
+func TestQuietLeaderThatIsCutOffIsReplacedAsSoon(t *testing.T) {
+	onQuietShard(t, func(t *testing.T, w *world, _ *replication.Lead) {
 		start := time.Now()
 		w.Isolate(w.Nodes[0])
 		w.Leader(rig.Shard, w.Nodes[1:]...)

@@ -10,8 +10,8 @@ import "go.etcd.io/raft/v3/raftpb"
 // To Raft that is a slow network. Heartbeats leave as ever, so a follower misses a
 // leader no later. And answers still come once a beat, so a leader misses none either.
 
-// lull is a follower's part in that.
-type lull struct {
+// heartbeatCoalescer is a follower's part in that.
+type heartbeatCoalescer struct {
 	mayKeepBack bool // from a heartbeat that says so, until its answer is due
 	keptBack    *raftpb.Message
 	keptAt      tick

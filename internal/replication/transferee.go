@@ -6,33 +6,33 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// Raft gives a hand-over up after 1.5 s. But an heir asks for votes only once its new term is synced, which on a slow
-// disk is later than that. A leader that had gone on meanwhile would be deposed by the request, and refuse it for the
-// entries that the heir lacks. Its successor would hand over again, and so on.
+// Raft gives a hand-over up after 1.5 s. But the transferee, the replica that is to take over, asks for votes only once
+// its new term is synced, which on a slow disk is later than that. A leader that had gone on meanwhile would be deposed
+// by the request, and refuse it for the entries that the transferee lacks. Its successor would do the same in turn.
 //
-// An heir that stands answers none of its leader's heartbeats. So the hand-over lasts for as long as that silence does.
+// A transferee that stands answers none of its leader's heartbeats. So the hand-over lasts as long as that silence.
 
-// maxStanding covers two syncs that are just short of a stall: the heir's own, and the one under way before it.
+// maxStanding covers two syncs that are just short of a stall: the transferee's own, and the one under way before it.
 const maxStanding tick = 40
 
-// order is a leader's word to its heir to take over. It is zero unless that may yet be obeyed.
+// order is a leader's word to its transferee to take over. It is zero unless that may yet be obeyed.
 type order struct {
-	heir uint64
-	at   tick // when it was first sent
+	transferee uint64
+	at         tick // when it was first sent
 }
 
-func (g *group) noteOrder(heir uint64) {
-	if g.order.heir != heir {
-		g.order = order{heir, g.store.now()}
+func (g *group) noteOrder(transferee uint64) {
+	if g.order.transferee != transferee {
+		g.order = order{transferee, g.store.now()}
 	}
 }
 
-// reviewOrder ends a hand-over that Raft has given up, unless the heir may be standing.
+// reviewOrder ends a hand-over that Raft has given up, unless the transferee may be standing.
 func (g *group) reviewOrder(now tick) {
-	if g.order.heir == raft.None || g.raft.BasicStatus().LeadTransferee != raft.None {
+	if g.order.transferee == raft.None || g.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	s, p := g.store, g.peers[g.order.heir]
+	s, p := g.store, g.peers[g.order.transferee]
 	silent := p.echoed <= g.order.at || now-p.echoed > stagger+s.slack()
 	gone := s.Transport.Refused(p.node) || !s.Advisor.Willing(p.node)
 	if !silent || gone || now >= g.order.at+maxStanding+s.slack() {
@@ -40,9 +40,9 @@ func (g *group) reviewOrder(now tick) {
 	}
 }
 
-// That an heir keeps up with this leader does not show that the other voters can hear it. If they cannot, it deposes
-// the leader and loses the election. Nothing short of trying tells, and each try ends the work that is under way. So an
-// heir that was not seen to lead is put off, for twice as long each time, which lets work of any length end.
+// That a transferee keeps up with this leader does not show that the other voters can hear it. If they cannot, it
+// deposes the leader and loses the election. Nothing short of trying tells, and each try ends the work that is under
+// way. A transferee that was not seen to lead is put off, for twice as long each time, so that any work can end.
 const minPutOff, maxPutOff tick = 50, maxDecline
 
 // offer is the latest hand-over to a peer. It is zero if the peer has led since.
