@@ -7,20 +7,20 @@ import (
 
 // backlog is every unsettled call, each in its line. It has no clock, and is guarded by the Client's lock.
 type backlog struct {
-	room     room
-	lines    []*line // every one that is not empty
-	blocked  int     // of those; see doubt.go
-	ordered  actorLines
-	count    int              // of calls
-	calls    map[uint64]int32 // how many each message has, by [messageID.hash], but for the calls that have begun an ordered line
-	doubted  doubted
-	cautions idleCautions
-	taken    uint64 // calls so far
-	closed   bool
+	room         room
+	lines        []*line // every one that is not empty
+	blocked      int     // of those; see doubt.go
+	ordered      actorLines
+	count        int              // of calls
+	calls        map[uint64]int32 // how many each message has, by [messageID.hash], but for the calls that have begun an ordered line
+	doubted      doubted
+	stopAndWaits idleStopAndWaits
+	taken        uint64 // calls so far
+	closed       bool
 }
 
 func newBacklog(lock *sync.Mutex, limit int) *backlog {
-	return &backlog{room: room{lock: lock, limit: limit}, ordered: actorLines{}, calls: map[uint64]int32{}, cautions: idleCautions{}}
+	return &backlog{room: room{lock: lock, limit: limit}, ordered: actorLines{}, calls: map[uint64]int32{}, stopAndWaits: idleStopAndWaits{}}
 }
 
 var messageSeed = maphash.MakeSeed()
@@ -48,7 +48,7 @@ func (b *backlog) add(k *call) *line {
 		l.place, l.ordered = len(b.lines), k.Ordering != AnyOrder
 		if b.lines = append(b.lines, l); l.ordered {
 			b.ordered.add(l)
-			b.cautions.restore(l)
+			b.stopAndWaits.restore(l)
 		}
 	}
 	b.taken++
@@ -98,7 +98,7 @@ func (b *backlog) drop(l *line) {
 	b.lines[last], b.lines = nil, b.lines[:last]
 	if l.ordered {
 		b.ordered.remove(l)
-		b.cautions.keep(l)
+		b.stopAndWaits.keep(l)
 	}
 }
 

@@ -67,24 +67,25 @@ type ownConnectionKey struct{}
 // dialFunc is what net/http opens connections with. The context has the values of the request that asked.
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// lane is the batches that take turns at a node's handshakes. A node of the cluster has just the zero one, as a rule.
-// A load balancer carries the batches of all senders, which would time out in a single queue. So does the only node in reach.
-type lane struct {
+// handshakeQueue names the batches that take turns at a node's handshakes. A node of the cluster has just the zero one,
+// as a rule. A load balancer carries the batches of all senders, which would time out in a single queue. So does the
+// only node in reach.
+type handshakeQueue struct {
 	sender *sender
 	retry  bool
 }
 
-// handshake returns what a lane's batches take turns by.
-func (n *node) handshake(l lane) chan struct{} {
-	if n.handshakes[l] == nil {
-		n.handshakes[l] = make(chan struct{}, 1)
+// handshake returns what a queue's batches take turns by.
+func (n *node) handshake(q handshakeQueue) chan struct{} {
+	if n.handshakes[q] == nil {
+		n.handshakes[q] = make(chan struct{}, 1)
 	}
-	return n.handshakes[l]
+	return n.handshakes[q]
 }
 
 // need is a batch's want of a connection, and is in its request's context under needKey.
 type need struct {
-	handshake chan struct{}                 // its lane's, at its node
+	handshake chan struct{}                 // its queue's, at its node
 	met       atomic.Pointer[chan struct{}] // nil unless it is waiting, and closed when it no longer is
 
 	connecting *atomic.Int32 // in which it counts while it waits
@@ -118,7 +119,7 @@ func (n *need) end() {
 // errUnwanted reaches no caller, since its request has a connection or is over.
 var errUnwanted = errors.New("the connection is no longer wanted")
 
-// inTurn has a lane's batches shake hands with a node one at a time, and only if they still need to.
+// inTurn has a queue's batches shake hands with a node one at a time, and only if they still need to.
 //
 // net/http dials for each request that finds no idle connection, and goes on with that though the request
 // gets another. When processors are short, answers are slow, so most requests find none. Their handshakes

@@ -23,7 +23,7 @@ func (c *Client) wake(lines ...*line) {
 func (c *Client) queue(l *line) {
 	c.noteGap(l)
 	if l.queued && l.shard.sender.mayOvertake(l) {
-		l.shard.sender.arrears.note(l)
+		l.shard.sender.oldestFirst.note(l)
 	}
 	if l.queued || l.sendable() == nil {
 		return
@@ -88,11 +88,11 @@ func (c *Client) start(s *sender, b *batch) {
 	unreached := !s.direct && s != c.routing.hostless
 	relays := n.seed && len(c.routing.nodes) > 0 && (unreached || !slices.Contains(c.routing.nodes, n) || c.routing.mostlyLost())
 	s.balanced = relays || n.keepsNone() || c.requester.ownTransport == nil // the caller's may keep no connections
-	var l lane
+	var q handshakeQueue
 	if s.balanced {
-		l = lane{s, b.retry}
+		q = handshakeQueue{s, b.retry}
 	}
-	handshake := n.handshake(l)
+	handshake := n.handshake(q)
 	c.workers.Go(func() { c.request(s, b, n, handshake) })
 }
 

@@ -28,7 +28,7 @@ import (
 // reject handles an answer that ends a call without taking the actor's turn.
 func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 	l := k.line
-	l.caution.noteRejection()
+	l.stopAndWait.noteRejection()
 	if rejection.Code == api.CodeExpired {
 		k.forgotten, k.repeat = true, true // it may be applied, even if not by this call
 		if k.doubted != nil && k.done != nil {

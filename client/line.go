@@ -138,9 +138,9 @@ type line struct {
 	inFlight   int
 	bytes      int
 
-	shard   *shard   // for which it was last queued
-	arrears *arrears // which have it, or nil
-	counted *shard   // among whose actors it counts, while something is in flight
+	shard       *shard       // for which it was last queued
+	oldestFirst *oldestFirst // the heap that has it, or nil
+	counted     *shard       // among whose actors it counts, while something is in flight
 
 	queued    bool // it waits for its shard's turn, or among the retries
 	gapNoted  bool // it is among a sender's gaps
@@ -150,9 +150,9 @@ type line struct {
 	stalled   bool // its bytes count in room.stalled
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
-	reach   reach
-	caution caution
-	eased   chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
+	reach       reach
+	stopAndWait stopAndWait
+	eased       chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
 }
 
 // sendable returns the next call that may be sent now, or nil.
@@ -168,7 +168,7 @@ func (l *line) sendable() *call {
 		return k
 	case l.failures > 0: // what follows a failing head would only sit at the host
 		return nil
-	case l.caution.alone || k.lent != nil:
+	case l.stopAndWait.alone || k.lent != nil:
 		return nil
 	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
 		return nil
@@ -303,7 +303,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		}
 		l.failures = 0
 		l.reach.noteTurn(k.link, o.headroom)
-		l.caution.noteTurn(k, o.trip, c.requester.attemptTimeout)
+		l.stopAndWait.noteTurn(k, o.trip, c.requester.attemptTimeout)
 		c.backlog.room.setStalled(l, false)
 		c.backlog.settle(k, o.ack, o.err, out)
 	case problem != nil && !again && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):

@@ -22,10 +22,10 @@ type node struct {
 
 	silence    silence
 	links      links
-	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
-	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
-	unshared   atomic.Int32           // good answers to batches since a connection last gave a second
-	onlyJSON   atomic.Bool            // it, or a proxy on the way, has turned down a binary frame
+	handshakes map[handshakeQueue]chan struct{} // each is full while one is under way; see [inTurn]
+	closes     atomic.Bool                      // its latest good answer ended the connection, as with some proxies
+	unshared   atomic.Int32                     // good answers to batches since a connection last gave a second
+	onlyJSON   atomic.Bool                      // it, or a proxy on the way, has turned down a binary frame
 	everLost   atomic.Bool
 	dials      atomic.Uint32 // since then
 	spareAsks  chan struct{} // a slot for each that is under way; see [maxSpareAsks]
@@ -59,7 +59,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url, sender: newSender(), handshakes: map[lane]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks)}
+		n = &node{url: url, sender: newSender(), handshakes: map[handshakeQueue]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks)}
 		c.nodes[url] = n
 	}
 	return n

@@ -61,15 +61,15 @@ type sender struct {
 	plain  time.Duration // see [sender.plainTrip]
 	paced  time.Time     // when what has been sent would have left, at an even rate
 
-	shards  []*shard // those with lines to send, in turn
-	queued  int      // lines in those
-	arrears arrears  // some of those lines
-	retries []*line
-	gaps    []*line // see gap.go
-	hung    bool    // most of the latest batch of first attempts failed; see [sender.popLine]
-	slow    *line   // which had the latest batch to itself, and took long over it; see [sender.done]
+	shards      []*shard    // those with lines to send, in turn
+	queued      int         // lines in those
+	oldestFirst oldestFirst // some of those lines
+	retries     []*line
+	gaps        []*line // see gap.go
+	hung        bool    // most of the latest batch of first attempts failed; see [sender.popLine]
+	slow        *line   // which had the latest batch to itself, and took long over it; see [sender.done]
 
-	advanced int // calls that chains in arrears have taken beyond their due, which later turns make up for
+	advanced int // calls that backlogged chains have taken beyond their due, which later turns make up for
 
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
@@ -151,7 +151,7 @@ func (s *sender) push(sh *shard, l *line) {
 	}
 	sh.lines = append(sh.lines, l)
 	s.queued++
-	s.arrears.note(l)
+	s.oldestFirst.note(l)
 }
 
 // mayOvertake reports whether a line waits for nothing but its turn here.
@@ -307,7 +307,7 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 			turn := len(b.calls) - before
 			repaid := min(turn, s.advanced)
 			s.advanced -= repaid
-			s.takeArrears(b, k.number, min(len(b.calls)+turn-repaid, limit))
+			s.takeOldest(b, k.number, min(len(b.calls)+turn-repaid, limit))
 		}
 		if l.queued = !held && l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
@@ -319,16 +319,16 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 		}
 	}
 	if s.queued == 0 {
-		s.arrears.before(math.MaxUint64, s) // which drops them all
+		s.oldestFirst.before(math.MaxUint64, s) // which drops them all
 		s.advanced = 0
 	}
 	b.gather()
 }
 
-// takeArrears adds calls that came before the one with that number, until the batch has so many.
-func (s *sender) takeArrears(b *batch, number uint64, limit int) {
+// takeOldest adds calls that came before the one with that number, until the batch has so many.
+func (s *sender) takeOldest(b *batch, number uint64, limit int) {
 	for len(b.calls) < limit && !b.full() {
-		l := s.arrears.before(number, s)
+		l := s.oldestFirst.before(number, s)
 		if l == nil {
 			return
 		}

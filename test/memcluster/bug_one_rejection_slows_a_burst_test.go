@@ -10,7 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
-// Round trips grow while every batch has sends that name a predecessor. A line's caution must be timed by what they take now.
+// Round trips grow while every batch has sends that name a predecessor. A line's stop-and-wait must be timed by what
+// they take now.
 func TestBugOneRejectionSlowsABurst(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 1`)

@@ -67,7 +67,7 @@ var _ = guard([]safeguard{
 	{
 		name: "each sender has its own turns at handshakes",
 		file: "client",
-		find: "lane{s, b.retry}", put: "map[bool]lane{false: {s, b.retry}}[BROKEN]",
+		find: "handshakeQueue{s, b.retry}", put: "map[bool]handshakeQueue{false: {s, b.retry}}[BROKEN]",
 		test:   "TestBugAllSendersQueueForABalancersHandshakes",
 		unseen: clientManners,
 	},

@@ -6,12 +6,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// caution decides whether a line sends one call at a time after a rejection.
+// stopAndWait decides whether a line sends one call at a time after a rejection.
 //
 // Whatever was sent behind a rejected call waits out its time at the host. To send one at a time avoids
 // that, but costs a round trip for each. So a line does so only if the calls between its last two
 // rejections would have cost less that way than one such wait, and only until it has spent as much.
-type caution struct {
+type stopAndWait struct {
 	alone   bool
 	taken   int           // turns since the last rejection, or since the line began
 	gap     int           // turns between the last rejection and the one before
@@ -19,50 +19,50 @@ type caution struct {
 	spent   time.Duration // on those, since the last rejection
 }
 
-func (c *caution) noteRejection() {
-	*c = caution{alone: true, gap: c.taken, fastest: c.fastest}
+func (s *stopAndWait) noteRejection() {
+	*s = stopAndWait{alone: true, gap: s.taken, fastest: s.fastest}
 }
 
 // noteTurn takes in a call that has taken its turn. Wait is what a rejection costs those behind it.
-func (c *caution) noteTurn(k *call, took, wait time.Duration) {
-	if c.taken++; k.after != "" {
+func (s *stopAndWait) noteTurn(k *call, took, wait time.Duration) {
+	if s.taken++; k.after != "" {
 		return
 	}
-	if c.fastest == 0 || took < c.fastest {
-		c.fastest = took
+	if s.fastest == 0 || took < s.fastest {
+		s.fastest = took
 	}
-	if c.spent += took; c.spent > wait || time.Duration(c.gap)*c.fastest > wait {
-		c.alone = false
+	if s.spent += took; s.spent > wait || time.Duration(s.gap)*s.fastest > wait {
+		s.alone = false
 	}
 }
 
-// idleCautions keeps the caution of lines that have emptied while they sent one call at a time. Most lines
+// idleStopAndWaits keeps that state for lines that have emptied while they sent one call at a time. Most lines
 // empty between two messages, and would otherwise meet each rejection as if it were their first.
-type idleCautions map[ident.Actor]idleCaution
+type idleStopAndWaits map[ident.Actor]idleStopAndWait
 
-type idleCaution struct {
-	caution
+type idleStopAndWait struct {
+	stopAndWait
 	until time.Time
 }
 
 const (
-	maxIdleCautions = 4096
-	idleCautionTime = 5 * time.Second // so that a burst long after a rejection is not slowed
+	maxIdleStopAndWaits = 4096
+	idleStopAndWaitTime = 5 * time.Second // so that a burst long after a rejection is not slowed
 )
 
-func (m idleCautions) keep(l *line) {
-	if !l.caution.alone {
+func (m idleStopAndWaits) keep(l *line) {
+	if !l.stopAndWait.alone {
 		return
-	} else if len(m) >= maxIdleCautions {
+	} else if len(m) >= maxIdleStopAndWaits {
 		clear(m)
 	}
-	m[l.actor] = idleCaution{l.caution, time.Now().Add(idleCautionTime)}
+	m[l.actor] = idleStopAndWait{l.stopAndWait, time.Now().Add(idleStopAndWaitTime)}
 }
 
-func (m idleCautions) restore(l *line) {
+func (m idleStopAndWaits) restore(l *line) {
 	if idle, found := m[l.actor]; found {
 		if delete(m, l.actor); time.Now().Before(idle.until) {
-			l.caution = idle.caution
+			l.stopAndWait = idle.stopAndWait
 		}
 	}
 }
