@@ -19,7 +19,7 @@ type Budget struct {
 	limit int64
 	used  atomic.Int64
 
-	freed   bell
+	freed   broadcast
 	waiting atomic.Int32 // claims in [Claim.Wait]
 	// A claim waits to be the first of its class, and then of all. Go lets goroutines into a channel in order.
 	firstOf [classes]chan struct{}
@@ -85,7 +85,7 @@ func (b *Budget) Release(n int) {
 		return
 	}
 	b.used.Add(-int64(n))
-	b.freed.ring()
+	b.freed.notify()
 }
 
 // Await returns once room reports true, which it asks after each release. It reports
@@ -93,10 +93,10 @@ func (b *Budget) Release(n int) {
 func (b *Budget) Await(ctx context.Context, room func() bool) bool { return b.await(ctx, nil, room) }
 
 // Wake has those in [Budget.Await] look again.
-func (b *Budget) Wake() { b.freed.ring() }
+func (b *Budget) Wake() { b.freed.notify() }
 
-// await is Await that also asks when another bell rings.
-func (b *Budget) await(ctx context.Context, other *bell, room func() bool) bool {
+// await is Await that also asks when the other broadcast is notified.
+func (b *Budget) await(ctx context.Context, other *broadcast, room func() bool) bool {
 	for !room() {
 		freed, rung := b.freed.listen(), other.listen()
 		if room() { // a release before that has told nobody

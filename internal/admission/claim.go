@@ -19,10 +19,10 @@ type Holder struct {
 	// Share is how many times what is still free it may hold; [CallerShare] if zero.
 	Share  float64
 	held   atomic.Int64
-	shrunk bell
+	shrunk broadcast
 }
 
-func (h *Holder) bell() *bell {
+func (h *Holder) onShrink() *broadcast {
 	if h == nil {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (h *Holder) weightWith(more int) int {
 func (h *Holder) add(n int) {
 	if h != nil && n != 0 {
 		if h.held.Add(int64(n)); n < 0 {
-			h.shrunk.ring()
+			h.shrunk.notify()
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (c *Claim) wait(ctx context.Context, class Class, n, sure int) bool {
 	}
 	// While its holder has so much that not even an empty budget would do, it keeps nobody waiting behind it.
 	b := c.budget
-	if !b.await(ctx, c.holder.bell(), func() bool { return int64(c.counted(n)+c.holder.Weight()) <= b.limit }) {
+	if !b.await(ctx, c.holder.onShrink(), func() bool { return int64(c.counted(n)+c.holder.Weight()) <= b.limit }) {
 		return false
 	}
 	b.waiting.Add(1)
@@ -137,7 +137,7 @@ func (c *Claim) wait(ctx context.Context, class Class, n, sure int) bool {
 			return b.passing.leave(p)
 		}
 	}
-	return b.passing.leave(p) || b.await(ctx, c.holder.bell(), func() bool {
+	return b.passing.leave(p) || b.await(ctx, c.holder.onShrink(), func() bool {
 		b.letPass()
 		return c.take(n)
 	})

@@ -77,9 +77,9 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	history, badHistory := g.historyOf(x)
 	ifState, badIfState := ifStateOf(x)
 	bad := cmp.Or(badAttempt, badHistory, badIfState)
-	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
+	p := &pendingResults{memory: &x.memory, results: results, complete: make(chan struct{})}
 	if order != nil {
-		f.again = make(chan int, len(sends))
+		p.again = make(chan int, len(sends))
 	}
 	for i, s := range sends {
 		if s != nil && bad != nil {
@@ -90,24 +90,24 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 			if s.Rejection != nil {
 				results[i].Err = errNotLookedUp
 			}
-			f.missing++
+			p.missing++
 		}
 	}
-	if f.missing == 0 {
+	if p.missing == 0 {
 		return
 	}
-	g.handOn(x, f, order, sends)
+	g.handOn(x, p, order, sends)
 
 	timer := time.NewTimer(time.Until(x.answer))
 	defer timer.Stop()
 	for over := false; !over; {
 		select {
-		case i := <-f.again:
-			g.sendAgain(x, f, order, i, sends[i])
-		case <-f.landed:
+		case i := <-p.again:
+			g.sendAgain(x, p, order, i, sends[i])
+		case <-p.complete:
 			over = true
 		case <-timer.C:
-			f.abandon()
+			p.abandon()
 			over = true
 		}
 	}
@@ -119,11 +119,11 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		atHosts = max(atHosts, r.Waited)
 		x.sendElsewhere(r.Err)
 	}
-	x.waited, x.sends, x.shed = x.waited+atHosts, len(sends), f.shed
+	x.waited, x.sends, x.shed = x.waited+atHosts, len(sends), p.shed
 }
 
 // handOn gives the sends their first try, in one batch unless some have less time.
-func (g *Gateway) handOn(x *exchange, f *flight, order *chains, sends []*api.Send) {
+func (g *Gateway) handOn(x *exchange, p *pendingResults, order *chains, sends []*api.Send) {
 	refused, waitUntil := x.memory.account.refused.Recent(), x.memory.waitUntil(x.work)
 	batch, hurried := slices.Clone(sends), []*api.Send(nil)
 	for i, s := range sends {
@@ -133,7 +133,7 @@ func (g *Gateway) handOn(x *exchange, f *flight, order *chains, sends []*api.Sen
 		s.Caller, s.AfterRefusal = x.caller, s.After != "" && refused
 		if s.Rejection != nil {
 			batch[i] = nil
-			g.answerRetired(s, x.work, func(r api.Result) { f.record(i, r) })
+			g.answerRetired(s, x.work, func(r api.Result) { p.record(i, r) })
 			continue
 		}
 		if order.mark(i, s); s.After != "" && waitUntil.Before(x.work) {
@@ -143,8 +143,8 @@ func (g *Gateway) handOn(x *exchange, f *flight, order *chains, sends []*api.Sen
 			batch[i], hurried[i] = nil, s
 		}
 	}
-	if g.Actors.Send(batch, x.work, f.record); hurried != nil {
-		g.Actors.Send(hurried, waitUntil, f.record)
+	if g.Actors.Send(batch, x.work, p.record); hurried != nil {
+		g.Actors.Send(hurried, waitUntil, p.record)
 	}
 }
 
@@ -173,24 +173,24 @@ func ifStateOf(x *exchange) (bool, *api.Error) {
 }
 
 // sendAgain hands on a send that came after a repeat, with the names of what is ahead of that.
-func (g *Gateway) sendAgain(x *exchange, f *flight, order *chains, i int, s *api.Send) {
+func (g *Gateway) sendAgain(x *exchange, p *pendingResults, order *chains, i int, s *api.Send) {
 	s, bytes, err := order.widen(i, *s)
 	if err == nil {
 		err = x.memory.growBulk(bytes)
 	}
 	if err != nil {
-		f.record(i, api.Result{Err: err})
+		p.record(i, api.Result{Err: err})
 		return
 	}
-	g.Actors.Send([]*api.Send{s}, x.memory.waitUntil(x.work), func(_ int, r api.Result) { f.record(i, r) })
+	g.Actors.Send([]*api.Send{s}, x.memory.waitUntil(x.work), func(_ int, r api.Result) { p.record(i, r) })
 }
 
-// flight gathers the results of one request's sends, and wakes its goroutine
+// pendingResults gathers the results of one request's sends, and wakes its goroutine
 // once, however many there are.
-type flight struct {
-	landed chan struct{} // closed when none is missing
-	again  chan int      // has room for every send; see [chains]
-	memory *footprint
+type pendingResults struct {
+	complete chan struct{} // closed when none is missing
+	again    chan int      // has room for every send; see [chains]
+	memory   *footprint
 
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
@@ -199,33 +199,33 @@ type flight struct {
 	shed    int // how many were refused for overload
 }
 
-func (f *flight) record(i int, r api.Result) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.results == nil {
+func (p *pendingResults) record(i int, r api.Result) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.results == nil {
 		return
 	}
 	if r.Err != nil && r.Err.Code == api.CodePredecessorRepeated {
-		f.again <- i
+		p.again <- i
 		return
 	}
-	if f.replies+r.ReplyBytes() > limits.Answer || !f.memory.hasRoom(r.ReplyBytes()) {
+	if p.replies+r.ReplyBytes() > limits.Answer || !p.memory.hasRoom(r.ReplyBytes()) {
 		r = api.Result{Err: errReplyLeftOut}
 	}
-	f.results[i], f.replies = r, f.replies+r.ReplyBytes()
+	p.results[i], p.replies = r, p.replies+r.ReplyBytes()
 	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
-		f.shed++
+		p.shed++
 	}
-	if f.missing--; f.missing == 0 {
-		close(f.landed)
+	if p.missing--; p.missing == 0 {
+		close(p.complete)
 	}
 }
 
 // abandon keeps late results from changing a response that is being written.
-func (f *flight) abandon() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.results, f.memory = nil, nil // a send that stays in a mailbox must not keep the request and its connection
+func (p *pendingResults) abandon() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.results, p.memory = nil, nil // a send that stays in a mailbox must not keep the request and its connection
 }
 
 // ackBytes is room for a typical acknowledgement, apart from its reply.

@@ -62,9 +62,9 @@ type activation struct {
 	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated
 	kept       *keptSends
-	last       *flight // the latest, unless that has landed
-	unsaved    int32   // flights that have not
-	lost       bool    // one was not saved
+	last       *pendingWrite // the latest, unless that has ended
+	unsaved    int32         // pending writes
+	lost       bool          // one was not saved
 
 	packable bool // while idle, and so guarded by shard.mu. Here it takes no room
 }
@@ -162,38 +162,38 @@ func (a *activation) drain() (jobs jobList) {
 	return jobs
 }
 
-// takeOff notes a turn or an aside that is about to be appended.
-func (a *activation) takeOff(f *flight) {
+// beginWrite notes a turn or an aside that is about to be appended.
+func (a *activation) beginWrite(w *pendingWrite) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	f.before, a.last = a.last, f
+	w.before, a.last = a.last, w
 	if a.unsaved++; a.nPostponed > 0 {
-		a.recallCopies(f.id())
-		a.recall(f.id())
-		a.resumeKept(f.id())
+		a.recallCopies(w.id())
+		a.recall(w.id())
+		a.resumeKept(w.id())
 	}
 }
 
-// land notes its fate. Nothing is added to f.then afterwards. The caller holds the shard's lock.
-func (a *activation) land(f *flight, err error) {
+// endWrite notes whether it was saved. Nothing is added to w.then afterwards. The caller holds the shard's lock.
+func (a *activation) endWrite(w *pendingWrite, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.unsaved--
-	*f = flight{then: f.then} // the next may point to it for a while
+	*w = pendingWrite{then: w.then} // the next may point to it for a while
 	a.lost = a.lost || err != nil
-	if a.last == f {
+	if a.last == w {
 		a.last = nil
 	}
 	a.review()
 }
 
-// unsavedSend returns the message whose turn has consumed a client's id, if that has not landed.
+// unsavedSend returns the message whose turn has consumed a client's id, if that turn is still pending.
 func (a *activation) unsavedSend(id string) *api.Send {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for f := a.last; f != nil && f.job != nil; f = f.before {
-		if f.id() == id {
-			return f.job.send
+	for w := a.last; w != nil && w.job != nil; w = w.before {
+		if w.id() == id {
+			return w.job.send
 		}
 	}
 	return nil

@@ -64,11 +64,11 @@ func (r *relay) backlogOf(t *topic, key journal.Route, to ident.Node, l level) *
 		return nil
 	}
 	b = &backlog{topic: t, level: l, holder: p[l], path: p, sender: key}
-	c := r.courierOf(t.name)
-	t.backlogs[b.holder], c.backlogs = b, append(c.backlogs, b)
+	s := r.senderOf(t.name)
+	t.backlogs[b.holder], s.backlogs = b, append(s.backlogs, b)
 	t.noteProgress()
 	r.chargeBacklog(b, 1)
-	wake.Up(c.wake)
+	wake.Up(s.wake)
 	return b
 }
 
@@ -86,22 +86,22 @@ func (r *relay) chargeBacklog(b *backlog, sign int) {
 
 func (r *relay) dropBacklog(b *backlog) {
 	delete(b.topic.backlogs, b.holder)
-	c := r.courierOf(b.topic.name)
-	at := slices.Index(c.backlogs, b)
-	if c.backlogs = slices.Delete(c.backlogs, at, at+1); at < c.nextTurn {
-		c.nextTurn--
+	s := r.senderOf(b.topic.name)
+	at := slices.Index(s.backlogs, b)
+	if s.backlogs = slices.Delete(s.backlogs, at, at+1); at < s.nextTurn {
+		s.nextTurn--
 	}
 	b.topic.noteProgress()
 	r.chargeBacklog(b, -1)
 }
 
 // nextBacklog takes the backlogs that have credit in turn.
-func (c *courier) nextBacklog() *backlog {
-	for i := range c.backlogs {
-		at := (c.nextTurn + i) % len(c.backlogs)
-		b := c.backlogs[at]
-		if _, full := c.credit.room(&b.path); !b.waitsFor(full) {
-			c.nextTurn = at + 1
+func (s *mailSender) nextBacklog() *backlog {
+	for i := range s.backlogs {
+		at := (s.nextTurn + i) % len(s.backlogs)
+		b := s.backlogs[at]
+		if _, full := s.credit.room(&b.path); !b.waitsFor(full) {
+			s.nextTurn = at + 1
 			return b
 		}
 	}
@@ -109,11 +109,11 @@ func (c *courier) nextBacklog() *backlog {
 }
 
 // scan gives a backlog its turn, which is one page of routes. It is called with the lock, and lets go of it to read.
-func (c *courier) scan(b *backlog) {
+func (s *mailSender) scan(b *backlog) {
 	t, o := b.topic, b.topic.outbox
 	if !b.scanning {
 		if b.slice, b.scanning = b.todo.takeAfter(b.slice); !b.scanning {
-			c.dropBacklog(b)
+			s.dropBacklog(b)
 			return
 		}
 		if b.rest = journal.SliceOutbox(t.name, b.slice); b.level == bySender {
@@ -121,9 +121,9 @@ func (c *courier) scan(b *backlog) {
 		}
 	}
 	var page []journal.Waiting
-	room, _ := c.credit.room(&b.path)
+	room, _ := s.credit.room(&b.path)
 	limit, trimmings := min(max(room/jobOverhead, scanPage), batchMail), o.trimmings
-	if !c.read(o, func() (err error) {
+	if !s.read(o, func() (err error) {
 		page, err = o.session.Routes(b.rest, limit)
 		return err
 	}) {
@@ -131,7 +131,7 @@ func (c *courier) scan(b *backlog) {
 	}
 	// A sender that fills a page gets a backlog of its own, or those after it would wait for all of its mail.
 	if len(page) == limit && b.level <= byNode && page[0].From == page[limit-1].From {
-		if own := c.backlogOf(t, page[0].Route, c.hostOf(page[0].To.Slice()), bySender); own != nil {
+		if own := s.backlogOf(t, page[0].Route, s.hostOf(page[0].To.Slice()), bySender); own != nil {
 			own.todo.add(b.slice)
 			b.rest = b.rest.PastSender(page[0].Route)
 			return
@@ -141,7 +141,7 @@ func (c *courier) scan(b *backlog) {
 		if o.trimmings != trimmings { // It may have been delivered since, by a route that is forgotten.
 			w.Only = nil
 		}
-		if o.closed || !c.take(b, w) {
+		if o.closed || !s.take(b, w) {
 			b.rest = b.rest.From(w.Route)
 			return
 		}
@@ -154,7 +154,7 @@ func (c *courier) scan(b *backlog) {
 // take sees to a route that a backlog has come upon. It reports false if the backlog must wait there for credit.
 //
 // Mail that is posted during the read may find no route, and mark the slice again. So a scan goes by the numbers on the disk, and not by what its route remembers.
-func (c *courier) take(b *backlog, w journal.Waiting) bool {
+func (s *mailSender) take(b *backlog, w journal.Waiting) bool {
 	t := b.topic
 	switch rt := t.outbox.routes[w.Route]; {
 	case rt != nil && rt.active:
@@ -165,16 +165,16 @@ func (c *courier) take(b *backlog, w journal.Waiting) bool {
 	case b.level == byReceiver && w.To.Hash() != b.holder.who: // it is in some other backlog
 		return true
 	}
-	to := c.hostOf(w.To.Slice())
+	to := s.hostOf(w.To.Slice())
 	p := pathOf(w.Route, t.name, to, true)
-	switch room, full := c.credit.room(&p); {
+	switch room, full := s.credit.room(&p); {
 	case room > 0:
-		rt := c.activate(t, w.Route, t.name)
-		if c.setBacklogged(rt, true); w.Only != nil && w.KindOf(w.Only) == t.name {
+		rt := s.activate(t, w.Route, t.name)
+		if s.setBacklogged(rt, true); w.Only != nil && w.KindOf(w.Only) == t.name {
 			rt.more = false
-			c.prepare(rt, &p, w.Only)
+			s.prepare(rt, &p, w.Only)
 		} else {
-			c.pull(rt, &p, room)
+			s.pull(rt, &p, room)
 		}
 	case b.waitsFor(full) && p[b.level] == b.holder:
 		b.path = p
@@ -182,7 +182,7 @@ func (c *courier) take(b *backlog, w journal.Waiting) bool {
 	case full == byTopic:
 		return false
 	default:
-		c.mark(t, w.Route, to, full)
+		s.mark(t, w.Route, to, full)
 	}
 	return true
 }

@@ -9,9 +9,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// flight is a turn or an aside, from its draft to its commit.
-type flight struct {
-	job   *job   // nil once it has landed
+// pendingWrite is a turn or an aside, from its draft to its commit.
+type pendingWrite struct {
+	job   *job   // nil once it has ended
 	bytes int64  // that it adds to its shard's backlog
 	saved func() // answers the job of an aside; nil for a turn
 
@@ -24,53 +24,53 @@ type flight struct {
 
 	// Guarded by the activation's lock.
 	then   []func(error) // answers that depend on it
-	before *flight
+	before *pendingWrite
 }
 
 // id is the client's id that it consumes, if any.
-func (f *flight) id() string {
-	if f.saved != nil {
+func (w *pendingWrite) id() string {
+	if w.saved != nil {
 		return ""
 	}
-	return f.job.id
+	return w.job.id
 }
 
-// commit is the flights of one batch. They are appended together, and settled together.
+// commit is the pending writes of one batch. They are appended together, and settled together.
 type commit struct {
-	shard   *shard
-	flights []*flight
-	room    []flight // for those to come
-	drafts  journal.Group
+	shard  *shard
+	writes []*pendingWrite
+	room   []pendingWrite // for those to come
+	drafts journal.Group
 }
 
-func newCommit(sh *shard, flights int) *commit {
-	return &commit{shard: sh, flights: make([]*flight, 0, flights), room: make([]flight, flights)}
+func newCommit(sh *shard, writes int) *commit {
+	return &commit{shard: sh, writes: make([]*pendingWrite, 0, writes), room: make([]pendingWrite, writes)}
 }
 
 // add lets the actor's next turn see a draft.
-func (c *commit) add(d *journal.Draft, next flight) {
+func (c *commit) add(d *journal.Draft, next pendingWrite) {
 	if len(c.room) == 0 {
-		c.room = make([]flight, 1)
+		c.room = make([]pendingWrite, 1)
 	}
-	f := &c.room[0]
-	*f, c.room, c.flights = next, c.room[1:], append(c.flights, f)
-	f.bytes, f.calls = int64(d.Weight()), append(f.calls, d.Unparked()...)
-	f.job.to.takeOff(f)
+	w := &c.room[0]
+	*w, c.room, c.writes = next, c.room[1:], append(c.writes, w)
+	w.bytes, w.calls = int64(d.Weight()), append(w.calls, d.Unparked()...)
+	w.job.to.beginWrite(w)
 	c.drafts.Stage(d)
 }
 
 // begin appends the drafts.
 func (c *commit) begin() {
-	c.shard.appends.unsaved.Add(int64(len(c.flights)))
+	c.shard.appends.unsaved.Add(int64(len(c.writes)))
 	c.noteUnsaved(+1)
 	c.drafts.Append(c.settle)
 }
 
 func (c *commit) noteUnsaved(sign int64) {
 	var bytes int64
-	for i, f := range c.flights {
-		bytes += f.bytes
-		if client := f.job.client(); i+1 == len(c.flights) || c.flights[i+1].job.client() != client {
+	for i, w := range c.writes {
+		bytes += w.bytes
+		if client := w.job.client(); i+1 == len(c.writes) || c.writes[i+1].job.client() != client {
 			c.shard.noteUnsaved(client, sign*bytes)
 			bytes = 0
 		}
@@ -82,8 +82,8 @@ func (c *commit) settle(err error) {
 	sh := c.shard
 	c.noteUnsaved(-1)
 	memory, turns := admission.Tab{Budget: sh.Memory}, 0
-	for _, f := range c.flights {
-		if f.job.discharge(&memory); f.saved == nil {
+	for _, w := range c.writes {
+		if w.job.discharge(&memory); w.saved == nil {
 			turns++
 		}
 	}
@@ -95,26 +95,26 @@ func (c *commit) settle(err error) {
 		sh.turns.Add(uint64(turns))
 		sh.heat.count(c.actors)
 	}
-	for _, f := range c.flights {
+	for _, w := range c.writes {
 		switch {
 		case err != nil:
-			f.job.tell(api.Ack{}, ErrLost)
-		case f.saved != nil:
-			sh.calls.expectAll(f.job.to.actor, f.calls)
-			f.saved()
+			w.job.tell(api.Ack{}, ErrLost)
+		case w.saved != nil:
+			sh.calls.expectAll(w.job.to.actor, w.calls)
+			w.saved()
 		default:
-			f.release()
+			w.release()
 		}
 	}
 
-	sh.appends.settle(len(c.flights), err)
+	sh.appends.settle(len(c.writes), err)
 	sh.mu.Lock()
-	for _, f := range c.flights {
-		f.job.to.land(f, err)
+	for _, w := range c.writes {
+		w.job.to.endWrite(w, err)
 	}
 	sh.unlock()
-	for _, f := range c.flights {
-		for _, then := range f.then {
+	for _, w := range c.writes {
+		for _, then := range w.then {
 			then(err)
 		}
 	}
@@ -122,29 +122,29 @@ func (c *commit) settle(err error) {
 
 // actors yields the actor of each turn.
 func (c *commit) actors(yield func(ident.Actor) bool) {
-	for _, f := range c.flights {
-		if f.saved == nil && !yield(f.job.to.actor) {
+	for _, w := range c.writes {
+		if w.saved == nil && !yield(w.job.to.actor) {
 			return
 		}
 	}
 }
 
 // release lets a committed turn be seen. Nothing else does.
-func (f *flight) release() {
-	j, a, sh := f.job, f.job.to, f.job.to.shard
-	sh.bells.ring(a.actor, f.position)
-	for _, sent := range f.mail {
+func (w *pendingWrite) release() {
+	j, a, sh := w.job, w.job.to, w.job.to.shard
+	sh.watchers.notify(a.actor, w.position)
+	for _, sent := range w.mail {
 		sh.relay.post(sh.outbox, sent)
 	}
-	sh.calls.expectAll(a.actor, f.calls)
-	for _, timer := range f.timers {
+	sh.calls.expectAll(a.actor, w.calls)
+	for _, timer := range w.timers {
 		if timer.Call == nil && timer.Message != "" {
 			sh.timers.expect(a.actor.Slice(), timer.DueMs)
 		}
 	}
-	if f.receipt == nil { // mail and timers are consumed even if refused
-		j.tell(api.Ack{Position: f.position, Token: sh.session.Token()}, nil)
+	if w.receipt == nil { // mail and timers are consumed even if refused
+		j.tell(api.Ack{Position: w.position, Token: sh.session.Token()}, nil)
 	} else {
-		j.tell(journal.Answer(f.receipt))
+		j.tell(journal.Answer(w.receipt))
 	}
 }

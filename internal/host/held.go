@@ -38,9 +38,9 @@ type holdUp struct {
 	inquire bool   // its next delivery is an inquiry
 	oldest  uint64 // for that
 	// The receiver has been told of the answers before the number told, in a pass that began at since.
-	told   uint64
-	since  time.Time
-	untold bool // there may be more
+	told       uint64
+	since      time.Time
+	moreToTell bool // there may be more
 
 	failedAt time.Time
 	pause    *time.Timer // the back-off before the next inquiry
@@ -51,7 +51,7 @@ type holdUp struct {
 // named, it does so before any back-off: it may be forgotten during that, and again after each later try.
 func (r *relay) holdUp(rt *route, oldest uint64, mayHaveAnswers bool) {
 	h := &rt.holdUp
-	h.untold = h.untold || h.told == 0 && mayHaveAnswers
+	h.moreToTell = h.moreToTell || h.told == 0 && mayHaveAnswers
 	h.inquire, h.oldest, h.failedAt = true, oldest, time.Now()
 	r.awaitInquiry(rt)
 }
@@ -59,7 +59,7 @@ func (r *relay) holdUp(rt *route, oldest uint64, mayHaveAnswers bool) {
 // awaitInquiry backs off, unless there may be answers to tell of.
 func (r *relay) awaitInquiry(rt *route) {
 	h := &rt.holdUp
-	if h.hurried = h.untold; h.hurried {
+	if h.hurried = h.moreToTell; h.hurried {
 		r.enqueue(rt)
 	} else {
 		h.pause = r.retry(rt, nil)
@@ -69,22 +69,22 @@ func (r *relay) awaitInquiry(rt *route) {
 // hurry has the receiver told of a new answer at once, since its time-out may be short.
 func (r *relay) hurry(rt *route) {
 	h := &rt.holdUp
-	if h.untold = true; h.pause != nil && h.pause.Stop() {
+	if h.moreToTell = true; h.pause != nil && h.pause.Stop() {
 		h.hurried = true
 		r.setIdle(rt, false)
 		r.enqueue(rt)
 	}
 }
 
-// inquire stands in for [courier.pull]. It looks for answers in one run of the mail.
-func (c *courier) inquire(rt *route, p *path, room int) {
+// inquire stands in for [mailSender.pull]. It looks for answers in one run of the mail.
+func (s *mailSender) inquire(rt *route, p *path, room int) {
 	h := &rt.holdUp
 	if time.Since(h.since) > remindEvery {
 		h.told, h.since = 0, time.Now()
 	}
 	inquiry, first := &Inquiry{Oldest: h.oldest}, max(h.told, h.oldest)
-	h.untold = false // an answer that commits from here on sets it again
-	run, more, ok := c.readRun(rt, first, room)
+	h.moreToTell = false // an answer that commits from here on sets it again
+	run, more, ok := s.readRun(rt, first, room)
 	if !ok {
 		return
 	}
@@ -94,13 +94,13 @@ func (c *courier) inquire(rt *route, p *path, room int) {
 			inquiry.Answered = append(inquiry.Answered, m.Exchange)
 		}
 	}
-	h.untold = h.untold || more
+	h.moreToTell = h.moreToTell || more
 	d := &delivery{Delivery: rt.delivery(p.kind()), route: rt, path: *p, bytes: (1 + len(inquiry.Answered)) * jobOverhead}
-	d.Inquiry, d.Done = inquiry, func(receipt Receipt) { c.settleInquiry(d, next, receipt) }
-	c.credit.hold(p, d.bytes)
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	rt.topic.outbox.inquire(c.deliver, rt.Route, &d.Delivery, first, next)
+	d.Inquiry, d.Done = inquiry, func(receipt Receipt) { s.settleInquiry(d, next, receipt) }
+	s.credit.hold(p, d.bytes)
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	rt.topic.outbox.inquire(s.deliver, rt.Route, &d.Delivery, first, next)
 }
 
 // settleInquiry ends one that has named the answers before a number.

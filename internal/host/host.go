@@ -138,9 +138,9 @@ type Host struct {
 	crashWindow                    crashWindow
 	workers                        workers
 	hung                           hung
-	plodders                       plodders
+	slowActors                     slowActors
 	spared                         atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
-	untold                         untold
+	failures                       failureCache
 	dropouts                       dropouts
 	sweepPace                      sweepPace
 	heat                           heat

@@ -101,19 +101,19 @@ type lane struct {
 	actors []*activation
 	at     int  // those before it are finished, and those after it not begun
 	warmth byte // keeps the compiler from dropping the reads of [lane.warm]
-	clock  moment
+	clock  clockReading
 	commit *commit // the turns that are not yet appended
 }
 
-// moment is one reading of the clocks.
-type moment struct {
+// clockReading is one reading of the clocks.
+type clockReading struct {
 	local time.Time // for deadlines
 	wall  time.Time // for turns
 }
 
-func (h *Host) now() moment {
+func (h *Host) now() clockReading {
 	wall, _ := h.Time()
-	return moment{time.Now(), wall}
+	return clockReading{time.Now(), wall}
 }
 
 func (l *lane) perform(w *worker) bool {
@@ -145,7 +145,7 @@ func (l *lane) share() {
 }
 
 // next returns a job of the batch, and the time. The job was admitted before that was read.
-func (l *lane) next() (*job, moment) {
+func (l *lane) next() (*job, clockReading) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for ; l.at < len(l.actors); l.at++ {
@@ -155,19 +155,19 @@ func (l *lane) next() (*job, moment) {
 			}
 			now := l.clock
 			if j.timer != "" { // Its turn reads a later time, from which its actor's next must not step back.
-				l.clock = moment{}
+				l.clock = clockReading{}
 			}
 			return j, now
 		}
 	}
-	return nil, moment{}
+	return nil, clockReading{}
 }
 
 // forgetClock is for a turn that reads a later time than its batch, from which its actor's next must not step back.
 func (l *lane) forgetClock() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.clock = moment{}
+	l.clock = clockReading{}
 }
 
 // nextBatch ends a batch, and reports whether there is another. If not, the lane has ended.
@@ -187,7 +187,7 @@ func (l *lane) nextBatch() bool {
 
 	var jobs int
 	l.actors, jobs, l.open = q.take(l.actors[:0])
-	if l.clock = (moment{}); jobs > 1 {
+	if l.clock = (clockReading{}); jobs > 1 {
 		q.free, l.placed = q.free-1, true
 		l.share()
 	} else if jobs == 0 {
@@ -264,13 +264,13 @@ func (l *lane) handOn() {
 }
 
 // save has a turn or an aside appended with the rest of the batch.
-func (l *lane) save(d *journal.Draft, f flight) {
+func (l *lane) save(d *journal.Draft, w pendingWrite) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.commit == nil {
 		l.commit = newCommit(l.shard, l.jobsLeft())
 	}
-	if l.commit.add(d, f); !l.shared {
+	if l.commit.add(d, w); !l.shared {
 		l.flush()
 	}
 }

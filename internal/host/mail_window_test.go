@@ -24,18 +24,18 @@ func TestOnlyMailThatCanMultiplyWaitsForItsEarlierDeliveries(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pieces, began := 3*windowPerCore*runtime.GOMAXPROCS(0), time.Now()
 				left := make(chan time.Duration, pieces)
-				r := &relay{quit: t.Context(), byKind: map[journal.Topic]*courier{}, deliver: func(batch []*Delivery) {
+				r := &relay{quit: t.Context(), byKind: map[journal.Topic]*mailSender{}, deliver: func(batch []*Delivery) {
 					for _, d := range batch {
 						left <- time.Since(began)
 						time.AfterFunc(c.takes, func() { d.Done(Receipt{}) })
 					}
 				}}
-				courier := r.courierOf(journal.TopicOf("account", "notice", c.chained))
+				sender := r.senderOf(journal.TopicOf("account", "notice", c.chained))
 				rt := &route{topic: &topic{outbox: new(outbox)}}
 				for range pieces {
-					courier.batch = append(courier.batch, &delivery{Delivery: Delivery{Done: func(Receipt) {}}, route: rt})
+					sender.batch = append(sender.batch, &delivery{Delivery: Delivery{Done: func(Receipt) {}}, route: rt})
 				}
-				wake.Up(courier.wake)
+				wake.Up(sender.wake)
 				var last time.Duration
 				for range pieces {
 					last = <-left

@@ -117,7 +117,8 @@ type sleep struct{ routes []*route }
 type route struct {
 	journal.Route
 	topic *topic
-	// kind is that of its oldest mail, as far as is known, and chooses its courier and its credit. A read puts it right.
+	// kind is that of its oldest mail, as far as is known, and chooses its mail sender and its credit.
+	// A read puts it right.
 	kind journal.Topic
 
 	active     bool   // it is ready, under way, or waiting to be tried again

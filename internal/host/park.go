@@ -137,7 +137,7 @@ func (a *activation) turnAway(j *job, why error) {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.kind == sendJob {
-		sh.untold.keep(a.actor, j, failure)
+		sh.failures.keep(a.actor, j, failure)
 		a.tellFailure(j, failure)
 		return
 	}

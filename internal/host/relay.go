@@ -29,7 +29,7 @@ const (
 // relay carries the committed mail of all a node's shards to its receivers.
 //
 // The outbox on disk is the queue, and memory holds only what [credit] allows. New mail that has credit leaves
-// with its [courier]'s next batch. The rest is forgotten, but for a mark in a [backlog], and is
+// with its [mailSender]'s next batch. The rest is forgotten, but for a mark in a [backlog], and is
 // pulled from the disk when there is credit, and time in the admission queue.
 //
 // Each route has at most one delivery under way, which starts at its oldest mail. That is
@@ -41,18 +41,18 @@ type relay struct {
 	queue     *admission.Queue
 	delivered prometheus.Counter
 	quit      context.Context
-	running   sync.WaitGroup // the couriers
+	running   sync.WaitGroup // the mail senders
 
-	mu       sync.Mutex
-	credit   credit
-	couriers []*courier
-	byKind   map[journal.Topic]*courier
+	mu      sync.Mutex
+	credit  credit
+	senders []*mailSender
+	byKind  map[journal.Topic]*mailSender
 }
 
 func newRelay(quit context.Context, c Config, delivered prometheus.Counter) *relay {
 	return &relay{
 		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, queue: c.Queue, delivered: delivered,
-		quit: quit, credit: newCredit(c.Memory), byKind: map[journal.Topic]*courier{},
+		quit: quit, credit: newCredit(c.Memory), byKind: map[journal.Topic]*mailSender{},
 	}
 }
 
@@ -86,7 +86,7 @@ func (r *relay) post(o *outbox, sent journal.Sent) {
 	switch {
 	case room <= 0:
 		r.awaitCredit(rt, to, full)
-	case !oldest || len(sent.Body) > room: // only a courier may pass the limits, since it does so by one piece at a time
+	case !oldest || len(sent.Body) > room: // only a mail sender may pass the limits, by one piece at a time
 		r.enqueue(rt)
 	default:
 		rt.more = false
@@ -142,17 +142,17 @@ func (r *relay) setBacklogged(rt *route, is bool) {
 }
 
 func (r *relay) enqueue(rt *route) {
-	c := r.courierOf(rt.kind)
-	c.ready = append(c.ready, rt)
-	r.credit.blame(c.kind, rt.size())
-	wake.Up(c.wake)
+	s := r.senderOf(rt.kind)
+	s.ready = append(s.ready, rt)
+	r.credit.blame(s.kind, rt.size())
+	wake.Up(s.wake)
 }
 
 // signal tells the backlogs that there may be credit.
 func (r *relay) signal() {
-	for _, c := range r.couriers {
-		if len(c.backlogs) > 0 {
-			wake.Up(c.wake)
+	for _, s := range r.senders {
+		if len(s.backlogs) > 0 {
+			wake.Up(s.wake)
 		}
 	}
 }
@@ -170,7 +170,7 @@ type delivery struct {
 	only    [1]*pb.Mail // room for the usual run
 }
 
-// prepare takes the credit for a delivery, and adds it to its courier's batch.
+// prepare takes the credit for a delivery, and adds it to its mail sender's batch.
 func (r *relay) prepare(rt *route, p *path, run ...*pb.Mail) {
 	d := &delivery{Delivery: rt.delivery(p.kind()), route: rt, path: *p, first: run[0].Number, pieces: len(run), began: time.Now()}
 	d.Mail, d.Done = append(d.only[:0], run...), func(receipt Receipt) { r.settle(d, receipt) }
@@ -180,9 +180,9 @@ func (r *relay) prepare(rt *route, p *path, run ...*pb.Mail) {
 	}
 	rt.next = d.first
 	r.credit.hold(p, d.bytes)
-	c := r.courierOf(p.kind())
-	if c.batch = append(c.batch, d); len(c.batch) == 1 {
-		wake.Up(c.wake)
+	s := r.senderOf(p.kind())
+	if s.batch = append(s.batch, d); len(s.batch) == 1 {
+		wake.Up(s.wake)
 	}
 }
 

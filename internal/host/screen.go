@@ -13,7 +13,7 @@ import (
 // screen decides whether a job is owed a turn. If it is not, and there is no
 // error, then its answer has been arranged. This is where exactly-once is kept:
 // each source leaves a row with its turn, and here that row is looked for.
-func (a *activation) screen(w *worker, j *job, now moment) (owed bool, err error) {
+func (a *activation) screen(w *worker, j *job, now clockReading) (owed bool, err error) {
 	if j.kind == sendJob && now.local.After(j.batch.Deadline) {
 		a.noteOverdue(j)
 		return false, errTooLate // its client has gone, or is about to retry

@@ -21,17 +21,17 @@ const mailboxWeight = 8
 // shard is the activations under one journal session.
 type shard struct {
 	*Host
-	session *journal.Session
-	outbox  *outbox
-	scan    *scan
-	timers  *timers
-	calls   *calls
-	parking *parking
-	sweeper *sweeper
-	bells   bells
-	began   time.Time
-	turns   atomic.Uint64 // committed
-	appends *progress
+	session  *journal.Session
+	outbox   *outbox
+	scan     *scan
+	timers   *timers
+	calls    *calls
+	parking  *parking
+	sweeper  *sweeper
+	watchers watchers
+	began    time.Time
+	turns    atomic.Uint64 // committed
+	appends  *progress
 
 	unconfirmed unconfirmed
 

@@ -14,7 +14,7 @@ import (
 
 // take gives a job its turn, if it is owed one, and sees that it is answered.
 // It reports false if the handler overran, and the worker was replaced.
-func (w *worker) take(a *activation, j *job, now moment) bool {
+func (w *worker) take(a *activation, j *job, now clockReading) bool {
 	sh := a.shard
 	switch err := w.try(a, j, now); {
 	case err == errOverran:
@@ -29,7 +29,7 @@ func (w *worker) take(a *activation, j *job, now moment) bool {
 }
 
 // try screens a job and takes its turn, as often as it takes to find room for that.
-func (w *worker) try(a *activation, j *job, now moment) error {
+func (w *worker) try(a *activation, j *job, now clockReading) error {
 	for unscreened := *j; ; now = a.shard.now() {
 		if j.timer != "" {
 			now.wall = a.shard.TimerTime()
@@ -156,7 +156,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		return out, j.shortOf(given, int(forecast.bytes.Load()))
 	}
 	if j.work.Bytes() >= largeWork {
-		sh.plodders.note(j, time.Since(forecast.born)-j.run.began)
+		sh.slowActors.note(j, time.Since(forecast.born)-j.run.began)
 	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
 	size := out.StoredSize()
@@ -222,12 +222,12 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 		return err
 	}
 	if t.Output.Erases {
-		sh.untold.forget(a.actor)
+		sh.failures.forget(a.actor)
 	}
 	size := max(draft.Size(), len(t.Output.State.Data))
 	sh.workspace.settle(&j.work, &a.working, size)
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))
-	a.lane.save(draft, flight{job: j, position: t.Position, receipt: t.Receipt, mail: t.Mail, calls: t.Calls, timers: t.Output.Timers})
+	a.lane.save(draft, pendingWrite{job: j, position: t.Position, receipt: t.Receipt, mail: t.Mail, calls: t.Calls, timers: t.Output.Timers})
 	return nil
 }
 
@@ -238,7 +238,7 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 		return err
 	}
 	a.shard.workspace.settle(&j.work, &a.working, draft.Size()+len(a.journal.State().Data))
-	a.lane.save(draft, flight{job: j, saved: saved})
+	a.lane.save(draft, pendingWrite{job: j, saved: saved})
 	return nil
 }
 

@@ -30,21 +30,21 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 		return position, nil
 	}
 
-	// Listen first, so that a turn is either on the disk or rings the bell.
-	bell, position, known := sh.bells.listen(a, want)
-	defer sh.bells.forget(a, bell)
+	// Listen first, so that either a turn is on the disk or we are told of it.
+	reply, position, known := sh.watchers.listen(a, want)
+	defer sh.watchers.forget(a, reply)
 	if !known {
 		var err error
 		if position, err = sh.session.Reached(a); err != nil {
 			return 0, readError(err)
 		}
-		sh.bells.noteRead(a, position)
+		sh.watchers.noteRead(a, position)
 	}
 	if position >= want {
 		return position, nil
 	}
 	select {
-	case position = <-bell:
+	case position = <-reply:
 	case <-time.After(patience):
 	case <-ctx.Done():
 	case <-sh.session.Context().Done():
@@ -97,8 +97,8 @@ func errStartUnknown(a ident.Actor, why string) error {
 		"read the actor, and watch after that read", a, why)
 }
 
-// bells are those who wait for a shard's actors to take a turn.
-type bells struct {
+// watchers are the callers that wait for a shard's actors to take a turn.
+type watchers struct {
 	any     atomic.Bool // spares a turn the lock while there are none
 	mu      sync.Mutex
 	waiting map[ident.Actor]*watched
@@ -107,62 +107,62 @@ type bells struct {
 // watched is an actor for as long as somebody waits for it. Watchers come back every few seconds,
 // and the position on the disk shares its row with the state. So only the first reads that.
 type watched struct {
-	bells   map[chan ident.Position]ident.Position // for this position
-	reached ident.Position                         // the latest that was read or rung
+	wants   map[chan ident.Position]ident.Position // for this position
+	reached ident.Position                         // the latest that was read or notified
 	read    bool
 }
 
 // listen also returns the actor's position, if that is known.
-func (b *bells) listen(a ident.Actor, want ident.Position) (bell chan ident.Position, reached ident.Position, known bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.waiting == nil {
-		b.waiting = map[ident.Actor]*watched{}
+func (ws *watchers) listen(a ident.Actor, want ident.Position) (reply chan ident.Position, reached ident.Position, known bool) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.waiting == nil {
+		ws.waiting = map[ident.Actor]*watched{}
 	}
-	w := b.waiting[a]
+	w := ws.waiting[a]
 	if w == nil {
-		w = &watched{bells: map[chan ident.Position]ident.Position{}}
-		b.waiting[a] = w
+		w = &watched{wants: map[chan ident.Position]ident.Position{}}
+		ws.waiting[a] = w
 	}
-	bell = make(chan ident.Position, 1)
-	w.bells[bell] = want
-	b.any.Store(true)
-	return bell, w.reached, w.read
+	reply = make(chan ident.Position, 1)
+	w.wants[reply] = want
+	ws.any.Store(true)
+	return reply, w.reached, w.read
 }
 
 // noteRead is for one who has listened since before the read.
-func (b *bells) noteRead(a ident.Actor, position ident.Position) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	w := b.waiting[a]
+func (ws *watchers) noteRead(a ident.Actor, position ident.Position) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w := ws.waiting[a]
 	w.reached, w.read = max(w.reached, position), true
 }
 
-func (b *bells) forget(a ident.Actor, bell chan ident.Position) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if delete(b.waiting[a].bells, bell); len(b.waiting[a].bells) == 0 {
-		delete(b.waiting, a)
+func (ws *watchers) forget(a ident.Actor, reply chan ident.Position) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if delete(ws.waiting[a].wants, reply); len(ws.waiting[a].wants) == 0 {
+		delete(ws.waiting, a)
 	}
-	b.any.Store(len(b.waiting) > 0)
+	ws.any.Store(len(ws.waiting) > 0)
 }
 
-// ring tells of a committed turn. Each bell rings once.
-func (b *bells) ring(a ident.Actor, position ident.Position) {
-	if !b.any.Load() {
+// notify tells the watchers of a committed turn. Each is told once.
+func (ws *watchers) notify(a ident.Actor, position ident.Position) {
+	if !ws.any.Load() {
 		return
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	w := b.waiting[a]
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w := ws.waiting[a]
 	if w == nil {
 		return
 	}
 	w.reached = max(w.reached, position)
-	for bell, want := range w.bells {
+	for reply, want := range w.wants {
 		if position >= want {
-			bell <- position
-			w.bells[bell] = math.MaxUint64 // it stays, since its owner may still be reading
+			reply <- position
+			w.wants[reply] = math.MaxUint64 // it stays, since its owner may still be reading
 		}
 	}
 }

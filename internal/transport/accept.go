@@ -74,11 +74,11 @@ func (t *Transport) serve(c *conn) {
 	case forTunnel:
 		t.serveTunnel(c)
 	case forPosts, forCalls:
-		t.serveLane(c, h)
+		t.serveInbound(c, h)
 	}
 }
 
-func (t *Transport) serveLane(c *conn, h hello) {
+func (t *Transport) serveInbound(c *conn, h hello) {
 	in := newInbound(t, c, h.from)
 	if h.purpose == forPosts {
 		if h.kind == tunnelled {

@@ -13,7 +13,7 @@ type call struct {
 	done     func(answer []byte, err error)
 }
 
-// calls holds the callers of one lane. Whoever takes one out finishes it, which
+// calls holds the callers of one [outbound]. Whoever takes one out finishes it, which
 // is why each is finished exactly once.
 type calls struct {
 	lastID  uint64

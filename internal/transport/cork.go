@@ -50,8 +50,8 @@ func (in *inbound) uncork() {
 	in.queue.signal(in.queued)
 }
 
-func (l *lane) uncork() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue.signal(l.queued)
+func (o *outbound) uncork() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.queue.signal(o.queued)
 }

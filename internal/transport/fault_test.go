@@ -262,7 +262,7 @@ func TestPeerThatGossipHoldsDeadIsSeldomDialled(t *testing.T) {
 		before := failedDials(a)
 		untilFlowing(a, b, time.Minute)
 		if dials := failedDials(a) - before; dials == 0 || dials > 2*15 {
-			t.Errorf("two lanes dialled %v times in a minute", dials)
+			t.Errorf("posts and calls dialled %v times in a minute", dials)
 		}
 
 		network.Heal()

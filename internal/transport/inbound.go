@@ -22,7 +22,7 @@ const (
 	writePiece = 256 << 10
 )
 
-// inbound is the listening end of a lane.
+// inbound is the listening end of a peer's [outbound].
 type inbound struct {
 	t      *Transport
 	conn   *conn

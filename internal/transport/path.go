@@ -128,7 +128,7 @@ func (t *Transport) replaceGoBetween(p *peer, by *path) {
 	}
 }
 
-// reachedDirectly notes a handshake by the direct path. The watchdog then ends the lanes' indirect connections.
+// reachedDirectly notes a handshake by the direct path. The watchdog then ends the outbounds' indirect connections.
 func (t *Transport) reachedDirectly(p *peer) {
 	p.directs.Add(1)
 	p.path.Store(nil)

@@ -22,7 +22,7 @@ var errNoAddress = errors.New("its address is not known yet")
 // has no goroutine and no connection, and costs a few hundred bytes.
 type peer struct {
 	id           ident.Node
-	posts, calls *lane
+	posts, calls *outbound
 	refused      atomic.Bool
 	shared       atomic.Pointer[inbound] // see share.go
 
@@ -46,7 +46,7 @@ func (t *Transport) peer(id ident.Node) *peer {
 	known, ok := t.peers.Load(id)
 	if !ok {
 		p := &peer{id: id, reversed: make(chan *conn), volunteers: make(chan ident.Node, 2*triedAtOnce), surveying: make(chan struct{}, 1)}
-		p.posts, p.calls = newLane(t, p, forPosts), newLane(t, p, forCalls)
+		p.posts, p.calls = newOutbound(t, p, forPosts), newOutbound(t, p, forCalls)
 		known, _ = t.peers.LoadOrStore(id, p)
 	}
 	return known.(*peer)

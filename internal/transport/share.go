@@ -8,7 +8,7 @@ import "time"
 //
 // So the node with the higher identity posts on the connection that the other
 // dialled. Only a dialler keeps watch, so it does that just while it is hearing
-// from the other. Otherwise it uses a lane of its own, as if nothing were shared.
+// from the other. Otherwise it uses an [outbound] of its own, as if nothing were shared.
 
 // shareFor outlasts the gap between Raft's beats.
 const shareFor = 8 * tick

@@ -24,27 +24,27 @@ const (
 var errSilent = fmt.Errorf("it was silent for %v although pinged", silenceLimit*tick)
 
 // watchdog enforces deadlines and notices silent peers. One timer serves all
-// lanes and calls, and runs only while some lane waits for something.
+// outbounds and calls, and runs only while some outbound waits for something.
 type watchdog struct {
 	wake  signal
 	pulse *env.Pulse
 
 	mu    sync.Mutex
-	added []*lane
+	added []*outbound
 }
 
-// watch has the lane checked at every tick until it says that it needs no more.
-func (w *watchdog) watch(l *lane) {
+// watch has the outbound checked at every tick until it says that it needs no more.
+func (w *watchdog) watch(o *outbound) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.added = append(w.added, l)
+	w.added = append(w.added, o)
 	w.wake.raise()
 }
 
 func (w *watchdog) run(ctx context.Context) {
-	var lanes []*lane
+	var watched []*outbound
 	for {
-		if len(lanes) == 0 {
+		if len(watched) == 0 {
 			select {
 			case <-w.wake:
 			case <-ctx.Done():
@@ -57,37 +57,37 @@ func (w *watchdog) run(ctx context.Context) {
 			return
 		}
 		w.mu.Lock()
-		lanes, w.added = append(lanes, w.added...), w.added[:0]
+		watched, w.added = append(watched, w.added...), w.added[:0]
 		w.mu.Unlock()
 		now := time.Now()
-		lanes = slices.DeleteFunc(lanes, func(l *lane) bool { return !l.check(now) })
+		watched = slices.DeleteFunc(watched, func(o *outbound) bool { return !o.check(now) })
 	}
 }
 
-// check is one tick for one lane. It reports whether the lane needs another.
-func (l *lane) check(now time.Time) bool {
-	l.mu.Lock()
-	overdue := l.calls.takeIf(func(c call) bool { return !c.deadline.IsZero() && !now.Before(c.deadline) })
-	waiting := l.owed || len(l.calls.waiting) > 0
-	if waiting && l.hangUp != nil {
-		l.silence++
+// check is one tick for one outbound. It reports whether another is needed.
+func (o *outbound) check(now time.Time) bool {
+	o.mu.Lock()
+	overdue := o.calls.takeIf(func(c call) bool { return !c.deadline.IsZero() && !now.Before(c.deadline) })
+	waiting := o.owed || len(o.calls.waiting) > 0
+	if waiting && o.hangUp != nil {
+		o.silence++
 		ping := pingAfter
-		if l.posting.Load() {
+		if o.posting.Load() {
 			ping = pingPosterAfter
 		}
 		switch {
-		case l.silence == ping:
-			l.enqueue(frame{typ: framePing})
-			l.owed = true
-		case l.silence >= silenceLimit+int(l.t.Slack()/tick):
-			l.hangUp(errSilent)
+		case o.silence == ping:
+			o.enqueue(frame{typ: framePing})
+			o.owed = true
+		case o.silence >= silenceLimit+int(o.t.Slack()/tick):
+			o.hangUp(errSilent)
 		}
 	}
-	if l.hangUp != nil && l.indirect && l.peer.directs.Load() != l.directs {
-		l.hangUp(errMended)
+	if o.hangUp != nil && o.indirect && o.peer.directs.Load() != o.directs {
+		o.hangUp(errMended)
 	}
-	l.watched = waiting
-	l.mu.Unlock()
+	o.watched = waiting
+	o.mu.Unlock()
 
 	for _, c := range overdue {
 		c.done(nil, context.DeadlineExceeded)
@@ -96,10 +96,10 @@ func (l *lane) check(now time.Time) bool {
 }
 
 // heard notes a sign of life. Any bytes will do, even part of a large answer.
-func (l *lane) heard() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.owed, l.silence = false, 0
+func (o *outbound) heard() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.owed, o.silence = false, 0
 }
 
 // observedReader reports each read that yields bytes.

@@ -60,7 +60,7 @@ var _ = guard([]safeguard{
 	{
 		name: "memory: a holder's release wakes its claims",
 		file: "internal/admission",
-		find: "h.shrunk.ring()", put: "if !BROKEN { h.shrunk.ring() }",
+		find: "h.shrunk.notify()", put: "if !BROKEN { h.shrunk.notify() }",
 		pkg: "internal/admission", test: "TestAClaimThatWaitsForItsOwnHolderHoldsUpNoOther",
 		unseen: "it takes a failed turn of megabytes",
 	},

@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "size of a batch's replies",
 		file: "internal/gateway",
-		find: "f.replies+r.ReplyBytes() > limits.Answer", put: "!BROKEN && f.replies+len(r.Ack.Reply) > limits.Answer",
+		find: "p.replies+r.ReplyBytes() > limits.Answer", put: "!BROKEN && p.replies+len(r.Ack.Reply) > limits.Answer",
 		pkg: "test/sizes", test: "TestBatchGetsItsRepliesInSeveralResponses",
 		unseen: "it takes more replies than a client will read",
 	},

@@ -53,13 +53,13 @@ var _ = guard([]safeguard{
 	{
 		name: "mail after the commit",
 		file: "internal/host",
-		find: "a.lane.save(draft, flight{job: j, position:",
+		find: "a.lane.save(draft, pendingWrite{job: j, position:",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
 				sh.relay.post(sh.outbox, t.Mail[i])
 			}
 		}()
-		a.lane.save(draft, flight{job: j, position:`,
+		a.lane.save(draft, pendingWrite{job: j, position:`,
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
@@ -188,7 +188,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a turn wakes its watchers",
 		file: "internal/host",
-		find: "bell <- position", put: "if !BROKEN { bell <- position }",
+		find: "reply <- position", put: "if !BROKEN { reply <- position }",
 		pkg: "test/ledger", test: "TestOneStreamOutlastsItsActorsHost", seed: 2,
 	},
 	{
@@ -227,7 +227,7 @@ var _ = guard([]safeguard{
 	{
 		name: "each kind of mail has its own queue",
 		file: "internal/host",
-		find: "c := r.byKind[kind]", put: "if BROKEN { kind = 2 }\nc := r.byKind[kind]",
+		find: "s := r.byKind[kind]", put: "if BROKEN { kind = 2 }\ns := r.byKind[kind]",
 		pkg: "internal/host", test: "TestMailToBeReadWaitsBehindNoOtherKind",
 		unseen: "its mail has no backlogs",
 	},

@@ -128,14 +128,14 @@ type receipts struct {
 
 	mu      sync.Mutex
 	missing int
-	untold  []*pb.Receipt
+	unsent  []*pb.Receipt
 	answer  func(*pb.Answer) // nil while the sender has a ticket, which is good once
-	timer   *time.Timer      // runs while there are both untold and answer
+	timer   *time.Timer      // runs while there are both unsent and answer
 }
 
 func (rs *receipts) add(i int, receipt host.Receipt, err error) {
 	rs.mu.Lock()
-	rs.untold, rs.missing = append(rs.untold, receiptOf(i, receipt, err)), rs.missing-1
+	rs.unsent, rs.missing = append(rs.unsent, receiptOf(i, receipt, err)), rs.missing-1
 	rs.unlock()
 }
 
@@ -145,10 +145,10 @@ func (rs *receipts) await(answer func(*pb.Answer)) {
 	rs.unlock()
 }
 
-// unlock also sees that what is untold is told in time.
+// unlock also sees that the unsent receipts leave in time.
 func (rs *receipts) unlock() {
 	complete := rs.missing == 0
-	if !complete && rs.timer == nil && rs.answer != nil && len(rs.untold) > 0 {
+	if !complete && rs.timer == nil && rs.answer != nil && len(rs.unsent) > 0 {
 		rs.timer = time.AfterFunc(receiptsWait, rs.tell)
 	}
 	if rs.mu.Unlock(); complete {
@@ -158,14 +158,14 @@ func (rs *receipts) unlock() {
 
 func (rs *receipts) tell() {
 	rs.mu.Lock()
-	answer, a := rs.answer, &pb.Answer{Outcome: pb.Outcome_DONE, Receipts: rs.untold}
+	answer, a := rs.answer, &pb.Answer{Outcome: pb.Outcome_DONE, Receipts: rs.unsent}
 	if answer == nil {
 		rs.mu.Unlock()
 		return
 	} else if rs.timer != nil {
 		rs.timer.Stop()
 	}
-	if rs.answer, rs.untold, rs.timer = nil, nil, nil; rs.missing > 0 {
+	if rs.answer, rs.unsent, rs.timer = nil, nil, nil; rs.missing > 0 {
 		tickets, ticket := &rs.router.tickets, rs.router.Env.Rand.Uint64()|1 // random, so that no earlier process's is taken for it
 		a.Ticket = ticket
 		tickets.Store(ticket, rs)

@@ -64,7 +64,7 @@ func (q *Quarantine) TellHangs(t *transport.Transport, peers []ident.Node) {
 	for _, peer := range peers {
 		t.Go(peer, transport.KindQuarantine, news, time.Now().Add(hangsCount), func(_ []byte, err error) {
 			if err != nil {
-				q.hangsUntold.Store(true)
+				q.hangsUnreported.Store(true)
 			}
 		})
 	}
@@ -78,7 +78,7 @@ func (q *Quarantine) reviewHangs() {
 	matters := len(h.reports[h.id].GetCalls()) > 0
 	q.mu.Unlock()
 	q.learnHangs()
-	if matters && q.hangsUntold.Swap(false) {
+	if matters && q.hangsUnreported.Swap(false) {
 		wake.Up(q.hung)
 	}
 }

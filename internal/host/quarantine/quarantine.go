@@ -135,9 +135,9 @@ type Quarantine struct {
 	life      context.Context // ends with Close
 	end       context.CancelFunc
 
-	firstWarning []byte      // what there was to warn of at the start, or nil
-	warned       sync.Map    // ident.Node to whether it has answered a warning; false while one is under way
-	hangsUntold  atomic.Bool // a peer may have missed the news of hung calls
+	firstWarning    []byte      // what there was to warn of at the start, or nil
+	warned          sync.Map    // ident.Node to whether it has answered a warning; false while one is under way
+	hangsUnreported atomic.Bool // a peer may have missed the news of hung calls
 
 	isolated, crashed         prometheus.Counter
 	complaint, crashComplaint rate.Sometimes

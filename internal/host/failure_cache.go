@@ -13,24 +13,24 @@ import (
 )
 
 const (
-	maxUntold  = 256
-	untoldLife = time.Minute
+	maxCachedFailures = 256
+	cachedFailureLife = time.Minute
 )
 
-// untold has the handlers' failures that may have come too late for their callers. A turn leaves
+// failureCache has the handlers' failures that may have come too late for their callers. A turn leaves
 // a receipt for the next attempt, but a failure leaves nothing. So a caller that waits for less
 // time than the handler takes to fail would get only 503s, and have it run for ever.
 //
 // Each is told once, in place of a run. That is true of the attempt that gets it, which is not
 // applied either, and the attempt after that runs the handler again.
-type untold struct {
+type failureCache struct {
 	any    atomic.Bool
 	mu     sync.Mutex
-	by     map[untoldKey]lateFailure
+	by     map[failureKey]lateFailure
 	latest time.Time // of those
 }
 
-type untoldKey struct {
+type failureKey struct {
 	actor       ident.Actor
 	id          string
 	fingerprint journal.Digest
@@ -43,63 +43,63 @@ type lateFailure struct {
 
 // keep remembers a client's failure if its run has left the caller less time than it took. When
 // there are too many it keeps the old ones, or each might be gone before its caller came back.
-func (u *untold) keep(a ident.Actor, j *job, failure *api.Error) {
+func (c *failureCache) keep(a ident.Actor, j *job, failure *api.Error) {
 	now := time.Now()
 	if failure.Code != api.CodeHandlerFailed || j.began.IsZero() || j.batch.Deadline.Sub(now) >= now.Sub(j.began) {
 		return
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.by == nil {
-		u.by = map[untoldKey]lateFailure{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.by == nil {
+		c.by = map[failureKey]lateFailure{}
 	}
-	maps.DeleteFunc(u.by, func(_ untoldKey, f lateFailure) bool { return now.Sub(f.at) > untoldLife })
-	if len(u.by) < maxUntold {
+	maps.DeleteFunc(c.by, func(_ failureKey, f lateFailure) bool { return now.Sub(f.at) > cachedFailureLife })
+	if len(c.by) < maxCachedFailures {
 		// The key must not hold on to the request that its strings are part of.
 		a.Key = strings.Clone(a.Key)
-		u.by[untoldKey{a, strings.Clone(j.id), j.fingerprint()}] = lateFailure{failure, now}
-		u.latest = now
-		u.any.Store(true)
+		c.by[failureKey{a, strings.Clone(j.id), j.fingerprint()}] = lateFailure{failure, now}
+		c.latest = now
+		c.any.Store(true)
 	}
 }
 
-// take returns the untold failure of a job's last attempt, or nil.
-func (u *untold) take(a ident.Actor, j *job) *api.Error {
-	if !u.any.Load() {
+// take returns the cached failure of a job's last attempt, or nil.
+func (c *failureCache) take(a ident.Actor, j *job) *api.Error {
+	if !c.any.Load() {
 		return nil
 	}
-	key := untoldKey{a, j.id, j.fingerprint()}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	f, ok := u.by[key]
-	delete(u.by, key)
-	if time.Since(u.latest) > untoldLife {
-		clear(u.by)
+	key := failureKey{a, j.id, j.fingerprint()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f, ok := c.by[key]
+	delete(c.by, key)
+	if time.Since(c.latest) > cachedFailureLife {
+		clear(c.by)
 	}
-	u.any.Store(len(u.by) > 0)
-	if !ok || time.Since(f.at) > untoldLife {
+	c.any.Store(len(c.by) > 0)
+	if !ok || time.Since(f.at) > cachedFailureLife {
 		return nil
 	}
 	return f.err
 }
 
 // forget drops the failures of an actor that is being erased, since they may quote its state.
-func (u *untold) forget(a ident.Actor) {
-	if !u.any.Load() {
+func (c *failureCache) forget(a ident.Actor) {
+	if !c.any.Load() {
 		return
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	maps.DeleteFunc(u.by, func(key untoldKey, _ lateFailure) bool { return key.actor == a })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.by, func(key failureKey, _ lateFailure) bool { return key.actor == a })
 }
 
 // retell answers a job that is owed a turn with the failure of its last attempt, if that
-// is untold. The caller must be the worker.
+// is cached. The caller must be the worker.
 func (a *activation) retell(j *job) (answered bool) {
 	if j.kind != sendJob {
 		return false
 	}
-	if failure := a.shard.untold.take(a.actor, j); failure != nil {
+	if failure := a.shard.failures.take(a.actor, j); failure != nil {
 		a.tellFailure(j, failure)
 		return true
 	}

@@ -30,9 +30,9 @@ var (
 	errMended    = errors.New("it was given up for a direct one")
 )
 
-// lane is the dialling end of the posts, or of the calls, to one peer: a queue,
+// outbound is the dialling end of the posts, or of the calls, to one peer: a queue,
 // and a goroutine that finds it a connection for as long as it is wanted.
-type lane struct {
+type outbound struct {
 	t       *Transport
 	peer    *peer
 	purpose purpose
@@ -58,80 +58,80 @@ type lane struct {
 	posting  atomic.Bool // the last that we heard was a post
 }
 
-func newLane(t *Transport, p *peer, purpose purpose) *lane {
-	return &lane{t: t, peer: p, purpose: purpose, queued: make(signal, 1), revived: make(signal, 1)}
+func newOutbound(t *Transport, p *peer, purpose purpose) *outbound {
+	return &outbound{t: t, peer: p, purpose: purpose, queued: make(signal, 1), revived: make(signal, 1)}
 }
 
 // send queues a post, or a call and returns its id. On an error it has kept nothing.
-func (l *lane) send(f frame, c call) (id uint64, err error) {
+func (o *outbound) send(f frame, c call) (id uint64, err error) {
 	if len(f.payload) > MaxPayload {
 		return 0, errTooLarge
 	}
-	f.cluster, f.history = l.t.cfg.Cluster(), l.t.historyFor(f.kind)
+	f.cluster, f.history = o.t.cfg.Cluster(), o.t.historyFor(f.kind)
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.wanted = true
-	if !l.running {
-		l.running = l.t.spawn(l.run)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wanted = true
+	if !o.running {
+		o.running = o.t.spawn(o.run)
 	}
 	switch {
-	case !l.running:
+	case !o.running:
 		return 0, notSent(errClosed)
-	case l.down != nil:
-		return 0, l.down
-	case l.t.full(&l.queue, len(l.calls.waiting)):
+	case o.down != nil:
+		return 0, o.down
+	case o.t.full(&o.queue, len(o.calls.waiting)):
 		return 0, errQueueFull
 	}
 	if f.typ == frameCall {
-		f.id = l.calls.add(c)
+		f.id = o.calls.add(c)
 	}
-	l.enqueue(f)
-	l.owed = true
-	if !l.watched {
-		l.watched = true
-		l.t.watchdog.watch(l)
+	o.enqueue(f)
+	o.owed = true
+	if !o.watched {
+		o.watched = true
+		o.t.watchdog.watch(o)
 	}
 	return f.id, nil
 }
 
 // enqueue needs l.mu.
-func (l *lane) enqueue(f frame) {
-	l.queue.add(f)
+func (o *outbound) enqueue(f frame) {
+	o.queue.add(f)
 	if !f.corked {
-		l.queue.signal(l.queued)
+		o.queue.signal(o.queued)
 	}
 }
 
 // take removes a call, and so wins the right to finish it.
-func (l *lane) take(id uint64) (call, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.calls.take(id)
+func (o *outbound) take(id uint64) (call, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.calls.take(id)
 }
 
-func (l *lane) revive() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down != nil {
-		l.down = nil
-		l.revived.raise()
+func (o *outbound) revive() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.down != nil {
+		o.down = nil
+		o.revived.raise()
 	}
 }
 
-// run dials, and dials again, until nobody wants the lane.
-func (l *lane) run() {
-	ctx := l.t.ctx
+// run dials, and dials again, until nobody wants a connection.
+func (o *outbound) run() {
+	ctx := o.t.ctx
 	var until time.Time // keep dialling, even with nothing queued
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
-		directs := l.peer.directs.Load()
-		c, err := l.t.connect(ctx, l.peer, l.peer.path.Load(), l.purpose, 0)
+		directs := o.peer.directs.Load()
+		c, err := o.t.connect(ctx, o.peer, o.peer.path.Load(), o.purpose, 0)
 		down := err != nil
 		if !down {
 			began := time.Now()
-			err = l.use(c, directs)
+			err = o.use(c, directs)
 			down, until = errors.Is(err, errSilent), time.Time{}
-			if down || l.purpose == forPosts && err != errIdle {
+			if down || o.purpose == forPosts && err != errIdle {
 				until = time.Now().Add(redialFor)
 			}
 			if time.Since(began) > maxRedial {
@@ -139,17 +139,17 @@ func (l *lane) run() {
 			}
 		}
 		if err != errIdle {
-			l.fail(err, down)
+			o.fail(err, down)
 		}
-		if down && l.mourned() {
+		if down && o.mourned() {
 			until = time.Time{}
-			l.unwant()
+			o.unwant()
 		}
-		if !l.rest(pause, down) {
-			l.fail(errClosed, true)
+		if !o.rest(pause, down) {
+			o.fail(errClosed, true)
 			return
 		}
-		if l.retire(&until) {
+		if o.retire(&until) {
 			return
 		}
 		pause = max(pause, minRedial)
@@ -157,56 +157,56 @@ func (l *lane) run() {
 }
 
 // rest waits between two dials, and reports false if the transport has closed.
-func (l *lane) rest(pause time.Duration, down bool) bool {
+func (o *outbound) rest(pause time.Duration, down bool) bool {
 	for began := time.Now(); ; pause = min(2*pause+minRedial, maxRedial) {
 		select {
-		case <-time.After(l.t.cfg.Env.Jitter(pause)):
-		case <-l.revived:
+		case <-time.After(o.t.cfg.Env.Jitter(pause)):
+		case <-o.revived:
 			return true
-		case <-l.t.ctx.Done():
+		case <-o.t.ctx.Done():
 			return false
 		}
-		if !down || !l.mourned() || time.Since(began) >= deadRedial {
+		if !down || !o.mourned() || time.Since(began) >= deadRedial {
 			return true
 		}
 	}
 }
 
-func (l *lane) mourned() bool { return l.t.dead(l.peer.id) }
+func (o *outbound) mourned() bool { return o.t.dead(o.peer.id) }
 
-func (l *lane) unwant() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.wanted = false
+func (o *outbound) unwant() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wanted = false
 }
 
-// retire stops the lane unless there is a reason to dial. A stopped lane bears
+// retire stops the outbound unless there is a reason to dial. A stopped one bears
 // no grudge: the next send waits for a dial.
-func (l *lane) retire(until *time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.wanted && l.down != nil {
+func (o *outbound) retire(until *time.Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.wanted && o.down != nil {
 		*until = time.Now().Add(redialFor)
 	}
-	l.wanted = false
-	if l.queue.frames > 0 || time.Now().Before(*until) {
+	o.wanted = false
+	if o.queue.frames > 0 || time.Now().Before(*until) {
 		return false
 	}
-	l.running, l.down = false, nil
+	o.running, o.down = false, nil
 	return true
 }
 
 // fail drops the queue and ends every call. If the peer is down, sends fail at
 // once from now on.
-func (l *lane) fail(cause error, down bool) {
+func (o *outbound) fail(cause error, down bool) {
 	unsent := notSent(cause)
-	l.mu.Lock()
+	o.mu.Lock()
 	if down {
-		l.down = unsent
+		o.down = unsent
 	}
-	l.queue, l.owed = batch{}, false
-	failed, written := l.calls.takeIf(func(call) bool { return true }), l.written
-	l.mu.Unlock()
+	o.queue, o.owed = batch{}, false
+	failed, written := o.calls.takeIf(func(call) bool { return true }), o.written
+	o.mu.Unlock()
 
 	for _, c := range failed {
 		if c.id > written {
@@ -217,57 +217,57 @@ func (l *lane) fail(cause error, down bool) {
 	}
 }
 
-// use serves the lane with one connection, and returns why that ended.
-func (l *lane) use(c *conn, directs uint64) error {
-	ctx, hangUp := context.WithCancelCause(l.t.ctx)
+// use serves the queue with one connection, and returns why that ended.
+func (o *outbound) use(c *conn, directs uint64) error {
+	ctx, hangUp := context.WithCancelCause(o.t.ctx)
 	stop := context.AfterFunc(ctx, c.abort) // frees a write that is stuck
-	l.mu.Lock()
-	l.down, l.hangUp, l.silence = nil, hangUp, 0
-	l.indirect, l.directs = c.indirect, directs
-	l.posting.Store(false)
-	l.mu.Unlock()
+	o.mu.Lock()
+	o.down, o.hangUp, o.silence = nil, hangUp, 0
+	o.indirect, o.directs = c.indirect, directs
+	o.posting.Store(false)
+	o.mu.Unlock()
 
 	var reader sync.WaitGroup
-	reader.Go(func() { hangUp(l.read(c)) })
-	err := l.write(ctx, c)
+	reader.Go(func() { hangUp(o.read(c)) })
+	err := o.write(ctx, c)
 	stop()
 	hangUp(err)
 	c.Close()
 	reader.Wait()
 
-	l.mu.Lock()
-	l.hangUp = nil
-	l.mu.Unlock()
+	o.mu.Lock()
+	o.hangUp = nil
+	o.mu.Unlock()
 	switch cause := context.Cause(ctx); {
 	case err == errIdle:
 		return errIdle
-	case l.t.ctx.Err() != nil:
+	case o.t.ctx.Err() != nil:
 		return errClosed
 	default:
 		if errors.Is(cause, errProtocol) {
-			l.t.warnings.warn("dropped a connection to a node", "peer", l.peer.id, "err", cause)
+			o.t.warnings.warn("dropped a connection to a node", "peer", o.peer.id, "err", cause)
 		}
-		return fmt.Errorf("lost the connection to node %s: %w", l.peer.id, cause)
+		return fmt.Errorf("lost the connection to node %s: %w", o.peer.id, cause)
 	}
 }
 
-func (l *lane) write(ctx context.Context, c *conn) error {
+func (o *outbound) write(ctx context.Context, c *conn) error {
 	idle := time.NewTicker(idlePeriod)
 	defer idle.Stop()
 	for ctx.Err() == nil {
-		l.mu.Lock()
-		b := l.queue.take()
-		l.written = l.calls.lastID
-		l.mu.Unlock()
-		if err := b.flush(c, l.t.metrics); err != nil {
+		o.mu.Lock()
+		b := o.queue.take()
+		o.written = o.calls.lastID
+		o.mu.Unlock()
+		if err := b.flush(c, o.t.metrics); err != nil {
 			return err
 		}
 		select {
-		case <-l.queued:
-			gather(l.underWay())
+		case <-o.queued:
+			gather(o.underWay())
 		case <-ctx.Done():
 		case <-idle.C:
-			if l.unused() {
+			if o.unused() {
 				return errIdle
 			}
 		}
@@ -275,63 +275,63 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 	return ctx.Err()
 }
 
-func (l *lane) underWay() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.calls.waiting)
+func (o *outbound) underWay() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.calls.waiting)
 }
 
 // unused reports whether nothing has happened since it was last asked.
-func (l *lane) unused() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	wanted := l.wanted
-	l.wanted = false
-	return !wanted && !l.watched
+func (o *outbound) unused() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	wanted := o.wanted
+	o.wanted = false
+	return !wanted && !o.watched
 }
 
-func (l *lane) read(c *conn) error {
-	frames := frameReader{from: observedReader{c, func(int) { l.heard() }}, memory: l.t.cfg.Memory, drained: l.t.postsHandled}
-	defer l.t.postsHandled()
+func (o *outbound) read(c *conn) error {
+	frames := frameReader{from: observedReader{c, func(int) { o.heard() }}, memory: o.t.cfg.Memory, drained: o.t.postsHandled}
+	defer o.t.postsHandled()
 	for {
 		f, err := frames.next()
 		if err != nil {
 			return err
 		}
-		if l.t.outdated(c.peer) {
+		if o.t.outdated(c.peer) {
 			return otherVersion
 		}
-		if l.t.displaced(c) {
+		if o.t.displaced(c) {
 			return otherPlace
 		}
-		l.posting.Store(f.typ == framePost)
+		o.posting.Store(f.typ == framePost)
 		switch f.typ {
 		case framePong:
 		case framePost:
-			if l.t.foreign(f.cluster) {
+			if o.t.foreign(f.cluster) {
 				return otherCluster
 			}
-			if handle := l.t.onPost[f.kind]; handle != nil && !l.t.estranged(f) {
-				handle(l.peer.id, f.payload)
+			if handle := o.t.onPost[f.kind]; handle != nil && !o.t.estranged(f) {
+				handle(o.peer.id, f.payload)
 			}
 		case frameAnswer:
-			if call, ok := l.take(f.id); ok {
+			if call, ok := o.take(f.id); ok {
 				call.done(f.payload, nil)
 			}
 		case frameAnswerDropped:
-			if call, ok := l.take(f.id); ok {
+			if call, ok := o.take(f.id); ok {
 				call.done(nil, ErrAnswerDropped)
 			}
 		case frameCallDropped:
-			if call, ok := l.take(f.id); ok {
+			if call, ok := o.take(f.id); ok {
 				call.done(nil, errQueueFull)
 			}
 		case frameOtherHistory:
-			if call, ok := l.take(f.id); ok {
+			if call, ok := o.take(f.id); ok {
 				call.done(nil, notSent(errOtherHistory))
 			}
 		case frameUnhandled:
-			if call, ok := l.take(f.id); ok {
+			if call, ok := o.take(f.id); ok {
 				call.done(nil, notSent(unhandled))
 			}
 		default:

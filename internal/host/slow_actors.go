@@ -10,13 +10,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// maxPlodders bounds what is remembered. One that is forgotten waits as if it had never run.
-const maxPlodders = 1024
+// maxSlowActors bounds what is remembered. One that is forgotten waits as if it had never run.
+const maxSlowActors = 1024
 
-// plodders are the actors that have kept room in the workspace through a slow run. Their mail and
-// timers join the line for room one at a time, so that another actor does not wait for all of them.
+// slowActors remembers the actors whose handlers held memory of the workspace through a slow run. Their
+// mail and timers queue for memory one at a time, so that another actor does not wait for all of them.
 // It is apart from the activations, since those with large states are the first to be evicted.
-type plodders struct {
+type slowActors struct {
 	mu sync.Mutex
 	by map[ident.Actor]string // the message that was slow
 
@@ -24,23 +24,23 @@ type plodders struct {
 }
 
 // burst is the actors of one type whose mail or timers found no room at about one time. They count as one claimant:
-// once one of them has been slow, the rest wait as plodders do, and so what comes later does not wait for them all.
+// once one of them has been slow, the rest wait as slow actors do, and so what comes later does not wait for them all.
 type burst struct {
 	began time.Time
 	quick context.Context // ends with that run
 	slow  context.CancelFunc
 }
 
-func (p *plodders) burstOf(typ string) *burst {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	b := p.latest[typ]
+func (s *slowActors) burstOf(typ string) *burst {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.latest[typ]
 	if b == nil || time.Since(b.began) > maxPlaceWait {
-		if b = (&burst{began: time.Now()}); p.latest == nil {
-			p.latest = map[string]*burst{}
+		if b = (&burst{began: time.Now()}); s.latest == nil {
+			s.latest = map[string]*burst{}
 		}
 		b.quick, b.slow = context.WithCancel(context.Background())
-		p.latest[typ] = b
+		s.latest[typ] = b
 	}
 	return b
 }
@@ -50,9 +50,9 @@ func (a *activation) waitInLine(ctx context.Context, j *job, short shortage) boo
 	sh := a.shard
 	if j.kind == sendJob {
 		return sh.workspace.wait(ctx, admission.Client, &j.work, &a.working, short)
-	} else if !sh.plodders.has(a.actor) {
+	} else if !sh.slowActors.has(a.actor) {
 		if j.burst == nil {
-			j.burst = sh.plodders.burstOf(a.typ.Name)
+			j.burst = sh.slowActors.burstOf(a.typ.Name)
 		}
 		quick, cancel := context.WithCancel(j.burst.quick)
 		defer cancel()
@@ -65,33 +65,33 @@ func (a *activation) waitInLine(ctx context.Context, j *job, short shortage) boo
 }
 
 // note takes in how long a run took. An actor counts until the same message is quick.
-func (p *plodders) note(j *job, took time.Duration) {
+func (s *slowActors) note(j *job, took time.Duration) {
 	a, message := j.to.actor, j.message
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if took <= maxPlaceWait {
-		if p.by[a] == message {
-			delete(p.by, a)
+		if s.by[a] == message {
+			delete(s.by, a)
 		}
 		return
 	} else if j.burst != nil {
 		j.burst.slow()
 	}
-	if p.by == nil {
-		p.by = map[ident.Actor]string{}
+	if s.by == nil {
+		s.by = map[ident.Actor]string{}
 	}
-	p.by[a] = strings.Clone(message)
-	for other := range p.by {
-		if len(p.by) <= maxPlodders {
+	s.by[a] = strings.Clone(message)
+	for other := range s.by {
+		if len(s.by) <= maxSlowActors {
 			break
 		}
-		delete(p.by, other)
+		delete(s.by, other)
 	}
 }
 
-func (p *plodders) has(a ident.Actor) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_, ok := p.by[a]
+func (s *slowActors) has(a ident.Actor) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, ok := s.by[a]
 	return ok
 }

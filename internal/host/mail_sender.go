@@ -15,15 +15,15 @@ import (
 const (
 	// batchMail is how many deliveries, or reads for them, make a batch full.
 	batchMail = 128
-	// gatherMail is how long a courier lets mail gather, once that comes more than one at a time.
+	// gatherMail is how long a mail sender lets mail gather, once that comes more than one at a time.
 	gatherMail = 2 * time.Millisecond
 )
 
-// courier is the queue of one kind of mail, from all of a node's shards, and the goroutine that serves it.
+// mailSender is the queue of one kind of mail, from all of a node's shards, and the goroutine that serves it.
 // Kinds meet only in [credit] and in the admission queue, where each has a flow of its own. So none waits behind another.
 //
 // The relay's lock guards it.
-type courier struct {
+type mailSender struct {
 	*relay
 	kind journal.Topic
 	flow admission.Flow
@@ -36,39 +36,39 @@ type courier struct {
 	reads    int         // that the admission queue has yet to be paid for
 }
 
-// courierOf starts one the first time.
-func (r *relay) courierOf(kind journal.Topic) *courier {
-	c := r.byKind[kind]
-	if c == nil {
-		c = &courier{relay: r, kind: kind, flow: admission.PromisedFlow(fmt.Sprint("mail ", kind)), wake: make(chan struct{}, 1)}
-		r.byKind[kind], r.couriers = c, append(r.couriers, c)
-		r.running.Go(func() { c.run(r.quit) })
+// senderOf starts one the first time.
+func (r *relay) senderOf(kind journal.Topic) *mailSender {
+	s := r.byKind[kind]
+	if s == nil {
+		s = &mailSender{relay: r, kind: kind, flow: admission.PromisedFlow(fmt.Sprint("mail ", kind)), wake: make(chan struct{}, 1)}
+		r.byKind[kind], r.senders = s, append(r.senders, s)
+		r.running.Go(func() { s.run(r.quit) })
 	}
-	return c
+	return s
 }
 
-func (c *courier) run(quit context.Context) {
+func (s *mailSender) run(quit context.Context) {
 	window := newMailWindow()
 	for {
 		select {
-		case <-c.wake:
+		case <-s.wake:
 		case <-quit.Done():
 			return
 		}
-		batch, reads, full := c.fill()
-		if c.kind.Chained() { // Other mail has a client or a timer to pace it, and must keep up with those.
+		batch, reads, full := s.fill()
+		if s.kind.Chained() { // Other mail has a client or a timer to pace it, and must keep up with those.
 			for part := range slices.Chunk(batch, batchMail) {
 				window.enter(quit, part)
-				c.dispatch(part)
+				s.dispatch(part)
 			}
 		} else {
-			c.dispatch(batch)
+			s.dispatch(batch)
 		}
 		if reads > 0 { // What the node has no time for stays on the disk.
-			_, _ = c.queue.Wait(quit, admission.Task{Flow: c.flow, Cost: reads})
+			_, _ = s.queue.Wait(quit, admission.Task{Flow: s.flow, Cost: reads})
 		}
 		if full {
-			wake.Up(c.wake)
+			wake.Up(s.wake)
 		} else if len(batch) > 1 && reads == 0 {
 			time.Sleep(gatherMail)
 		}
@@ -76,93 +76,93 @@ func (c *courier) run(quit context.Context) {
 }
 
 // fill takes the next batch. Backlogs take turns with the ready routes, or those that never run out of mail would keep their credit for ever.
-func (c *courier) fill() (batch []*delivery, reads int, full bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for posted := len(c.batch); !full; full = max(len(c.batch)-posted, c.reads) >= batchMail {
-		b := c.nextBacklog()
+func (s *mailSender) fill() (batch []*delivery, reads int, full bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for posted := len(s.batch); !full; full = max(len(s.batch)-posted, s.reads) >= batchMail {
+		b := s.nextBacklog()
 		if b != nil {
-			c.scan(b)
+			s.scan(b)
 		}
-		if len(c.ready) > 0 {
-			rt := c.ready[0]
-			c.ready[0], c.ready = nil, c.ready[1:]
-			c.credit.blame(c.kind, -rt.size())
-			c.resume(rt)
+		if len(s.ready) > 0 {
+			rt := s.ready[0]
+			s.ready[0], s.ready = nil, s.ready[1:]
+			s.credit.blame(s.kind, -rt.size())
+			s.resume(rt)
 		} else if b == nil {
 			break
 		}
 	}
-	batch, reads, c.batch, c.reads = c.batch, c.reads, nil, 0
+	batch, reads, s.batch, s.reads = s.batch, s.reads, nil, 0
 	return batch, reads, full
 }
 
 // dispatch must be called without the lock.
-func (c *courier) dispatch(batch []*delivery) {
+func (s *mailSender) dispatch(batch []*delivery) {
 	cleared := make([]*Delivery, 0, len(batch))
 	for _, d := range batch {
 		if o := d.route.topic.outbox; o.forgotten.Empty() {
 			cleared = append(cleared, &d.Delivery)
 		} else {
-			o.checkAndSend(c.deliver, d.route.Route, d.Delivery)
+			o.checkAndSend(s.deliver, d.route.Route, d.Delivery)
 		}
 	}
 	if len(cleared) > 0 {
-		c.deliver(cleared)
+		s.deliver(cleared)
 	}
 }
 
 // resume prepares a ready route's next delivery, or has it wait for credit.
-func (c *courier) resume(rt *route) {
+func (s *mailSender) resume(rt *route) {
 	if rt.topic.outbox.closed {
 		return
 	}
-	to := c.hostOf(rt.To.Slice())
+	to := s.hostOf(rt.To.Slice())
 	p := pathOf(rt.Route, rt.kind, to, rt.backlogged)
 	// A backlog would forget that there are answers to name. Without room, an inquiry names just one.
-	if room, full := c.credit.room(&p); rt.holdUp.inquire && (room > 0 || rt.holdUp.hurried) {
-		c.inquire(rt, &p, room)
+	if room, full := s.credit.room(&p); rt.holdUp.inquire && (room > 0 || rt.holdUp.hurried) {
+		s.inquire(rt, &p, room)
 	} else if room > 0 {
-		c.pull(rt, &p, room)
+		s.pull(rt, &p, room)
 	} else {
-		c.awaitCredit(rt, to, full)
+		s.awaitCredit(rt, to, full)
 	}
 }
 
 // read calls f without the lock. It reports whether the shard is still there, and drops its outbox if not.
-func (c *courier) read(o *outbox, f func() error) bool {
-	c.reads++
-	c.mu.Unlock()
+func (s *mailSender) read(o *outbox, f func() error) bool {
+	s.reads++
+	s.mu.Unlock()
 	ok := o.session.Context().Err() == nil && f() == nil
-	if c.mu.Lock(); !ok {
-		c.drop(o)
+	if s.mu.Lock(); !ok {
+		s.drop(o)
 	}
 	return !o.closed
 }
 
 // pull reads as much of a route's mail as there is room for, and adds it to the batch.
-func (c *courier) pull(rt *route, p *path, room int) {
+func (s *mailSender) pull(rt *route, p *path, room int) {
 	rt.more = false // mail that commits from here on sets it again
-	run, more, ok := c.readRun(rt, rt.next, room)
+	run, more, ok := s.readRun(rt, rt.next, room)
 	switch {
 	case !ok:
 	case len(run) == 0:
-		c.proceed(rt)
+		s.proceed(rt)
 	case rt.KindOf(run[0]) != p.kind():
 		rt.kind, rt.more = rt.KindOf(run[0]), true
-		c.enqueue(rt)
+		s.enqueue(rt)
 	default:
 		if more {
 			rt.more = true
-			c.setBacklogged(rt, true)
+			s.setBacklogged(rt, true)
 		}
-		c.prepare(rt, p, run...)
+		s.prepare(rt, p, run...)
 	}
 }
 
-func (c *courier) readRun(rt *route, first uint64, room int) (run []*pb.Mail, more, ok bool) {
+func (s *mailSender) readRun(rt *route, first uint64, room int) (run []*pb.Mail, more, ok bool) {
 	o := rt.topic.outbox
-	ok = c.read(o, func() (err error) {
+	ok = s.read(o, func() (err error) {
 		run, more, err = o.session.Outbox(rt.Route, first, room/jobOverhead, room)
 		return err
 	})
