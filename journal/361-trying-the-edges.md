@@ -14,9 +14,13 @@ A tester who wrote none of this ran them at ed697c16, on a machine whose load wa
 | A restore from there | The export was the same, and all 5,000 ids were known again. The timer was kept, and an old cursor expired. |
 | 16 watches and 16 senders of webhooks in each of Python and TypeScript, through a kill, a pause and the loss of two nodes of three | 11,736 events were acknowledged, 42 unknown and 165 denied. Each acknowledged one was applied once, and no denied one. Every watch had every turn in order, as had the command's. |
 | Keys that 79a1140c made, rotated under sends and a watch | Refused without `--hosts`, and while a node lacked a step. All 75 sends counted once, and the old `ca.crt` was then refused. |
+| Thirteen more rounds of those watches and webhooks, each with a backup to S3, a kill, a pause and a kill of all nodes | 173,125 events were acknowledged. No check failed, and every backup verified. |
+| A node restarted while strangers at 250 addresses flooded its peers' ports | It had caught up after 1.2 s. |
+| An `api.crt` with five days left | `doctor` and the log warned. |
+| Two nodes with new run folders, and the third down | They waited, and said for whom. After `vouch --all` they served. |
 | Erasure, drain and removal, a forced recovery, `calls answer`, and the examples of the HTTP API | As the manual says. |
 
-Not tried: a crowd at the port for peers, the warning of a certificate's end, `vouch` and `disk` on nodes that needed them, a parked message, and an upgrade.
+Not tried: `disk` on a condemned disk, a parked message, and an upgrade.
 
 ## The crowd of watches is open again
 
