@@ -162,11 +162,12 @@ var outcomes = map[pb.Outcome]api.Outcome{
 // History returns a page of an actor's committed turns.
 func (h *Host) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error) {
 	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (_ api.History, size int, _ error) {
-		past, err := s.History(ctx, a, from, limit)
+		// The page is read last. Each read waits its turn, and a page counts as memory only once it is returned.
+		erasure, err := journal.LastErasure(s, a)
 		if err != nil {
 			return api.History{}, 0, err
 		}
-		erasure, err := journal.LastErasure(s, a)
+		past, err := s.History(ctx, a, from, limit)
 		turns := make([]api.Turn, len(past))
 		for i, p := range past {
 			turns[i], size = showTurn(p.Position, p.Record), size+p.SizeVT()

@@ -6,7 +6,7 @@ import (
 )
 
 // LastErasure returns the position of the latest committed turn that erased an actor, or 0.
-// It is for a reader who has just passed the log's barrier.
+// It counts only if the reader then passes the log's barrier, which shows that this host was still the leader.
 func LastErasure(s *Session, a ident.Actor) (ident.Position, error) {
 	var erased pb.Count
 	_, err := s.get(ownerOf(a).key(kindSent, nil, []byte(erasedMark)), &erased)

@@ -363,3 +363,10 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [352](352-chains-in-the-default-order.md) Chains in the default order.
 - [355](355-a-late-call-by-a-made-up-key.md) 355. A late call by way of a made-up key stays an open bug.
 - [356](356-twelve-proofs-checked.md) Twelve proofs, checked.
+- [354](354-recoveries-tried-on-real-nodes.md) 354. Recoveries and restores, tried on real nodes.
+- [358](358-the-main-job-tried-on-real-nodes.md) 358. The main job, chains and the upgrade, tried on real nodes.
+- [359](359-values-indexes-and-timers-tried-on-real-nodes.md) 359. Values, indexes and timers, tried on real nodes.
+- [360](360-a-trial-of-the-connector.md) A trial of the connector.
+- [361](361-trying-the-edges.md) Trying the manual, S3, watches and keys on real processes.
+- [362](362-the-default-order-measured.md) The default order, measured.
+- [363](363-the-fields-own-words.md) The field's own words.

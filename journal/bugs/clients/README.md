@@ -132,3 +132,4 @@
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`webhook_with_other_values_is_denied_before_its_look_up`](bug-webhook-with-other-values-is-denied-before-its-look-up.md) A webhook's repeat with other values is told "not applied" before its look-up.
 - [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade. Superseded by [190](../../decisions/190-one-planned-stop.md). **Superseded:** [others](../README.md#superseded).
+- [`reply_changes_before_version_13`](bug-reply-changes-before-version-13.md) A reply that changes before version 13 is misread.

@@ -65,3 +65,4 @@
 - [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic. **Superseded:** [stamps and probes](../README.md#superseded).
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox. Superseded by [198](../../decisions/198-providers-are-not-rehearsed.md). **Superseded:** [others](../README.md#superseded).
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox. Superseded by [198](../../decisions/198-providers-are-not-rehearsed.md). **Superseded:** [others](../README.md#superseded).
+- [`waiting_pages_outgrow_memory`](bug-waiting-pages-outgrow-memory.md) Pages of history that waited for a second read outgrew memory.

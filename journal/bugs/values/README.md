@@ -273,3 +273,4 @@
 - [`typed_read_zeroes_a_moved_field`](bug-typed-read-zeroes-a-moved-field.md) A typed read gives 0 for a field that has moved, or a renamed optional one. Superseded by [186](../../decisions/186-typed-reads-ask-the-node.md). **Superseded:** [others](../README.md#superseded).
 - [`upgraded_client_gets_409`](bug-upgraded-client-gets-409.md) An upgraded client got 409 for a redelivery. Superseded by [185](../../decisions/185-redeliveries-by-digest.md). **Superseded:** [others](../README.md#superseded).
 - [`zero_field_in_a_long_list_gets_409`](bug-zero-field-in-a-long-list-gets-409.md) A zero field in a long list got 409. Superseded by [185](../../decisions/185-redeliveries-by-digest.md). **Superseded:** [others](../README.md#superseded).
+- [`derived_member_fails_a_typed_read`](bug-derived-member-fails-a-typed-read.md) A derived member fails a typed read of an unchanged program.

@@ -1,6 +1,6 @@
 # Trying the manual, S3, watches and keys on real processes
 
-**The problem.** The manual was rewritten, and import, webhooks, watches, `keys rotate` and S3's settings changed ([318](decisions/318-settings-from-amazons-library.md), 340 to 343, 348, 349, 356). Most of the manual's commands had not been run since.
+**The problem.** The manual was rewritten, and import, webhooks, watches, `keys rotate` and S3's settings changed ([318](318-settings-from-amazons-library.md), 340 to 343, 348, 349, 356). Most of the manual's commands had not been run since.
 A tester who wrote none of this ran them at ed697c16, on a machine whose load was between 50 and 280 on 32 cores.
 
 ## What held
@@ -24,7 +24,7 @@ Not tried: `disk` on a condemned disk, a parked message, and an upgrade.
 
 ## The crowd of watches is open again
 
-[343](decisions/343-a-watch-that-asks-late.md) struck `crowd_of_watches_fails_on_a_sound_cluster`, although its own last row has failures. We ran the script unchanged.
+[343](343-a-watch-that-asks-late.md) struck `crowd_of_watches_fails_on_a_sound_cluster`, although its own last row has failures. We ran the script unchanged.
 
 | The client | Watches that failed, of 2,000 | Runs that ended early |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ In two runs, 121 and 16 of the failures were for "too many watchers", on nodes w
 `given_certificate_shuts_out_addresses`. The manual reaches nodes by their addresses, and says to add an `api.crt` for browsers. With one for a public name, every command that was given an address failed within seconds.
 Given a name, `doctor` said nothing of it, but `keys check` and `backup` failed, since they call each node at its own URL. With a name in `--advertise-url`, both passed.
 
-A handshake with an address has no name, and [300](decisions/300-fitting-the-platforms.md) gives those `api.crt`, for proxies that send no name and check one.
+A handshake with an address has no name, and [300](300-fitting-the-platforms.md) gives those `api.crt`, for proxies that send no name and check one.
 
 | Option | Result |
 | --- | --- |

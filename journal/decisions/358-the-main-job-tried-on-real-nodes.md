@@ -12,7 +12,7 @@ In one of those the clients were of `5002eb52` too. Keys were uneven. The rig is
 
 The first load was replayed through a model of its program: 1.32 million answers to sends, 1.24 million turns, 338,000 reads and 58,000 calls to a service.
 
-| [Promise](../docs/guarantees.md) | What the record showed |
+| [Promise](../../docs/guarantees.md) | What the record showed |
 | --- | --- |
 | 1. An acknowledged message is applied once | Held. |
 | 2. Nothing is seen before it is saved, and reads see all that is | Held. |

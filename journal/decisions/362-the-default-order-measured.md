@@ -1,10 +1,10 @@
 # The default order, measured
 
-**Problem.** [Chains](decisions/352-chains-in-the-default-order.md) had been measured only on four cores of a busy machine. The manual's figures were of `InOrderNew`, or of the default order
+**Problem.** [Chains](352-chains-in-the-default-order.md) had been measured only on four cores of a busy machine. The manual's figures were of `InOrderNew`, or of the default order
 before chains. Many fixes had landed too, at an unknown cost.
 
 **Method.** `5002eb52` and `ed697c16` ran in turn, each run on a fresh cluster with default settings. Each table had its own virtual machine of 32 cores (AMD EPYC), which ran nothing else.
-No run was left out, and no answer was wrong. The runs are also in [default-order.jsonl](../bench/results/default-order.jsonl).
+No run was left out, and no answer was wrong. The runs are also in [default-order.jsonl](../../bench/results/default-order.jsonl).
 
 ## Three nodes on 12 cores
 
