@@ -49,3 +49,20 @@ So this shows the fixes and the change of order together, and cannot tell them a
 
 The median rate is 4% lower, which is inside the old range, and the median CPU an event 4% higher. At 20,000 a second the new commit's p99 was higher in every round, by 0.6 to 2.1 ms.
 The machine's cores waited 15 s in all for their host in the last run, and 3 to 6 s in the others.
+
+## Losing a zone at 40,000 a second
+
+Nine nodes of three cores in three zones, with TLS and `--memory 8GiB`, took `keelhaul bench --rate 40000 --warmup 5s --duration 50s --keys 2000000 --max-key-rate 200 --random-ids`,
+in each commit's own order. One zone was frozen from 10 s to 32 s. "Down" counts from 2 s after the loss. A pair is the p99 of the median second and of the worst, in ms.
+
+| Round | Commit | All up | Zone down | Zone back | Longest wait, ms | CPU an event, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `5002eb52` | 31 / 41 | 57 / 1,450 | 26 / 98 | 1,655 | 337 |
+| 1 | `ed697c16` | 13 / 18 | 27 / 92 | 14 / 56 | 1,745 | 313 |
+| 2 | `5002eb52` | 14 / 17 | 30 / 1,630 | 14 / 53 | 1,786 | 316 |
+| 2 | `ed697c16` | 13 / 16 | 25 / 1,516 | 16 / 75 | 1,696 | 312 |
+| 3 | `5002eb52` | 14 / 17 | 28 / 1,630 | 12 / 73 | 1,761 | 311 |
+| 3 | `ed697c16` | 13 / 17 | 29 / 1,573 | 15 / 64 | 1,737 | 312 |
+
+**Every run missed** the aims, which are 25 ms, 100 ms and a longest wait of 500 ms. No event went unsent. We cannot tell the two commits apart.
+The cores waited 36 s for their host in the first run, 26 s in the fourth, and 3 to 4 s in the others.
