@@ -64,6 +64,9 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 				r.must(r.Nodes[0].Post(t.Context(), "/v1/schemas/forget", api.Forget{Schema: e.Name(), Force: true}, nil))
 			}
 		}
+		for _, f := range record.Clients {
+			r.must(r.Nodes[0].Post(t.Context(), "/v1/schemas/forget", api.Forget{Schema: f.Name(), Force: true}, nil))
+		}
 	}
 
 	forgetAll()
