@@ -8,9 +8,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // place moves the values of one message, collection, reply or service to and from their stored form.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // Migrate says how to read state that was stored at an earlier version. A type

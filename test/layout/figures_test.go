@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 		{"files named bug_* that are of no open bug", c.fixedBugFiles, 624},
 		{"Go files at the root", c.rootFiles, 6},
 		{"packages of test/ in the operator's command", testPackagesIn(t, "./cmd/keelhaul"), 0},
-		{"lines of Go that are not generated, tests or migrations", c.lines, 147_000},
+		{"lines of Go that are not generated, tests, migrations or features", c.lines, 140_000},
 	} {
 		t.Logf("%s: %d", figure.name, figure.got)
 		if figure.got > figure.limit {
@@ -37,6 +38,9 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 		}
 	}
 }
+
+// features are the folders and files of what has been added since the limit of lines was set. It leaves them out.
+var features = []string{}
 
 // census is what one pass over the Go files has counted.
 type census struct {
@@ -57,7 +61,8 @@ func takeCensus(t *testing.T) census {
 			return
 		}
 		c.countMethods(file, source)
-		if !strings.HasPrefix(file, "internal/migrate/") {
+		within := func(prefix string) bool { return strings.HasPrefix(file, prefix) }
+		if !within("internal/migrate/") && !slices.ContainsFunc(features, within) {
 			c.lines += bytes.Count(source, []byte("\n"))
 		}
 	})

@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/transport/keys", "internal/admission"},
 	{"internal/values/gate"},
 	{"internal/gateway/members"},
-	{"internal/values/clientjson", "internal/values/frozen"},
+	{"internal/values/clientjson", "internal/migrate/frozen"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},
 	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake", "internal/base/setting"},

@@ -36,7 +36,7 @@ func fromGob(data []byte, v any) error { return gob.NewDecoder(bytes.NewReader(d
 `
 
 // frozenPath is the package whose tests have the writer of old values.
-const frozenPath = "github.com/keelhaul/keelhaul/internal/values/frozen"
+const frozenPath = "github.com/keelhaul/keelhaul/internal/migrate/frozen"
 
 // Program is the source of a program that plays some pairs: its main package, and [play.Library].
 func Program(pairs []Pair) (main, library string) {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 // enciphered has the form of a V under a new key each time, which comes first.

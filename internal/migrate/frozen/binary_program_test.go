@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 // cachingForm has a cache that is no part of its form.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 func TestBugOldHostErasesFieldOfAnotherPackage(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 )
 
 func TestBugLateMigrationStrandsNewActors(t *testing.T) {

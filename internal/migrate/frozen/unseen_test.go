@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
 )
 
 // portCustoms is a customs beside another member.

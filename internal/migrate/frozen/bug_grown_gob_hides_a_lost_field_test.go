@@ -3,7 +3,7 @@ package frozen
 import (
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 func TestBugGrownGobHidesALostField(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 func shipmentOf(size int) *freight.Shipment {

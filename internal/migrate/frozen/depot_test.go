@@ -8,8 +8,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // The tests of this package store values as cluster version 10 did, and have a program of today read them.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 )
 
 // loudKey is kept by UnmarshalText, and changed by UnmarshalJSON.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 // A deadline is stored in seconds. In a later release the offset follows them.

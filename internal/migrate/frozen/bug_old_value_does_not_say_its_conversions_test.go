@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 )
 
 func TestBugOpenRequestIsConvertedTwice(t *testing.T) {

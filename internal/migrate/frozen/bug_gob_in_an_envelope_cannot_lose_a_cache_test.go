@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/values/frozen/testdata/money"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen/testdata/money"
 )
 
 // enveloped is a gob whose only field has the bytes of another.

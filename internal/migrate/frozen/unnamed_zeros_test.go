@@ -8,7 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 )
 
 // ranked is an enum with the names of N.
