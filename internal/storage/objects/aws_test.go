@@ -1,4 +1,4 @@
-package backup
+package objects
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package backup
+package objects
 
 import (
 	"errors"
@@ -20,11 +20,11 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 		if err := store.Create(t.Context(), "file", []byte("second")); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("%s: the second ended with %v", what, err)
 		}
-		if data, err := get(t.Context(), store, "file", 100); string(data) != "first" {
+		if data, err := store.Get(t.Context(), "file", 100); string(data) != "first" {
 			t.Errorf("%s: the file has %q, %v", what, data, err)
 		}
 	}
-	check("a folder", folder(t.TempDir()))
+	check("a folder", Folder(t.TempDir()))
 
 	puts := 0
 	// Each reports whether it has answered the request itself.
@@ -45,7 +45,7 @@ func TestCreateNeverReplacesAFile(t *testing.T) {
 }
 
 // Two backups that raced on such a store would both succeed, and one would be lost.
-func TestAStoreWithoutConditionalWritesGetsNoBackup(t *testing.T) {
+func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 	for what, meddle := range map[string]func(http.ResponseWriter, *http.Request) bool{
 		"conditions are ignored": func(_ http.ResponseWriter, r *http.Request) bool {
 			r.Header.Del("If-None-Match")
@@ -61,8 +61,8 @@ func TestAStoreWithoutConditionalWritesGetsNoBackup(t *testing.T) {
 	} {
 		store := meddledWith(t, meddle)
 		for range 2 { // the second finds the first's probe
-			if _, err := Take(t.Context(), nil, store, Options{}); !errors.Is(err, errUnconditional) {
-				t.Errorf("%s: the backup ended with %v", what, err)
+			if err := store.Probe(t.Context()); !errors.Is(err, ErrUnconditional) {
+				t.Errorf("%s: the probe ended with %v", what, err)
 			}
 		}
 	}
@@ -83,5 +83,5 @@ func meddledWith(t *testing.T, meddle func(http.ResponseWriter, *http.Request) b
 	}))
 	t.Cleanup(server.Close)
 	setAWS(t, "", "AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=secret AWS_ENDPOINT_URL_S3="+server.URL)
-	return must.Get(OpenStore("s3://backups"))
+	return must.Get(Open("s3://backups"))
 }

@@ -1,4 +1,4 @@
-package backup
+package objects
 
 import (
 	"errors"
@@ -39,14 +39,13 @@ func guarded(t *testing.T, denies func(*http.Request) bool) (url string) {
 
 func TestTheRightToListIsNotNeeded(t *testing.T) {
 	guarded(t, func(*http.Request) bool { return false })
-	store := must.Get(OpenStore("s3://backups/monday"))
+	store := must.Get(Open("s3://backups/monday"))
 	// Only the store knows whether the backup is missing or forbidden, so it is not called damaged.
-	if _, err := readManifest(t.Context(), store); !errors.Is(err, errHidden) {
+	if _, err := store.Get(t.Context(), "manifest", 1); !errors.Is(err, ErrHidden) {
 		t.Errorf("an empty place gives %v", err)
 	}
-	must.Do(t, vacant(t.Context(), store, manifestName))
-	must.Do(t, store.Create(t.Context(), manifestName, []byte("first")))
-	if err := store.Create(t.Context(), manifestName, []byte("second")); !errors.Is(err, fs.ErrExist) {
+	must.Do(t, store.Create(t.Context(), "manifest", []byte("first")))
+	if err := store.Create(t.Context(), "manifest", []byte("second")); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("the second ended with %v", err)
 	}
 }
@@ -54,7 +53,7 @@ func TestTheRightToListIsNotNeeded(t *testing.T) {
 func TestAMissingRightIsNamedAndReplacesNothing(t *testing.T) {
 	denied := ""
 	guarded(t, func(r *http.Request) bool { return strings.Contains(denied, r.Method) })
-	store := must.Get(OpenStore("s3://backups"))
+	store := must.Get(Open("s3://backups"))
 	must.Do(t, store.Create(t.Context(), "old", []byte("first")))
 	for methods, right := range map[string]string{"PUT": "s3:PutObject", "GET HEAD": "s3:GetObject"} {
 		denied = methods
@@ -65,7 +64,7 @@ func TestAMissingRightIsNamedAndReplacesNothing(t *testing.T) {
 		}
 	}
 	denied = ""
-	if data, err := get(t.Context(), store, "old", 100); string(data) != "first" {
+	if data, err := store.Get(t.Context(), "old", 100); string(data) != "first" {
 		t.Errorf("the file has %q, %v", data, err)
 	}
 }
@@ -73,7 +72,7 @@ func TestAMissingRightIsNamedAndReplacesNothing(t *testing.T) {
 func TestSettingsOfS3AreNotDroppedInSilence(t *testing.T) {
 	url := guarded(t, func(*http.Request) bool { return true })
 	t.Setenv("AWS_ENDPOINT_URL_S3", url+"/storage")
-	if _, err := OpenStore("s3://backups"); err == nil || !strings.Contains(err.Error(), "without a path") {
+	if _, err := Open("s3://backups"); err == nil || !strings.Contains(err.Error(), "without a path") {
 		t.Errorf("an endpoint with a path gives %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-package backup
+package objects
 
 import (
 	"cmp"
@@ -61,10 +61,13 @@ func (c awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (crede
 
 func (c awsCredentials) Retrieve() (credentials.Value, error) {
 	found, err := c.from.Retrieve(context.Background())
+	if err != nil {
+		return credentials.Value{}, fmt.Errorf("cannot renew the credentials: %w", err)
+	}
 	return credentials.Value{
 		AccessKeyID:     found.AccessKeyID,
 		SecretAccessKey: found.SecretAccessKey,
 		SessionToken:    found.SessionToken,
 		SignerType:      credentials.SignatureV4,
-	}, err
+	}, nil
 }
