@@ -30,7 +30,7 @@ func newScan(sh *shard) *scan {
 
 // run lets the shard's mail leave as soon as it may, and returns when the session ends.
 func (s *scan) run() {
-	scanner := journal.Scanner{Session: s.session, Peers: s.peers(), Waits: s.noteWait, Withdraw: s.withdraw}
+	scanner := journal.Scanner{Of: s.session.MailRecovery, Peers: s.peers(), Waits: s.noteWait, Withdraw: s.withdraw}
 	forgotten, err := scanner.List()
 	if err != nil {
 		return

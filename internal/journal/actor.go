@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -17,7 +18,7 @@ import (
 //
 // It is for one goroutine at a time.
 type Actor struct {
-	s *Session
+	s *Activator
 	owner
 	activation uint64
 	follows    uint64
@@ -56,8 +57,17 @@ func (b *absences) bytes() int {
 	return b.timers.bytes()
 }
 
+// Activator gives out a shard's [Actor]s, and keeps those that are packed.
+type Activator struct {
+	access
+	activations  atomic.Uint64
+	packed       packedActors
+	afterErasure func(error)    // runs when a turn that erases is settled, before it is answered
+	oldValues    *sweepProgress // reopened by a turn that writes one
+}
+
 // Activate reads an actor's head. That is all there is to recover.
-func (s *Session) Activate(a ident.Actor) (*Actor, error) {
+func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
 	if packed := s.unpack(o); packed != nil {
 		return packed, s.checked(nil)
@@ -90,7 +100,7 @@ func (a *Actor) advance(d *Draft) {
 }
 
 // head is empty for an actor that has never been written. Its state is still parted.
-func (s *Session) head(o owner) (*pb.Head, error) {
+func (s *Reader) head(o owner) (*pb.Head, error) {
 	head := new(pb.Head)
 	_, err := s.get(o.key(kindHead, nil, nil), head)
 	return head, err

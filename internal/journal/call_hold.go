@@ -18,7 +18,7 @@ type CallHold struct {
 }
 
 // Hold is the hold as it is now.
-func (s *Session) Hold() CallHold {
+func (s *tenure) Hold() CallHold {
 	if s.CallHold == nil {
 		return CallHold{}
 	}

@@ -62,13 +62,13 @@ func StopCall(call *pb.Timer, ending app.Result) {
 }
 
 // MayHaveKeptTurns reports whether the shard has rows that went through a forced recovery, in this cluster or before its backup.
-func (s *Session) MayHaveKeptTurns() bool {
+func (s *tenure) MayHaveKeptTurns() bool {
 	return s.desc.Epoch%api.RecoveriesPerRestore != 0 || s.scan().GetRootsAt() != 0
 }
 
 // MayHaveActed reports whether a call may have reached its service, attempts under way aside.
 // Only the host that has had it from its turn on can know that it has not, and only if no lost turn can have made it too.
-func (s *Session) MayHaveActed(call *pb.Timer) bool {
+func (s *tenure) MayHaveActed(call *pb.Timer) bool {
 	return call.Call.GetUnsentUnder() != uint64(s.token) || s.Hold().AfterLoss
 }
 

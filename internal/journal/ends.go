@@ -51,12 +51,14 @@ func (d *Draft) noteEnd(t *Turn) {
 
 // IDExpiry forgets the ids of one shard's ended actors.
 type IDExpiry struct {
-	s     *Session
+	s     *access
 	visit func([]*Visit) error // as for a [Sweep]
 }
 
 // NewIDExpiry readies that work.
-func NewIDExpiry(s *Session, visit func([]*Visit) error) IDExpiry { return IDExpiry{s, visit} }
+func (s *Maintenance) NewIDExpiry(visit func([]*Visit) error) IDExpiry {
+	return IDExpiry{&s.access, visit}
+}
 
 // Run returns when the session ends, or at once if no type asks for it.
 func (e IDExpiry) Run() {

@@ -15,7 +15,7 @@ type Group struct{ *staged }
 
 // staged is a group's drafts, from the first until all are settled.
 type staged struct {
-	s      *Session
+	s      *Appender
 	bytes  codec.Buffer // the turns as their entry will have them, until they are appended
 	turns  []stagedTurn
 	extras []extra
@@ -57,7 +57,7 @@ func (g *Group) Stage(d *Draft) {
 	a, t := d.actor, d.turn
 	if g.staged == nil {
 		g.staged = spareGroups.Get().(*staged)
-		g.s = a.s
+		g.s = a.s.Appender
 	}
 	a.advance(d)
 	turn := stagedTurn{size: appendTurn(&g.bytes, t, d.encoded), weight: d.Weight(), fed: t.Feed, headless: t.Headless}
@@ -68,7 +68,7 @@ func (g *Group) Stage(d *Draft) {
 		g.after = append(g.after, a.unsavedItems.remember(d.items, t.DropsItems))
 	}
 	if d.erases {
-		g.after = append(g.after, a.s.afterErasure(func(error) {}))
+		g.after = append(g.after, a.s.afterErasure)
 	}
 	if waiver := d.waiver; waiver != 0 {
 		g.needs(func(b *batch) int {
@@ -79,12 +79,12 @@ func (g *Group) Stage(d *Draft) {
 		})
 	}
 	for _, known := range d.schemas {
-		if !a.s.hasSaved(known, a.slice) {
+		if !a.s.schemas.hasSaved(known, a.slice) {
 			g.needs(func(b *batch) int { return known.carry(b, a.slice) })
 		}
 	}
 	if d.keepsOld && !d.sweeps { // what the sweep leaves, it has listed
-		g.needs(func(b *batch) int { return a.s.progressOf(sweepOldValues).reopen(b, a.slice) })
+		g.needs(func(b *batch) int { return a.s.oldValues.reopen(b, a.slice) })
 	}
 	g.turns = append(g.turns, turn)
 	d.recycle()

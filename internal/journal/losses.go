@@ -83,7 +83,7 @@ func noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*pb.Row) {
 }
 
 // abandoned describes a page of the pairs that have such numbers. A sender may have forgotten that it ever wrote to the receiver.
-func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
 	noteAt := len(forgottenKey(0, tagNumbers, pairDigest("", "")))
 	a.Next, err = s.eachTagged(q.Cursor, []byte{tagNumbers}, scanItems, func(it *disk.Iterator) (_ []byte, err error) {
@@ -105,7 +105,7 @@ func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 }
 
 // readNotes adds them to a pair.
-func (s *Session) readNotes(from owner, pair *pb.Pair) error {
+func (s *MailWitness) readNotes(from owner, pair *pb.Pair) error {
 	prefix := forgottenKey(from.slice, tagNumbers, pairDigest(pair.From, pair.To))
 	return s.checked(s.walk(prefixed(prefix), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
@@ -214,7 +214,7 @@ func piecesBetween(pair *pb.Pair, after, last uint64) *pb.Loss {
 
 // losses lists what the receivers of a page's pairs have lost, beyond what has been made up for.
 func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
-	s := sc.Session
+	s := sc.Of
 	for _, pair := range page.Pairs {
 		to, _ := ident.ParseActor(pair.To)
 		var count pb.Count

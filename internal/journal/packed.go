@@ -13,7 +13,7 @@ import (
 // An idle actor is eight objects that point at each other, and Go's collector takes seconds over a million of
 // them. So its host may have the [Actor] packed into bytes, which the collector never looks at.
 //
-// Invariant: an actor is packed only while it has no Actor in use, and [Session.Activate], the only way to get
+// Invariant: an actor is packed only while it has no Actor in use, and [Activator.Activate], the only way to get
 // one, takes it out. So no turn can come between the two, and it goes on exactly as if it had been kept.
 
 const (
@@ -102,7 +102,7 @@ func cutRecord(b []byte) (r packedRecord, rest []byte) {
 }
 
 // unpack takes an actor out of the cache, or returns nil.
-func (s *Session) unpack(o owner) *Actor {
+func (s *Activator) unpack(o owner) *Actor {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -132,7 +132,7 @@ func (s *Session) unpack(o owner) *Actor {
 }
 
 // FitPacked forgets the actors that were packed longest ago, until the rest take no more than so many bytes.
-func (s *Session) FitPacked(budget int64) {
+func (s *Activator) FitPacked(budget int64) {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()

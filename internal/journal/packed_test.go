@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-func randomActor(s *Session, r *rand.Rand, key int) *Actor {
+func randomActor(s *Activator, r *rand.Rand, key int) *Actor {
 	some := func(size int) []byte { return fmt.Appendf(nil, "%*d", size, r.Uint64()) }
 	return &Actor{
 		s: s, owner: ownerOf(ident.Actor{Type: "shipment", Key: fmt.Sprint(key)}),
@@ -23,7 +23,7 @@ func randomActor(s *Session, r *rand.Rand, key int) *Actor {
 
 func TestPackedActorComesBackOnceAndAsItWasLastPacked(t *testing.T) {
 	for budget, roomy := range map[int64]bool{4 * packedChunk: false, 1 << 30: true} {
-		s, r := new(Session), rand.New(rand.NewPCG(1, 2))
+		s, r := new(Activator), rand.New(rand.NewPCG(1, 2))
 		latest, found, forgotten := map[int]*Actor{}, 0, 0
 		for range 10_000 {
 			key := r.IntN(500)

@@ -22,8 +22,11 @@ const scanItems, scanRows = 256, 1 << 14
 // ErrScanning is for what needs a shard's list of forgotten mail, while that is not complete.
 var ErrScanning error = api.Errorf(api.CodeUnavailable, "a recovered shard is still scanning the cluster for mail that it has forgotten; see `keelhaul doctor`")
 
+// MailWitness tells the [Scanner] of a recovered shard what this one has had from it, and sent to it.
+type MailWitness struct{ *MailRecovery }
+
 // Answer is the shard's part in a [Scanner]'s work, or in an operator's.
-func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAnswer, err error) {
+func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAnswer, err error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -50,7 +53,7 @@ func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAns
 }
 
 // counts visits a page of those of one kind whose other end is in the asker's range.
-func (s *Session) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other string, count *pb.Count)) (next Cursor, err error) {
+func (s *MailRecovery) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other string, count *pb.Count)) (next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
 	err = s.walk(span(k, s.desc.Range), func(it *disk.Iterator) error {
@@ -78,7 +81,7 @@ func (s *Session) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other
 }
 
 // received says how far the asker's mail has come.
-func (s *Session) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	a.Next, err = s.counts(kindReceived, q, func(to owner, from string, count *pb.Count) {
 		pair := &pb.Pair{From: from, To: to.address, Last: count.Last, Number: count.Last - count.Unrecorded, Position: count.Position}
 		if a.Pairs = append(a.Pairs, pair); count.Parked {
@@ -97,7 +100,7 @@ func (s *Session) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 var errUnparked = api.Errorf(api.CodeUnavailable, "a parked message has had its turn meanwhile")
 
 // traceParked describes a piece that is parked. It counts as having come, since its copy may have a turn at any time.
-func (s *Session) traceParked(pair *pb.Pair) error {
+func (s *MailWitness) traceParked(pair *pb.Pair) error {
 	to, _ := ident.ParseActor(pair.To)
 	read := func(name string, into *pb.Stuck) (bool, error) {
 		return s.get(ownerOf(to).key(kindParked, nil, []byte(name)), into)
@@ -136,7 +139,7 @@ func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64)
 }
 
 // trace follows each pair's chain of records back to the number that its sender knows to be delivered.
-func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
+func (s *MailWitness) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
 	a.Pairs = slices.Clone(pairs)
 	for read := 0; len(a.Pairs) > 0 && len(a.Forgotten) < scanItems && read < limits.EntryFull; {
 		pair := proto.CloneOf(a.Pairs[0])
@@ -171,7 +174,7 @@ func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
 }
 
 // recordOf is nil unless the history has the turn at which a pair stands.
-func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
+func (s *MailWitness) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 	var erased pb.Erasure
 	_, err := s.get(to.key(kindErasure, nil, nil), &erased)
 	for _, k := range historyRing.live(s.proposedEras().current) {
@@ -190,7 +193,7 @@ func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 }
 
 // sent says how far the mail for the asker is known to be delivered.
-func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	a.Next, err = s.counts(kindSent, q, func(from owner, to string, _ *pb.Count) {
 		a.Pairs = append(a.Pairs, &pb.Pair{From: from.address, To: to})
 	})
@@ -201,7 +204,7 @@ func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 }
 
 // describeAll must not run within a walk, which holds one of the few places that its reads wait for.
-func (s *Session) describeAll(pairs []*pb.Pair) error {
+func (s *MailWitness) describeAll(pairs []*pb.Pair) error {
 	for _, pair := range pairs {
 		from, _ := ident.ParseActor(pair.From)
 		if err := s.describeSent(ownerOf(from), pair); err != nil {
@@ -211,7 +214,7 @@ func (s *Session) describeAll(pairs []*pb.Pair) error {
 	return nil
 }
 
-func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
+func (s *MailWitness) describeSent(from owner, pair *pb.Pair) (err error) {
 	if pair.Number, err = s.delivered(from, pair.To); err != nil {
 		return err
 	}
@@ -225,7 +228,7 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
 // A cursor with no root asks whether any piece from its slice on is unreleased.
-func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	if q.For == pb.ScanQuestion_ROOT && len(q.Cursor) == 2 {
 		a.Next, err = s.firstUnreleased(Cursor(q.Cursor).Slice())
 		if Cursor(a.Next).Slice() < s.desc.Range.End {
@@ -252,7 +255,7 @@ func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) 
 
 // review gives an operator a page of the list, or takes a page off it and says what that had. The copies of its roots go
 // when mail next finds that they are listed no more.
-func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	step := &pb.ScanStep{Releases: true}
 	tags := []byte{tagLost, tagPiece}
 	if s.scan().GetStage() != pb.Scan_DONE {

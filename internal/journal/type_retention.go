@@ -23,14 +23,14 @@ import (
 
 // bodyExpiry is that work, for one type and era.
 type bodyExpiry struct {
-	s         *Session
+	s         *Maintenance
 	actorType string
 	era       uint32
 	rest      []disk.Span
 }
 
 // dueBodyExpiry returns nil if there is nothing to do.
-func (s *Session) dueBodyExpiry() *bodyExpiry {
+func (s *Maintenance) dueBodyExpiry() *bodyExpiry {
 	meta := s.meta.Load()
 	for _, actorType := range slices.Sorted(maps.Keys(s.Keeping)) {
 		kept, era := s.Keeping[actorType].Bodies, max(meta.OldestEra, redactedEra(meta, actorType).GetEra()+1)
@@ -70,7 +70,7 @@ func (e *bodyExpiry) step() (done bool, err error) {
 		err = s.commitRedaction(r)
 	}
 	if s.Queue.Yield(); r.Last {
-		s.tail.clear() // that of an idle shard may be so old
+		s.forget() // that of an idle shard may be so old
 	}
 	return r.Last, err
 }
