@@ -286,7 +286,7 @@ func (g *group) endRecall(r *pb.Recalled) {
 	g.advance()
 	g.writing++
 	g.store.writer.add(write{g: g, hard: g.hardState()})
-	g.campaignAt = g.store.now()
+	g.election.begin(g.store.now())
 }
 
 // recalledAtSplit is for the replica that the next entry makes. If that entry may date from

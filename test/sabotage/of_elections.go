@@ -5,7 +5,7 @@ const onlyLate = "without it a shard is late, and only beside two faults that fe
 var _ = guard([]safeguard{
 	{
 		name: "elections: no shard goes back to a leader that was degraded",
-		file: "internal/replication/leader_health.go",
+		file: "internal/replication/leading.go",
 		find: "now < g.peers[r.ID].degradedUntil", put: "!BROKEN && now < g.peers[r.ID].degradedUntil",
 		test: "TestShardIsNotHandedBackToALeaderThatWasDegraded", unseen: onlyLate,
 	},

@@ -138,7 +138,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a leader with a backlog hands over",
 		file: "internal/replication",
-		find: "case g.replaying(now):", put: "case !BROKEN && g.replaying(now):",
+		find: "case s.replaying:", put: "case !BROKEN && s.replaying:",
 		test:   "TestLeaderWithABacklogHandsOver",
 		unseen: "its entries take no time to apply",
 	},
