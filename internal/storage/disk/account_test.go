@@ -149,7 +149,7 @@ func TestAdoptionGoesOnWithinTheReserve(t *testing.T) {
 		for round := range byte(6) {
 			receipts(round, func(key, value []byte) { must(t, b.Set(key, value, nil)) })
 		}
-		must(t, errors.Join(b.Commit(pebble.NoSync), old.compact(t.Context(), runKinds[0]), old.Close()))
+		must(t, errors.Join(b.Commit(pebble.NoSync), old.maintenance.purger.compact(t.Context(), runKinds[0]), old.Close()))
 		d := openWatched(t, onSmallDisk(folder), 8<<20)
 		if time.Sleep(time.Minute); d.DB.tree.beneath() {
 			t.Error("the adoption never ends")

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -23,6 +24,9 @@ type flusher struct {
 	failure *failure
 	window  int64 // the size at which one is flushed
 	cache   cacheLoan
+	waits   *waitMeter
+
+	lastFlush atomic.Int64 // in milliseconds
 
 	stop   <-chan struct{}
 	wake   chan struct{}
@@ -63,6 +67,10 @@ func (f *flusher) admitLarge() (done func()) {
 
 // await waits while the memtable's size is too much, which must imply that it is crowded.
 func (f *flusher) await(tooMuch func(total int64) bool) {
+	if !tooMuch(f.measure()) {
+		return
+	}
+	defer f.waits.begin()()
 	for f.failure.Err() == nil {
 		freed := *f.freed.Load()
 		if !tooMuch(f.measure()) {
@@ -136,6 +144,7 @@ func (f *flusher) flushWindow() error {
 	if f.hasLarge.Swap(false) {
 		f.giveWay()
 	}
+	defer timeInto(&f.lastFlush, time.Now())
 	s := f.store
 	w := s.recent.Freeze(func(b *memtable.Batch) {
 		if reach := s.commits.reached(); reach.Segment != 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -84,6 +85,11 @@ func (g *guard) dead() bool {
 	default:
 		return false
 	}
+}
+
+func (g *guard) stalled() bool {
+	now := time.Now()
+	return wake.Blocked(func() bool { return g.stalledAt(now) || g.reads.stalledAt(now) })
 }
 
 // stalledAt reports whether a write that is still under way was overdue at that time.

@@ -18,7 +18,7 @@ func (d *Disk) Usage() (used, room uint64) {
 	aside, _ := d.SetAside() // what cannot be listed gives up no room
 	d.metrics.mu.Lock()
 	defer d.metrics.mu.Unlock()
-	if err != nil || d.metrics.db == nil {
+	if err != nil || d.metrics.store == nil {
 		return 0, 0
 	}
 	used = d.metrics.usedBytes()
@@ -32,7 +32,7 @@ func (d *Disk) Usage() (used, room uint64) {
 
 // usedBytes needs the lock, and an open store.
 func (m *metrics) usedBytes() uint64 {
-	sorted := m.disk.DB.tree.runs.View()
+	sorted := m.store.tree.runs.View()
 	defer sorted.Release()
-	return m.db.Metrics().DiskSpaceUsage() + uint64(m.disk.DB.log.Size()+sorted.Size())
+	return m.store.tree.db.Metrics().DiskSpaceUsage() + uint64(m.store.log.Size()+sorted.Size())
 }
