@@ -88,6 +88,7 @@ func (q *Queue) pass(t *Task) bool {
 	if q.scheduler.needsRound() {
 		wake.Up(q.wake)
 	}
+	q.metrics.started(t, 0)
 	return true
 }
 
@@ -279,6 +280,7 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 		case t.expired(now):
 			end(t, ErrProcessors)
 		default:
+			q.metrics.started(t, now.Sub(t.queued))
 			end(t, nil)
 			started++
 		}

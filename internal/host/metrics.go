@@ -19,6 +19,7 @@ type metrics struct {
 	attempts, callsEnded                                        *prometheus.CounterVec
 	lateAnswers, abandoned, rejected, rewritten, handedOn       prometheus.Counter
 	timerDelay                                                  prometheus.Histogram
+	steps                                                       sendSteps
 }
 
 func newMetrics(h *Host) metrics {
@@ -63,6 +64,7 @@ func newMetrics(h *Host) metrics {
 		return 0
 	})
 	m := metrics{
+		steps: newSendSteps(h.Env.Metrics),
 		callsEnded: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "keelhaul_host_calls_unanswered_total", Help: "Calls that ended without their service's answer: deadline, cancelled, gave_up, skipped or answered_by_operator.",
 		}, []string{"service", "why"}),

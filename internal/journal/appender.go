@@ -46,6 +46,8 @@ type batch struct {
 	parts   []part
 	awaited []chan<- *pb.Meta
 	verdict *Verdict
+
+	proposed, applied time.Time
 }
 
 func (b *batch) weight() int { return max(b.turns, 1) }
@@ -147,12 +149,14 @@ func (s *Appender) proposeFirst() {
 		s.headless++
 	}
 	b.command.Encode(e)
+	b.proposed = time.Now()
 	s.Log.Propose(b.command.Bytes(), func(result any, err error) { s.settle(b, result, err) })
 	b.command.DropLarge()
 }
 
 // settle answers all who wait for an entry.
 func (s *Appender) settle(b *batch, result any, err error) {
+	b.applied = time.Now()
 	v, _ := result.(*Verdict)
 	if err != nil {
 		v = &Verdict{Rejected: ErrEnded}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -20,6 +21,8 @@ type staged struct {
 	turns  []stagedTurn
 	extras []extra
 	after  []func(error) // run before done
+
+	times *Times // nil unless somebody wants them
 
 	done func(error)
 	// These two belong to whoever answers for the session.
@@ -88,6 +91,15 @@ func (g *Group) Stage(d *Draft) {
 	}
 	g.turns = append(g.turns, turn)
 	d.recycle()
+}
+
+// Times are when a group reached each step, in the last of its entries. Committed is when this replica began to apply that.
+type Times struct{ Appended, Proposed, Committed, Applied time.Time }
+
+// Time is for a group that is about to be appended. The times are complete when it is answered without an error.
+func (g *Group) Time() *Times {
+	g.times = &Times{Appended: time.Now()}
+	return g.times
 }
 
 // needs adds an extra for the turn that is being staged.
