@@ -84,6 +84,7 @@ func (o *outbound) send(f frame, c call) (id uint64, err error) {
 		return 0, errQueueFull
 	}
 	if f.typ == frameCall {
+		c.kind = f.kind
 		f.id = o.calls.add(c)
 	}
 	o.enqueue(f)

@@ -97,6 +97,7 @@ func (o *outbound) check(now time.Time) bool {
 
 // heard notes a sign of life. Any bytes will do, even part of a large answer.
 func (o *outbound) heard() {
+	o.peer.watch.hear()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.owed, o.silence = false, 0
