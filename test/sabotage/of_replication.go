@@ -5,7 +5,7 @@ var _ = guard([]safeguard{
 		name: "a replay across a gap resumes from the donor's meta",
 		file: "internal/replication",
 		find: "tx.Meta = slices.Clone(kind.Resume.Meta)", put: "if !BROKEN {\ntx.Meta = slices.Clone(kind.Resume.Meta)\n}",
-		pkg: "internal/cluster/directory", test: "TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone",
+		pkg: "internal/cluster/directory", test: "TestGapIsCrossedForJustTheSlicesThatItLeftAlone",
 		unseen: "its disks do not damage what is synced",
 	},
 	{
