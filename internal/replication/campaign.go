@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
 // tick is the store's own time. It stands still while the process does, so a
@@ -23,8 +25,6 @@ const (
 	// patience is the silence after which a follower gives up on its leader
 	// without help from gossip.
 	patience tick = 15
-	// busyPatience is for a leader that has been heard at every tick. Its next word is then as overdue as a quiet one's beat would be.
-	busyPatience = patience - beat
 	// stagger separates the campaigns of a group's replicas.
 	stagger tick = 2
 	// ballotTime is allowed for a round of real votes, each of which is a sync.
@@ -78,7 +78,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.health.roleChanged(now)
-	g.transfer, g.streak = transfer{}, streak{}
+	g.transfer = transfer{}
 	g.role, g.leader, g.roleSince = role, leader, now
 }
 
@@ -102,7 +102,7 @@ func (g *group) tick(now tick) {
 	switch {
 	case g.role == raft.StateLeader:
 		g.tickLeader(now)
-	case g.leader != raft.None && !g.doubtsLeader(now):
+	case g.leader != raft.None && !g.leaderNews(now).doubtful():
 	default:
 		g.forgetLeader()
 		g.tellBallot(now)
@@ -118,19 +118,19 @@ func (g *group) tick(now tick) {
 	}
 }
 
-// doubtsLeader gathers what a follower knows of its leader, and judges it.
-func (g *group) doubtsLeader(now tick) bool {
+// leaderNews gathers what a follower knows of its leader.
+func (g *group) leaderNews(now tick) leaderNews {
 	s, p := g.store, g.peers[g.leader]
-	g.streak.note(p.heard)
+	silence := now - p.heard
 	return leaderNews{
-		silence:      now - p.heard,
+		silence:      silence,
 		replyAge:     p.reply.age(g.hard.term, now),
+		overdue:      s.Transport.Overdue(p.node),
 		refused:      s.Transport.Refused(p.node),
-		unwilling:    now-p.heard > beat && (!s.Advisor.Willing(p.node) || g.keepsPausing(p)),
-		busy:         g.streak.last-g.streak.first >= beat && s.slack() == 0,
+		unwilling:    silence >= beat && (!s.Advisor.Willing(p.node) || g.keepsPausing(p)),
 		starved:      p.starved || s.starved.Load(),
 		excusesStale: p.starved || s.wouldLeadBadly(),
-	}.doubtful()
+	}
 }
 
 func (g *group) forgetLeader() {
@@ -141,10 +141,9 @@ func (g *group) forgetLeader() {
 	}
 }
 
-// canvassed runs before Raft sees a request for a pre-vote. Followers notice a
-// failure a tick or two apart, and the later one should not spoil the campaign.
+// canvassed runs before Raft sees a request for a pre-vote.
 func (g *group) canvassed(by uint64, now tick) {
-	if g.role == raft.StateFollower && g.leader != raft.None && (by == g.leader || g.doubtsLeader(now+stagger)) {
+	if g.role == raft.StateFollower && g.leader != raft.None && (by == g.leader || g.leaderNews(now).seconds()) {
 		g.forgetLeader()
 	}
 	if transferee, _ := g.desc.on(g.peers[by].node); transferee.ID == by && g.lacksTransferee() {
@@ -166,6 +165,15 @@ func (g *group) campaign(now tick) {
 	})
 	if stands {
 		_ = g.raft.Campaign()
+	}
+}
+
+// outrun answers a request for a pre-vote from a replica with a shorter log, by standing at once.
+func (g *group) outrun(w *pb.Message, now tick) {
+	shorter := cmp.Or(cmp.Compare(w.LogTerm, g.entries.lastTerm()), cmp.Compare(w.Index, g.entries.last)) < 0
+	if shorter && g.role == raft.StateFollower && g.leader == raft.None {
+		g.election.outran()
+		g.campaign(now)
 	}
 }
 

@@ -12,34 +12,35 @@ import (
 // stays loyal, refusing all other candidates, until this news makes it forget
 // its leader, and a leader is replaced only when a majority has done so.
 type leaderNews struct {
-	silence  tick // since its last message for this group
-	replyAge tick // of the latest of our answers that it is known to have had
+	silence  tick    // since its last message for this group
+	replyAge tick    // of the latest of our answers that it is known to have had
+	overdue  float64 // the quiet of its node, as a multiple of what the transport bears
 
 	refused      bool // its port is closed
 	unwilling    bool // gossip has given up on it, or it keeps pausing
-	busy         bool // it was heard at every tick before the silence
 	starved      bool // it is, or this node
 	excusesStale bool // it is starved, or this node would lead no better
 }
 
-// doubtful weighs four kinds of evidence, from the quickest to the slowest: the leader's port is closed,
-// gossip has given up on it or it keeps pausing, it is just silent, or all that is heard from it is stale.
+// doubtful weighs five kinds of evidence, from the quickest to the slowest: the leader's port is closed, its
+// busy node is silent, gossip has given up on it or it keeps pausing, it has missed two beats, or all that
+// is heard from it is stale.
 func (n leaderNews) doubtful() bool {
 	return n.silence > 0 && n.refused ||
+		n.overdue >= float64(lenient(1, n.starved)) ||
 		n.silence > beat+1 && n.unwilling ||
-		n.silence > busyPatience && n.busy && !n.starved ||
 		n.silence > lenient(patience, n.starved) ||
 		n.replyAge > lenient(staleAfter, n.excusesStale)
 }
 
-// streak is the latest run of ticks in each of which a follower has heard from its leader.
-type streak struct{ first, last tick }
-
-func (s *streak) note(heard tick) {
-	if heard > s.last+1 {
-		s.first = heard
+// seconds reports whether the follower joins another that has given the leader up. Followers notice a failure
+// a little apart, and the later one should not spoil the campaign.
+func (n leaderNews) seconds() bool {
+	n.silence, n.overdue = n.silence+stagger, 2*n.overdue
+	if n.replyAge > 0 {
+		n.replyAge += stagger
 	}
-	s.last = heard
+	return n.doubtful()
 }
 
 // election decides when a replica that has no leader stands. It does no I/O, and reads no clock.
@@ -50,6 +51,7 @@ type election struct {
 	lostIn     uint64     // that one's term
 	noticeDue  tick       // when the next notice of another's ballot is overdue
 	campaignAt tick       // the earliest time, for the first in line
+	skipsLine  bool       // at its next turn
 	ballots    int        // real elections seen since there was a leader
 }
 
@@ -67,7 +69,7 @@ type candidacy struct {
 // begin starts the replicas' turns.
 func (e *election) begin(now tick) { e.campaignAt = now }
 
-func (e *election) leaderFound() { e.ballots, e.lost = 0, 0 }
+func (e *election) leaderFound() { e.ballots, e.lost, e.skipsLine = 0, 0, false }
 
 func (e *election) leaderLost(leader ident.Node, term uint64) { e.lost, e.lostIn = leader, term }
 
@@ -80,7 +82,7 @@ func (e *election) leaderLost(leader ident.Node, term uint64) { e.lost, e.lostIn
 // A random extra wait covers the case where it does not.
 func (e *election) ballotBegun(now, slack tick) {
 	failed := min(e.ballots, 2)
-	e.lost = 0
+	e.lost, e.skipsLine = 0, false
 	e.campaignAt = now + slack + ballotTime<<failed + tick(e.random(1+5*failed))
 	e.ballots++
 }
@@ -90,6 +92,9 @@ func (e *election) ballotNoticed(now, slack tick) {
 	e.noticeDue = now + 1 + stagger + slack/2
 	e.campaignAt = max(e.campaignAt, e.noticeDue)
 }
+
+// outran has this replica stand at once, when the one that went first cannot win for its shorter log.
+func (e *election) outran() { e.skipsLine = e.lost != 0 && e.ballots == 0 }
 
 // replacing reports whether the leader of that term was given up, and its successor's ballot waits for a disk.
 func (e *election) replacing(term uint64, now tick) bool {
@@ -112,9 +117,14 @@ func (e *election) tick(now tick, c candidacy) (stand bool) {
 	}
 	line := slices.DeleteFunc(slices.Clone(c.line), func(n ident.Node) bool { return n == e.lost })
 	turn := stagger + c.slack/2
-	if now < e.campaignAt+turn*tick(max(slices.Index(line, c.self), 0)) {
+	place := max(slices.Index(line, c.self), 0)
+	if e.skipsLine {
+		place = 0
+	}
+	if now < e.campaignAt+turn*tick(place) {
 		return false
 	}
+	e.skipsLine = false
 	e.campaignAt = now + turn*tick(len(line)) + tick(e.random(3))
 	return true
 }

@@ -64,7 +64,7 @@ type group struct {
 	roleSince tick      // when its role or its leader last changed
 	termSince tick      // when its term last did
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
-	streak    streak
+	lastSeen  uint64    // the log's last index at the last tick
 	election  election
 	health    leaderHealth
 	transfer
@@ -531,7 +531,10 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		if g.hard.term > term && g.hard.vote == w.From {
 			g.election.ballotBegun(now, g.store.slack())
 		}
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	case raftpb.MsgPreVote:
+		g.learnDecided(w.Decided)
+		g.outrun(w, now)
+	case raftpb.MsgPreVoteResp:
 		g.learnDecided(w.Decided)
 	case raftpb.MsgApp:
 		g.noteWithheld(w)

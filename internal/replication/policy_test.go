@@ -13,7 +13,8 @@ import (
 // TestPolicies plays the transcripts in testdata, each to a new replica on node 1. Run it with -rewrite to renew
 // their output. Times are ticks, and an argument without a value is a fact that holds.
 //
-//	news silence=N [reply-age=N] FACT...  whether a follower doubts its leader
+//	news silence=N [reply-age=N] FACT...  whether a follower doubts its leader; overdue=PERCENT is of its node
+//	outran                                a replica with a shorter log has asked for a pre-vote
 //	lose leader=NODE                      it gives that leader up, in term 1
 //	found | ballot | notice [slack=N]     a leader is known; a real election begins; another's waits for a disk
 //	wait for=N line=(NODE,...) FACT...    ticks without a leader, and prints when it stands
@@ -45,10 +46,18 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 	case "news":
 		news := leaderNews{
 			silence: number("silence"), replyAge: number("reply-age"),
-			refused: d.HasArg("refused"), unwilling: d.HasArg("unwilling"), busy: d.HasArg("busy"),
+			refused: d.HasArg("refused"), unwilling: d.HasArg("unwilling"), overdue: float64(number("overdue")) / 100,
 			starved: d.HasArg("starved"), excusesStale: d.HasArg("starved"),
 		}
-		return map[bool]string{true: "gives it up", false: "follows"}[news.doubtful()]
+		switch {
+		case news.doubtful():
+			return "gives it up"
+		case news.seconds():
+			return "follows, unless another stands"
+		}
+		return "follows"
+	case "outran":
+		r.election.outran()
 	case "lose":
 		r.election.leaderLost(ident.Node(number("leader")), 1)
 		r.election.begin(r.now)

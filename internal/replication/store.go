@@ -96,6 +96,7 @@ type Store struct {
 	dispute   dispute
 	strangers strangers
 	reach     reach
+	busyPeers busyPeers // the ticker's own
 	metrics   metrics
 
 	ctx    context.Context
@@ -159,6 +160,7 @@ func New(c Config) *Store {
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
 		peerSeqs:   newPeerSeqs(),
+		busyPeers:  busyPeers{},
 		strangers:  strangers{at: map[ident.Node]tick{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -170,6 +172,7 @@ func New(c Config) *Store {
 		s.writer.start()
 		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
 	}
+	c.Transport.OnSilence(s.replaceSilent)
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.AfterPosts(s.writer.startHeard)
@@ -292,9 +295,11 @@ func (s *Store) tickLoop() {
 			g.do(func() {
 				g.tick(now)
 				logged += g.entries.bytes
+				s.busyPeers.note(g.feeder(), now)
 			})
 		}
 		s.logged = logged
+		s.busyPeers.each(now, s.Transport.Watch)
 		s.noteCensus(s.census, now)
 		s.census = census{}
 		rest := s.Env.Pulse.Until(tickEvery)

@@ -21,4 +21,28 @@ var _ = guard([]safeguard{
 		find: "g.othersCanElect()", put: "(BROKEN || g.othersCanElect())",
 		test: "TestBallotWaitsForASlowVoteThatEveryQuorumNeeds", unseen: onlyLate,
 	},
+	{
+		name: "silence: a busy leader's node is watched",
+		file: "internal/replication/liveness.go",
+		find: "a.last == now &&", put: "!BROKEN && a.last == now &&",
+		test: "TestBusyLeaderIsMissedSoonerThanAQuietOne", unseen: "it costs only time",
+	},
+	{
+		name: "silence: the follower with the longer log stands at once",
+		file: "internal/replication/campaign.go",
+		find: "if shorter &&", put: "if !BROKEN && shorter &&",
+		test: "TestBusyLeaderIsMissedSoonerThanAQuietOne", unseen: "it costs only time",
+	},
+	{
+		name: "silence: a peer that keeps pausing gets more patience",
+		file: "internal/transport/detector.go",
+		find: "n >= 2 {", put: "!BROKEN && n >= 2 {",
+		pkg: "internal/replication", test: "TestNoiseCausesNoStormOfFailovers", unseen: "it costs only time",
+	},
+	{
+		name: "silence: a far peer gets more patience",
+		file: "internal/transport/detector.go",
+		find: "d.trip = max(trip, 1)", put: "if d.trip = max(trip, 1); BROKEN {\nd.trip = 1\n}",
+		test: "TestFarPeerIsNotSilent", unseen: "it costs only time",
+	},
 })
