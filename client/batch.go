@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -20,12 +19,11 @@ import (
 // syntaxOnly leaves what is inside a body or a reply to those who read it.
 var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
-// post makes one attempt at each call, in one request, and also returns how long that waited
-// in the node's queues. It needs no lock: what it reads of a call does not change while
-// that is in flight. It counts in connecting until it has a connection.
-func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
-	wanted := &need{handshake: handshake, connecting: connecting}
-	ctx := context.WithValue(q.ctx, needKey{}, wanted)
+// post makes one attempt at each call, in one request, and also returns what the
+// answer's headers say. It needs no lock: what it reads of a call does not change while
+// that is in flight.
+func (q *requester) post(ctx context.Context, n *node, calls []*call, wanted *need) ([]outcome, advice) {
+	ctx = context.WithValue(ctx, needKey{}, wanted)
 	cutOffs, attempt := 0, api.Attempt{Sender: q.name, Number: q.requests.Add(1)}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
@@ -87,7 +85,7 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 		}
 	}
 	noteHosts(advice.hosts, outcomes)
-	return outcomes, advice.waited
+	return outcomes, advice
 }
 
 // mayRejectFrames reports whether a batch may have failed for being binary, as at a node that has been rolled back, or at a firewall.
@@ -104,7 +102,7 @@ func (q *requester) hail(n *node, upload time.Duration, cutOffs int) error {
 	if cutOffs == 0 || upload <= longUpload {
 		return nil
 	}
-	_, err := q.standing(n)
+	_, _, err := q.standing(n)
 	if _, answered := err.(*api.Error); answered {
 		return nil // it is for the batch to get a verdict
 	}

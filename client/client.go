@@ -60,6 +60,7 @@ type Config struct {
 	// that has been slow to answer, by distance or by its disk, gets up to three
 	// times as long. So does any while nodes report waits of over a quarter of it.
 	// A near one that falls silent under many requests gets four fifths of it.
+	// The Client turns sooner if another node says that it has taken over.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP and of $HTTPS_PROXY.
@@ -101,6 +102,7 @@ type Client struct {
 	nodes      map[string]*node // by URL
 	seeds      []*node
 	routing    routing
+	lookout    lookout
 }
 
 // New makes a Client. It succeeds whether or not the cluster is up.

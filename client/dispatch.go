@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -92,19 +93,20 @@ func (c *Client) start(s *sender, b *batch) {
 	if s.balanced {
 		q = handshakeQueue{s, b.retry}
 	}
-	handshake := n.handshake(q)
-	c.workers.Go(func() { c.request(s, b, n, handshake) })
+	wanted := &need{handshake: n.handshake(q), connecting: &s.connecting}
+	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
+		wanted.connecting = new(atomic.Int32)
+	}
+	ctx := n.silence.chosen(c.ctx)
+	c.lookLater()
+	c.workers.Go(func() { c.request(ctx, s, b, n, wanted) })
 }
 
 // request makes one request, and takes in its outcomes.
-func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) {
+func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, wanted *need) {
 	left := time.Now()
-	connecting := &s.connecting
-	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
-		connecting = new(atomic.Int32)
-	}
-	outcomes, waited := c.requester.post(n, b.calls, connecting, handshake)
-	took := time.Since(left)
+	outcomes, advice := c.requester.post(ctx, n, b.calls, wanted)
+	took, waited := time.Since(left), advice.waited
 
 	out := make(results, 0, len(b.calls))
 	c.mu.Lock()
@@ -127,7 +129,9 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		case o.err == nil || problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeNotYet):
 			f.worked = true
 			c.noteDetour(sh, n, now)
-			if c.succeeded(sh, now); o.host != "" {
+			c.succeeded(sh, now)
+			sh.token = max(sh.token, o.ack.Token)
+			if o.host != "" {
 				c.follow(sh, o.host)
 			}
 		case problem != nil && problem.Code == api.CodeHandlerFailed:
@@ -141,7 +145,8 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 			c.succeeded(sh, now) // so that all who wait for the breaker are told too
 		case problem != nil && problem.Code == api.CodeOverloaded:
 			f.refused = true
-		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge, errors.Is(o.err, errStale): // which say nothing against the node or the shard
+		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge, errors.Is(o.err, errStale), errors.Is(o.err, errMoved):
+			// These say nothing against the node or the shard.
 		case c.blame(n, o.err):
 			failed = append(failed, sh)
 			sh.hostFailed = sh.hostFailed || n == sh.host
@@ -154,6 +159,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		n.latency.note(took - waited)
 		c.requester.queued.note(waited)
 	}
+	c.hearHosting(advice.hosting)
 	f.failed = len(failed)
 	s.done(b, f, now)
 	c.stir(s)

@@ -47,6 +47,7 @@ type advice struct {
 	waited     time.Duration // in its queues
 	retryAfter time.Duration
 	hosts      string // see [api.HeaderHosts]
+	hosting    api.Hosting
 }
 
 func adviceOf(h http.Header) advice {
@@ -55,7 +56,8 @@ func adviceOf(h http.Header) advice {
 		return time.Duration(min(max(n, 0), most))
 	}
 	retryAfter := cmp.Or(number(api.HeaderRetry, 1000*maxRetryAfter)*time.Millisecond, number("Retry-After", maxRetryAfter)*time.Second)
-	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, retryAfter, h.Get(api.HeaderHosts)}
+	waited := number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond
+	return advice{waited, retryAfter, h.Get(api.HeaderHosts), api.ParseHosting(h.Get(api.HeaderHosting))}
 }
 
 // exchange makes one request, and has decode read the body of a 200. The error is an
@@ -102,7 +104,7 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
 		req.GetBody = nil
 	}
-	leave := n.silence.join(cancel, upload, q.answerDue(n))
+	leave := n.silence.join(ctx, cancel, upload)
 	resp, err := q.roundTrip(n, req, connected)
 	leave(err == nil)
 	if errors.Is(err, errCrossed) {
@@ -158,8 +160,11 @@ func (q *requester) roundTrip(n *node, req *http.Request, connected func(*link))
 	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), trace), time.Now()
 	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
-		if context.Cause(ctx) == errSilent {
+		switch context.Cause(ctx) {
+		case errSilent:
 			n.links.closeIdle(began)
+		case errMoved:
+			err = errMoved
 		}
 		return nil, lostError{fmt.Errorf("no answer from %s: %w", n.url, err)}
 	}

@@ -317,6 +317,9 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		if k.droppable() {
 			c.backlog.settle(k, Ack{}, nil, out)
 		}
+		if errors.Is(o.err, errMoved) { // which is no failure of the line's
+			return
+		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
 			c.backlog.room.noteStuck(k)

@@ -29,10 +29,15 @@ func (c *Client) follow(sh *shard, name string) {
 	if host == nil {
 		c.routing.doubt()
 	} else if host != sh.host {
-		sh.host, sh.hostFailed, sh.detour = host, false, detour{}
-		sh.nodes = slices.Insert(slices.DeleteFunc(sh.nodes, func(n *node) bool { return n == host }), 0, host)
-		c.assign(sh)
+		c.move(sh, host)
 	}
+}
+
+// move gives a shard another host.
+func (c *Client) move(sh *shard, host *node) {
+	sh.host, sh.hostFailed, sh.detour = host, false, detour{}
+	sh.nodes = slices.Insert(slices.DeleteFunc(sh.nodes, func(n *node) bool { return n == host }), 0, host)
+	c.assign(sh)
 }
 
 // hostBy returns a shard's host, given the one that new routes name. What answers have said holds

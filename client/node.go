@@ -33,6 +33,9 @@ type node struct {
 	probing   bool
 	failures  int // probes in a row
 	nextProbe time.Time
+
+	deposed     time.Time // when news last took a shard from it; see takeover.go
+	nextEnquiry time.Time
 }
 
 // keepsNone reports whether each batch seems to need a handshake. A proxy need not say that it closes.
@@ -125,28 +128,38 @@ func (c *Client) anyNode() *node {
 // usable reports whether a node is up, and has it probed if it is not.
 func (c *Client) usable(n *node) bool {
 	if !n.up && !n.probing && !time.Now().Before(n.nextProbe) {
-		n.probing = true
-		cluster := c.requester.identity.id()
-		c.workers.Go(func() { c.probe(n, cluster) })
+		c.probe(n, func() {})
 	}
 	return n.up
 }
 
-// probe finds out whether a node takes sends for the given cluster, or for any
-// if that is empty.
-func (c *Client) probe(n *node, cluster string) {
-	standing, err := c.requester.standing(n)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n.probing = false
-	if err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster) {
+// probe finds out whether a node takes sends for the Client's cluster, and what it hosts. It calls done under c.mu.
+func (c *Client) probe(n *node, done func()) {
+	n.probing = true
+	cluster := c.requester.identity.id()
+	c.workers.Go(func() {
+		standing, hosting, err := c.requester.standing(n)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		defer done()
+		n.probing = false
+		if err != nil || !standing.InMajority || standing.Waiting != "" || cluster != "" && standing.ID != cluster {
+			n.failProbe(c.jitter)
+			return
+		}
+		if !n.up {
+			c.routing.doubt() // it may have taken its shards back
+		}
 		n.up, n.failures = true, 0
-		c.routing.doubt() // it may have taken its shards back
-		return
-	}
+		c.hearHosting(hosting)
+		c.dispatch()
+	})
+}
+
+func (n *node) failProbe(j jitter) {
 	n.failures++
 	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
-	n.nextProbe = time.Now().Add(gap + time.Duration(c.jitter(int64(gap/2))))
+	n.nextProbe = time.Now().Add(gap + time.Duration(j(int64(gap/2))))
 }
 
 // blame takes in an error that came of asking n. It reports whether the error

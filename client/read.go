@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -145,12 +146,23 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 			c.mu.Unlock()
 			return ErrClosed
 		}
-		n := c.pick(c.route(slice), failures)
+		sh := c.route(slice)
+		n := c.pick(sh, failures)
+		routed := n.silence.chosen(ctx)
+		sh.reading++
+		c.lookLater()
 		c.mu.Unlock()
 
 		left := time.Now()
 		credentials := c.requester.credentials.Load()
-		retryAfter, err := try(ctx, n, late)
+		retryAfter, err := try(routed, n, late)
+		c.mu.Lock()
+		sh.reading--
+		c.mu.Unlock()
+		if errors.Is(err, errMoved) {
+			failures = -1 // begin again, at the host
+			continue
+		}
 		if (api.HasCode(err, api.CodeUnauthenticated) || api.HasCode(err, api.CodeForbidden)) && c.requester.credentials.Load().Token != credentials.Token {
 			failures-- // the verdict is on a token that has been replaced since, as a watch's may long have been
 			continue

@@ -29,6 +29,7 @@ type routing struct {
 	shards   []*shard // by start; until the first fetch, one stands for all
 	nodes    []*node
 	named    map[string]*node
+	byID     map[ident.Shard]*shard
 	hostless *sender // for the shards whose host is not known
 
 	fetching bool
@@ -82,7 +83,7 @@ func (c *Client) fetchRoutes(from *node) {
 	_, err := c.requester.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
 	if err == nil && c.requester.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
-		if standing, err = c.requester.standing(from); err == nil && !c.requester.identity.heard(standing.ID) {
+		if standing, _, err = c.requester.standing(from); err == nil && !c.requester.identity.heard(standing.ID) {
 			err = fmt.Errorf("%s is in another cluster", from.url)
 		}
 	}
@@ -119,13 +120,14 @@ func (c *Client) adopt(table api.Routes) {
 
 	old := c.routing.shards
 	shards := make([]*shard, len(table.Shards))
+	c.routing.byID = make(map[ident.Shard]*shard, len(shards))
 	for i, route := range table.Shards {
 		sh := c.routing.find(route.Start)
 		if sh.start != route.Start || sh.end != route.End {
 			sh = &shard{start: route.Start, end: route.End, sender: c.routing.hostless}
 		}
 		c.place(sh, route, named)
-		shards[i] = sh
+		shards[i], c.routing.byID[route.Shard] = sh, sh
 	}
 	c.routing.shards, c.routing.nodes, c.routing.named = shards, nodes, named
 	for _, sh := range old {

@@ -12,17 +12,19 @@ import (
 // shard is where a range of actors lives, and what waits for it.
 type shard struct {
 	start, end ident.Slice
-	host       *node   // nil if it has none
-	routed     *node   // the host by the routes; see moved.go
-	nodes      []*node // the host, and then the other replicas
-	stranded   bool    // the cluster expects it not to work
-	hostFailed bool    // a request by the host has, since one last worked
+	host       *node       // nil if it has none
+	routed     *node       // the host by the routes; see moved.go
+	token      ident.Token // the highest that a host of it has shown
+	nodes      []*node     // the host, and then the other replicas
+	stranded   bool        // the cluster expects it not to work
+	hostFailed bool        // a request by the host has, since one last worked
 	detour     detour
 
 	sender  *sender // its host's or its detour's, which gives it turns while the breaker is closed
 	breaker breaker
 	lines   []*line // that have something to send
 	actors  int     // lines with something in flight
+	reading int     // reads in flight
 	reads   []waitingRead
 	polled  bool // it is in Client.broken
 }
@@ -49,9 +51,16 @@ func (sh *shard) resumeReads(n int, closed bool) {
 
 // succeeded tells a shard's breaker so.
 func (c *Client) succeeded(sh *shard, now time.Time) {
-	if sh.hostFailed = false; sh.breaker.succeeded(now) {
-		c.resume(sh)
+	sh.hostFailed = false
+	if sh.breaker.succeeded(now) {
+		c.startSlowly(sh)
 	}
+}
+
+// startSlowly resumes a shard whose host may be getting every client's backlog at once.
+func (c *Client) startSlowly(sh *shard) {
+	sh.sender.window.Restart(restartWindow)
+	c.resume(sh)
 }
 
 // failed tells a shard's breaker of a request that left at that time.
@@ -68,7 +77,7 @@ func (c *Client) failed(sh *shard, left time.Time) {
 	c.pollLater(sh)
 }
 
-// resume lets go of all that waited for a breaker, in a slow start. The oldest go first:
+// resume lets go of all that waited for a breaker. The oldest go first:
 // they were in flight when the shard failed, and so have come back last.
 func (c *Client) resume(sh *shard) {
 	oldest := func(l *line) uint64 {
@@ -83,7 +92,6 @@ func (c *Client) resume(sh *shard) {
 	}
 	sh.hostFailed = false
 	sh.resumeReads(len(sh.reads), true)
-	sh.sender.window.Restart(restartWindow)
 	sh.sender.resume(sh)
 	c.stir(sh.sender)
 }
@@ -113,7 +121,7 @@ func (c *Client) pollBreakers() {
 		}
 		switch sh.breaker.poll(sh.stranded, waiting, now, c.jitter) {
 		case nowClosed:
-			c.resume(sh)
+			c.startSlowly(sh)
 		case makeTrial:
 			c.try(sh)
 		}

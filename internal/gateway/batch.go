@@ -58,6 +58,7 @@ func (g *Gateway) batch(x *exchange) error {
 	g.dispatch(x, sends, order, results)
 	g.metrics.countSends(results...)
 	x.nameHosts(results)
+	g.announce(x, false)
 	respond(results)
 	return nil
 }

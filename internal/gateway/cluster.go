@@ -45,6 +45,7 @@ func (g *Gateway) vouch(x *exchange) error {
 // status serves GET /v1/cluster.
 func (g *Gateway) status(x *exchange) error {
 	if x.r.URL.Query().Get("brief") == "true" {
+		g.announce(x, true)
 		return x.respond(g.Cluster.Standing())
 	}
 	status := g.Cluster.Status()

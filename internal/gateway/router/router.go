@@ -56,6 +56,8 @@ type Router struct {
 	finder  *finder
 	feeds   *host.Feeds
 
+	takeovers takeovers
+
 	extraPings atomic.Int32 // see [maxExtraPings]
 
 	ctx    context.Context
@@ -73,6 +75,7 @@ func New(c Config) *Router {
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)
 	r.spawn(r.finder.run)
+	r.spawn(r.followHosting)
 	return r
 }
 
