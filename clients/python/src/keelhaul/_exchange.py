@@ -13,13 +13,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from typing import Any, NamedTuple, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
 from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, HISTORY, Identity
+
+if TYPE_CHECKING:
+    from ._chain import Ride
 
 ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
 LONGEST_RETRY_AFTER = 60  # seconds
@@ -78,6 +81,7 @@ class Request:
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
     attempts: list[bytes] = field(default_factory=list)  # that have carried it, as `next_attempt` named them
+    board: "Callable[[], Ride | None] | None" = None  # takes along the sends that wait behind it
 
     def took(self, number: object) -> bool:
         """Whether the attempt that a node says took the turn was one of this call's."""
