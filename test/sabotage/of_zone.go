@@ -44,3 +44,36 @@ var _ = guard([]safeguard{
 		unseen: "it costs only time",
 	},
 })
+
+var _ = guard([]safeguard{
+	{
+		name: "takeover: a client ignores news with an older token",
+		file: "client/takeover.go",
+		find: "hosted.Token < sh.token", put: "!BROKEN && hosted.Token < sh.token",
+		test: "TestNewsWithAnOlderTokenIsIgnored", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a client ends its requests to the old host",
+		file: "client/takeover.go",
+		find: "n.silence.recall()", put: "if !BROKEN { n.silence.recall() }",
+		test: "TestNewHostEndsTheWaitForASilentOne", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a moved send is in doubt",
+		file: "client/batch.go",
+		find: "return !errors.As(err, new(dialError))", put: "return !(BROKEN && errors.Is(err, errMoved)) && !errors.As(err, new(dialError))",
+		test: "TestMovedSendIsInDoubt", unseen: "it takes a failover and then a rejection",
+	},
+	{
+		name: "takeover: a router ends its calls to the old host",
+		file: "internal/gateway/router/silence.go",
+		find: "if host != 0 &&", put: "if !BROKEN && host != 0 &&",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a router watches a late host that it shares no shard with",
+		file: "internal/gateway/router/late.go",
+		find: "if !d.answered {", put: "if !BROKEN && !d.answered {",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
+	},
+})
