@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // lateHosts has the transport watch the nodes whose answers are late. Replication watches only its own leaders.
 type lateHosts struct {
-	watch func(ident.Node)
+	transport *transport.Transport
 
 	mu      sync.Mutex
 	owing   map[ident.Node]*debt
@@ -32,8 +33,8 @@ type debt struct {
 	answered bool // any, since the last check
 }
 
-func newLateHosts(watch func(ident.Node)) *lateHosts {
-	return &lateHosts{watch: watch, owing: map[ident.Node]*debt{}, watched: map[ident.Node]time.Time{}}
+func newLateHosts(t *transport.Transport) *lateHosts {
+	return &lateHosts{transport: t, owing: map[ident.Node]*debt{}, watched: map[ident.Node]time.Time{}}
 }
 
 // asked counts a call that should be answered soon.
@@ -42,6 +43,7 @@ func (l *lateHosts) asked(n ident.Node) {
 	defer l.mu.Unlock()
 	if l.owing[n] == nil {
 		l.owing[n] = new(debt)
+		l.transport.Measure(n)
 		time.AfterFunc(lateAfter, func() { l.check(n) })
 	}
 	l.owing[n].calls++
@@ -67,7 +69,7 @@ func (l *lateHosts) check(n ident.Node) {
 		maps.DeleteFunc(l.watched, func(_ ident.Node, until time.Time) bool { return now.After(until) })
 		if _, watched := l.watched[n]; !watched && len(l.watched) < maxLate {
 			l.watched[n] = now.Add(watchedFor)
-			l.watch(n)
+			l.transport.Watch(n)
 		}
 	}
 	d.answered = false

@@ -69,7 +69,7 @@ type Router struct {
 
 // New makes a router, and registers it with the transport.
 func New(c Config) *Router {
-	r := &Router{Config: c, feeds: host.NewFeeds(c.Host), late: newLateHosts(c.Transport.Watch)}
+	r := &Router{Config: c, feeds: host.NewFeeds(c.Host), late: newLateHosts(c.Transport)}
 	r.finder = newFinder(r)
 	r.intake.router, r.intake.flows = r, map[admission.Flow]singles{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
