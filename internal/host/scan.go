@@ -125,7 +125,7 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 	if sh.session.Epoch() > 0 && (reviews && !sh.scan.complete.Load() || readsNotes && !sh.scan.listed.Load()) {
 		return nil, journal.ErrScanning
 	}
-	answer, err := sh.session.Answer(ctx, q)
+	answer, err := sh.session.AnswerAmong(ctx, q, sh.scan.peers())
 	if err == journal.ErrEnded {
 		err = ErrNotHost
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -25,8 +26,13 @@ var ErrScanning error = api.Errorf(api.CodeUnavailable, "a recovered shard is st
 // MailWitness tells the [Scanner] of a recovered shard what this one has had from it, and sent to it.
 type MailWitness struct{ *MailRecovery }
 
-// Answer is the shard's part in a [Scanner]'s work, or in an operator's.
-func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAnswer, err error) {
+// Answer is the shard's part in a [Scanner]'s work, or in an operator's, where it has no peers.
+func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+	return s.AnswerAmong(ctx, q, s.Answer)
+}
+
+// AnswerAmong is that in a cluster. Only a release of losses asks the peers.
+func (s *MailWitness) AnswerAmong(ctx context.Context, q *pb.ScanQuestion, peers Peers) (a *pb.ScanAnswer, err error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -38,6 +44,8 @@ func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.Sca
 		err = s.received(q, a)
 	case q.For == pb.ScanQuestion_TRACES:
 		err = s.trace(q.Pairs, a)
+	case q.For == pb.ScanQuestion_NOTE_RELEASE:
+		err = s.noteReleases(q.Pairs)
 	case !scanned(s.meta.Load(), s.desc.Epoch):
 		err = ErrScanning
 	case q.For == pb.ScanQuestion_SENT:
@@ -47,7 +55,7 @@ func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.Sca
 	case q.For == pb.ScanQuestion_ROOTS, q.For == pb.ScanQuestion_ROOT:
 		err = s.listedRoots(q, a)
 	default:
-		err = s.review(q, a)
+		err = s.review(ctx, q, a, peers)
 	}
 	return a, err
 }
@@ -219,7 +227,7 @@ func (s *MailWitness) describeSent(from owner, pair *pb.Pair) (err error) {
 		return err
 	}
 	var series pb.Count
-	if recovered, err := s.get(forgottenKey(from.slice, tagSeries), &series); !recovered || err != nil {
+	if _, err := s.get(forgottenKey(from.slice, tagSeries), &series); err != nil {
 		return s.checked(err)
 	}
 	pair.Number += series.Last
@@ -255,7 +263,8 @@ func (s *MailWitness) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err err
 
 // review gives an operator a page of the list, or takes a page off it and says what that had. The copies of its roots go
 // when mail next finds that they are listed no more.
-func (s *MailWitness) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) review(ctx context.Context, q *pb.ScanQuestion, a *pb.ScanAnswer, peers Peers) (err error) {
+	var sums []*pb.Forgotten
 	step := &pb.ScanStep{Releases: true}
 	tags := []byte{tagLost, tagPiece}
 	if s.scan().GetStage() != pb.Scan_DONE {
@@ -279,24 +288,30 @@ func (s *MailWitness) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		if err := current(it, f); err != nil {
 			return nil, err
 		}
-		a.Forgotten = append(a.Forgotten, forOperator(f))
+		a.Forgotten = append(a.Forgotten, forOperator(f, s.desc.Epoch))
 		if tag != tagLost || q.For == pb.ScanQuestion_LIST {
 			return nil, nil
 		}
-		settled, err := settleLoss(it, f)
-		step.Rows = append(step.Rows, settled...)
+		sumKey, sum, err := settleLoss(it, f)
+		if err == nil {
+			step.Rows, sums = append(step.Rows, &pb.Row{Key: sumKey, Value: codec.Encode(sum)}), append(sums, sum)
+		}
 		return nil, err
 	})
 	if err != nil || q.For == pb.ScanQuestion_LIST || s.desc.Epoch == 0 {
+		return err
+	}
+	if err := s.noteAtSenders(ctx, peers, sums); err != nil {
 		return err
 	}
 	return s.commitScan(step)
 }
 
 // forOperator is a row of the list, with no count if that is not known.
-func forOperator(f *pb.Forgotten) *pb.Forgotten {
+func forOperator(f *pb.Forgotten, epoch uint32) *pb.Forgotten {
+	f.ListedBefore = mayHaveBeenListed(f, epoch)
 	if slices.ContainsFunc(f.Losses, isUncounted) {
-		return &pb.Forgotten{From: f.From, To: f.To, Kind: f.Kind}
+		return &pb.Forgotten{From: f.From, To: f.To, Kind: f.Kind, ListedBefore: f.ListedBefore}
 	}
 	return f
 }

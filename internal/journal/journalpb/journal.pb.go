@@ -351,17 +351,18 @@ func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
 type ScanQuestion_For int32
 
 const (
-	ScanQuestion_RECEIVED  ScanQuestion_For = 0  // pairs whose sender is in the range
-	ScanQuestion_TRACES    ScanQuestion_For = 1  // the pieces of pairs
-	ScanQuestion_ROOTS     ScanQuestion_For = 2  // roots that are listed
-	ScanQuestion_ROOT      ScanQuestion_For = 3  // whether the root in the cursor is
-	ScanQuestion_SENT      ScanQuestion_For = 4  // pairs whose receiver is in the range
-	ScanQuestion_LIST      ScanQuestion_For = 5  // forgotten mail, for an operator
-	ScanQuestion_RELEASE   ScanQuestion_For = 6  // likewise, and takes all but traced mail off the list
-	ScanQuestion_FORGET    ScanQuestion_For = 7  // and that too
-	ScanQuestion_SKIP      ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
-	ScanQuestion_ABANDONED ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
-	ScanQuestion_RETRY     ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; only cluster version 12 asks it
+	ScanQuestion_RECEIVED     ScanQuestion_For = 0  // pairs whose sender is in the range
+	ScanQuestion_TRACES       ScanQuestion_For = 1  // the pieces of pairs
+	ScanQuestion_ROOTS        ScanQuestion_For = 2  // roots that are listed
+	ScanQuestion_ROOT         ScanQuestion_For = 3  // whether the root in the cursor is
+	ScanQuestion_SENT         ScanQuestion_For = 4  // pairs whose receiver is in the range
+	ScanQuestion_LIST         ScanQuestion_For = 5  // forgotten mail, for an operator
+	ScanQuestion_RELEASE      ScanQuestion_For = 6  // likewise, and takes all but traced mail off the list
+	ScanQuestion_FORGET       ScanQuestion_For = 7  // and that too
+	ScanQuestion_SKIP         ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
+	ScanQuestion_ABANDONED    ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
+	ScanQuestion_RETRY        ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; only cluster version 12 asks it
+	ScanQuestion_NOTE_RELEASE ScanQuestion_For = 41 // saves the releases that the pairs have; from cluster version 13
 )
 
 // Enum value maps for ScanQuestion_For.
@@ -378,19 +379,21 @@ var (
 		8:  "SKIP",
 		9:  "ABANDONED",
 		10: "RETRY",
+		41: "NOTE_RELEASE",
 	}
 	ScanQuestion_For_value = map[string]int32{
-		"RECEIVED":  0,
-		"TRACES":    1,
-		"ROOTS":     2,
-		"ROOT":      3,
-		"SENT":      4,
-		"LIST":      5,
-		"RELEASE":   6,
-		"FORGET":    7,
-		"SKIP":      8,
-		"ABANDONED": 9,
-		"RETRY":     10,
+		"RECEIVED":     0,
+		"TRACES":       1,
+		"ROOTS":        2,
+		"ROOT":         3,
+		"SENT":         4,
+		"LIST":         5,
+		"RELEASE":      6,
+		"FORGET":       7,
+		"SKIP":         8,
+		"ABANDONED":    9,
+		"RETRY":        10,
+		"NOTE_RELEASE": 41,
 	}
 )
 
@@ -418,7 +421,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -3639,19 +3642,22 @@ func (x *Row) GetValue() []byte {
 
 // Forgotten is mail that one end of a route remembers, and the other does not.
 type Forgotten struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	From    string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To      string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
-	Pieces  uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
-	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
-	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
-	Number  uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"` // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
-	Losses  []*Loss                `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"` // where the lost pieces lie; likewise
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To        string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Message   string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
+	Pieces    uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
+	Kind      Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
+	Judged    uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"`                          // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
+	Number    uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`                          // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
+	Losses    []*Loss                `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`                          // where the lost pieces lie; likewise
+	ListedIn  uint32                 `protobuf:"varint,410,opt,name=listed_in,json=listedIn,proto3" json:"listed_in,omitempty"`    // the epoch in which some of the losses were first listed; from cluster version 13
+	CountedIn uint32                 `protobuf:"varint,412,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"` // that of the scan which wrote the row, or the last row that a sum has; likewise
 	// In an answer.
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
-	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root; from cluster version 12 in a traced piece's row too
+	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"`                                 // a likeness that leaves out the way, which depends on the root; from cluster version 12 in a traced piece's row too
+	ListedBefore  bool   `protobuf:"varint,411,opt,name=listed_before,json=listedBefore,proto3" json:"listed_before,omitempty"` // an earlier recovery's list may have had some of the losses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3742,6 +3748,20 @@ func (x *Forgotten) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *Forgotten) GetListedIn() uint32 {
+	if x != nil {
+		return x.ListedIn
+	}
+	return 0
+}
+
+func (x *Forgotten) GetCountedIn() uint32 {
+	if x != nil {
+		return x.CountedIn
+	}
+	return 0
+}
+
 func (x *Forgotten) GetRoot() []byte {
 	if x != nil {
 		return x.Root
@@ -3763,6 +3783,83 @@ func (x *Forgotten) GetContent() []byte {
 	return nil
 }
 
+func (x *Forgotten) GetListedBefore() bool {
+	if x != nil {
+		return x.ListedBefore
+	}
+	return false
+}
+
+// Release is a sender's note that its receiver's losses were released: see losses_released.go. From cluster version 13.
+type Release struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Settled *Forgotten             `protobuf:"bytes,1,opt,name=settled,proto3" json:"settled,omitempty"` // all that had been released by then, without the addresses
+	Epoch   uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`    // the receiver's
+	// Of the receiver's last turn. The token is 0 if its history no longer had that.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Release) GetSettled() *Forgotten {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *Release) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Release) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Release) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // Pair is where one end of a route stands.
 type Pair struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3778,13 +3875,14 @@ type Pair struct {
 	Dropped       []*Numbers `protobuf:"bytes,9,rep,name=dropped,proto3" json:"dropped,omitempty"`     // as repeats; without their series
 	Judged        []*Numbers `protobuf:"bytes,10,rep,name=judged,proto3" json:"judged,omitempty"`      // by an operator; likewise
 	Losses        []*Loss    `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`      // that the receiver had counted, and that the sender has copied after a recovery
+	Releases      []*Release `protobuf:"bytes,410,rep,name=releases,proto3" json:"releases,omitempty"` // in the order of their numbers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3894,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3907,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pair) GetFrom() string {
@@ -3889,6 +3987,13 @@ func (x *Pair) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *Pair) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 // Loss is how many pieces a receiver has lost among some numbers in a row. From cluster version 12.
 // One with an empty range says that an unknown number is lost up to there.
 type Loss struct {
@@ -3903,7 +4008,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4020,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4033,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Loss) GetAfter() uint64 {
@@ -3970,7 +4075,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4087,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4100,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Numbers) GetAfter() uint64 {
@@ -4032,7 +4137,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4149,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4162,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -4128,7 +4233,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4245,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4258,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -4195,7 +4300,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4312,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4359,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4371,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4737,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xed\x02\n" +
+	"\x06_value\"\xd1\x03\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -4641,16 +4746,25 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2 .keelhaul.journal.Forgotten.KindR\x04kind\x12\x16\n" +
 	"\x06judged\x18\t \x01(\x04R\x06judged\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12.\n" +
-	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x12\x12\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x12\x1c\n" +
+	"\tlisted_in\x18\x9a\x03 \x01(\rR\blistedIn\x12\x1e\n" +
+	"\n" +
+	"counted_in\x18\x9c\x03 \x01(\rR\tcountedIn\x12\x12\n" +
 	"\x04root\x18\a \x01(\fR\x04root\x12\x1a\n" +
 	"\blikeness\x18\b \x01(\fR\blikeness\x12\x18\n" +
 	"\acontent\x18\n" +
-	" \x01(\fR\acontent\"*\n" +
+	" \x01(\fR\acontent\x12$\n" +
+	"\rlisted_before\x18\x9b\x03 \x01(\bR\flistedBefore\"*\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06TRACED\x10\x00\x12\f\n" +
 	"\bUNTRACED\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"\x8e\x03\n" +
+	"\x04LOST\x10\x02\"\x88\x01\n" +
+	"\aRelease\x125\n" +
+	"\asettled\x18\x01 \x01(\v2\x1b.keelhaul.journal.ForgottenR\asettled\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\xc6\x03\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4663,7 +4777,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\adropped\x18\t \x03(\v2\x19.keelhaul.journal.NumbersR\adropped\x121\n" +
 	"\x06judged\x18\n" +
 	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\x12.\n" +
-	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\"`\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x126\n" +
+	"\breleases\x18\x9a\x03 \x03(\v2\x19.keelhaul.journal.ReleaseR\breleases\"`\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +
@@ -4671,7 +4786,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x01(\x04R\x06judged\"3\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x82\x03\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x94\x03\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -4680,7 +4795,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x16\n" +
-	"\x06losses\x18\b \x01(\bR\x06losses\"\x85\x01\n" +
+	"\x06losses\x18\b \x01(\bR\x06losses\"\x97\x01\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -4695,7 +4810,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04SKIP\x10\b\x12\r\n" +
 	"\tABANDONED\x10\t\x12\t\n" +
 	"\x05RETRY\x10\n" +
-	"\"\x9f\x01\n" +
+	"\x12\x10\n" +
+	"\fNOTE_RELEASE\x10)\"\x9f\x01\n" +
 	"\n" +
 	"ScanAnswer\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +
@@ -4738,7 +4854,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4781,13 +4897,14 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*ScanStep)(nil),      // 38: keelhaul.journal.ScanStep
 	(*Row)(nil),           // 39: keelhaul.journal.Row
 	(*Forgotten)(nil),     // 40: keelhaul.journal.Forgotten
-	(*Pair)(nil),          // 41: keelhaul.journal.Pair
-	(*Loss)(nil),          // 42: keelhaul.journal.Loss
-	(*Numbers)(nil),       // 43: keelhaul.journal.Numbers
-	(*ScanQuestion)(nil),  // 44: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 45: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 46: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 47: keelhaul.journal.Indexed.Entry
+	(*Release)(nil),       // 41: keelhaul.journal.Release
+	(*Pair)(nil),          // 42: keelhaul.journal.Pair
+	(*Loss)(nil),          // 43: keelhaul.journal.Loss
+	(*Numbers)(nil),       // 44: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 45: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 46: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 47: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 48: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -4807,12 +4924,12 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	37, // 14: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
 	18, // 15: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
 	23, // 16: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	46, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	47, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	47, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	48, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
 	1,  // 19: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	26, // 20: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
 	2,  // 21: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	43, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	44, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
 	30, // 23: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
 	2,  // 24: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
 	31, // 25: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
@@ -4828,22 +4945,24 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	39, // 35: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
 	37, // 36: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
 	5,  // 37: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	42, // 38: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
-	40, // 39: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	43, // 40: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	43, // 41: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	43, // 42: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	42, // 43: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
-	6,  // 44: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	41, // 45: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	41, // 46: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	40, // 47: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 48: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	43, // 38: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	40, // 39: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
+	40, // 40: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	44, // 41: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	44, // 42: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	44, // 43: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	43, // 44: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	41, // 45: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
+	6,  // 46: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	42, // 47: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	42, // 48: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	40, // 49: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 50: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4859,7 +4978,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
