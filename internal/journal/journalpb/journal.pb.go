@@ -2657,6 +2657,8 @@ type Scope struct {
 	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Earlier uint64                 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"` // in mail: 0 if it is surely the first piece that the scope is sent
 	Root    []byte                 `protobuf:"bytes,105,opt,name=root,proto3" json:"root,omitempty"`
+	// The date of the release of calls after which the root's message came, if the books were not settled then. From cluster version 13.
+	AfterReleaseMs int64 `protobuf:"varint,410,opt,name=after_release_ms,json=afterReleaseMs,proto3" json:"after_release_ms,omitempty"`
 	// Unused since cluster version 11, as are Hop and HopsSeen.
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
 	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
@@ -2714,6 +2716,13 @@ func (x *Scope) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
+}
+
+func (x *Scope) GetAfterReleaseMs() int64 {
+	if x != nil {
+		return x.AfterReleaseMs
+	}
+	return 0
 }
 
 func (x *Scope) GetEarlierAlike() uint64 {
@@ -4632,11 +4641,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
 	"\aemptied\x18l \x01(\x06R\aemptied\x12\x14\n" +
-	"\x05timed\x18m \x01(\bR\x05timed\"\xb1\x01\n" +
+	"\x05timed\x18m \x01(\bR\x05timed\"\xdc\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
-	"\x04root\x18i \x01(\fR\x04root\x12#\n" +
+	"\x04root\x18i \x01(\fR\x04root\x12)\n" +
+	"\x10after_release_ms\x18\x9a\x03 \x01(\x03R\x0eafterReleaseMs\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
 	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
 	"\aoutline\x18\x05 \x01(\x06R\aoutline\"q\n" +

@@ -3701,6 +3701,25 @@ func (m *Scope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Root = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterReleaseMs", wireType)
+			}
+			m.AfterReleaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterReleaseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierAlike", wireType)

@@ -2250,6 +2250,13 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterReleaseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterReleaseMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Root) > 0 {
 		i -= len(m.Root)
 		copy(dAtA[i:], m.Root)
@@ -4615,6 +4622,9 @@ func (m *Scope) SizeVT() (n int) {
 	l = len(m.Root)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AfterReleaseMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterReleaseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11053,6 +11063,25 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 				m.Root = []byte{}
 			}
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterReleaseMs", wireType)
+			}
+			m.AfterReleaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterReleaseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

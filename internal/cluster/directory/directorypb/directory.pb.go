@@ -136,7 +136,8 @@ type Settings struct {
 	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
 	CallsReleased      uint64                 `protobuf:"fixed64,90,opt,name=calls_released,json=callsReleased,proto3" json:"calls_released,omitempty"`
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
-	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"` // from cluster version 12
+	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"`  // from cluster version 12
+	CallsUnsettled     bool                   `protobuf:"varint,410,opt,name=calls_unsettled,json=callsUnsettled,proto3" json:"calls_unsettled,omitempty"` // from cluster version 13
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -305,6 +306,13 @@ func (x *Settings) GetCallHoldsMs() []int64 {
 		return x.CallHoldsMs
 	}
 	return nil
+}
+
+func (x *Settings) GetCallsUnsettled() bool {
+	if x != nil {
+		return x.CallsUnsettled
+	}
+	return false
 }
 
 func (x *Settings) GetAncestor() uint64 {
@@ -897,6 +905,7 @@ type Request struct {
 	//	*Request_FinishRestore
 	//	*Request_FinishUnheld
 	//	*Request_ReleaseCalls
+	//	*Request_SettleCalls
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -1127,6 +1136,15 @@ func (x *Request) GetReleaseCalls() uint64 {
 	return 0
 }
 
+func (x *Request) GetSettleCalls() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SettleCalls); ok {
+			return x.SettleCalls
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetLeapFrom() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_LeapFrom); ok {
@@ -1264,6 +1282,10 @@ type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
 }
 
+type Request_SettleCalls struct {
+	SettleCalls uint64 `protobuf:"fixed64,410,opt,name=settle_calls,json=settleCalls,proto3,oneof"` // likewise, and says that the services' books are settled; from cluster version 13
+}
+
 type Request_LeapFrom struct {
 	LeapFrom uint64 `protobuf:"varint,175,opt,name=leap_from,json=leapFrom,proto3,oneof"` // the caller was vouched for when its table had this version
 }
@@ -1307,6 +1329,8 @@ func (*Request_FinishRestore) isRequest_Kind() {}
 func (*Request_FinishUnheld) isRequest_Kind() {}
 
 func (*Request_ReleaseCalls) isRequest_Kind() {}
+
+func (*Request_SettleCalls) isRequest_Kind() {}
 
 func (*Request_LeapFrom) isRequest_Kind() {}
 
@@ -2612,7 +2636,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xbf\x05\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe9\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2634,7 +2658,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bswept_at\x18A \x01(\x04R\asweptAt\x12%\n" +
 	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
 	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\"\n" +
-	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12\x1a\n" +
+	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12(\n" +
+	"\x0fcalls_unsettled\x18\x9a\x03 \x01(\bR\x0ecallsUnsettled\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
@@ -2695,7 +2720,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xae\b\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xd4\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2717,7 +2742,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
 	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12%\n" +
-	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x1e\n" +
+	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
+	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -2948,6 +2974,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_FinishRestore)(nil),
 		(*Request_FinishUnheld)(nil),
 		(*Request_ReleaseCalls)(nil),
+		(*Request_SettleCalls)(nil),
 		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}

@@ -148,6 +148,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallsUnsettled {
+		i--
+		if m.CallsUnsettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.CallHoldsMs) > 0 {
 		var pksize2 int
 		for _, num := range m.CallHoldsMs {
@@ -1264,6 +1276,21 @@ func (m *Request_Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xe
 	i--
 	dAtA[i] = 0xb0
+	return len(dAtA) - i, nil
+}
+func (m *Request_SettleCalls) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_SettleCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettleCalls))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0xd1
 	return len(dAtA) - i, nil
 }
 func (m *Greeting) MarshalVT() (dAtA []byte, err error) {
@@ -2638,6 +2665,9 @@ func (m *Settings) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.CallsUnsettled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3078,6 +3108,15 @@ func (m *Request_Glance) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Request_SettleCalls) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *Greeting) SizeVT() (n int) {
@@ -4342,6 +4381,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallHoldsMs", wireType)
 			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsUnsettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CallsUnsettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6383,6 +6442,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Request_Glance{Glance: b}
+		case 410:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettleCalls", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Request_SettleCalls{SettleCalls: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
