@@ -102,7 +102,8 @@ func NewCuts(db *disk.Store, fail func(error)) *Cuts {
 
 // take runs on the shard's applier, before e has written anything.
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
-	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, era: meta.Era, view: cs.db.NewSnapshot(), users: 1, Cut: api.Cut{
+	view := cs.db.NewSnapshot(Machine{}.Spans(*d)...)
+	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, era: meta.Era, view: view, users: 1, Cut: api.Cut{
 		Start: d.Range.Start, End: d.Range.End, Token: ident.Token(meta.Token), Recoveries: d.Epoch,
 		AgeMs: max(meta.AgeMs, e.AgeMs), ErasuresMarkedFrom: ident.Token(meta.ErasuresMarkedFrom),
 	}}

@@ -64,10 +64,7 @@ func (s *space) expected(usage vfs.DiskUsage) uint64 {
 	return min(uint64(s.spending.logged.Load())*copiesOnDisk/copiesInLog, reserveOf(usage, s.buffer)/2)
 }
 
-func (s *space) owed() uint64 {
-	_, total := s.unflushed.Sizes()
-	return uint64(total)
-}
+func (s *space) owed() uint64 { return uint64(s.unflushed.Sizes().Total) }
 
 // memoryForWrites is how much of the store's memory counts for the sizes of its write buffer, and so of its log, flushes and files.
 func (s *space) memoryForWrites(memory int64) int64 {

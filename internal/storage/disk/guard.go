@@ -44,6 +44,7 @@ type guard struct {
 	tableSyncs tableSyncs
 	debt       *debt
 	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
+	afterFlush func(bytes int)               // see [flusher.goFirst]
 
 	mu      sync.Mutex
 	writes  uint64
@@ -140,12 +141,16 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	switch slicer := (admission.Slicer{Queue: g.queue.Load()}); c {
 	case "pebble-compaction":
 		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
-		file = &pacedFile{file, func(bytes int) { spread(bytes); slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { spread(bytes); g.afterFlush(bytes); slicer.Step() }}
 		if h := g.headroom.Load(); h != nil {
 			file = &compactedFile{File: file, headroom: h}
 		}
 	case runs.Rewriting:
-		file = &pacedFile{file, func(int) { slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+	case receiving:
+		file = &pacedFile{file, g.afterFlush}
+	case detaching:
+		file = &pacedFile{neverSynced{file}, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
 	case flushing:
 		step := g.paceFlush(slicer.Queue)
 		file = &pacedFile{file, func(int) { step() }}
@@ -235,6 +240,12 @@ func (f *guardedFile) Close() error {
 	}
 	return nil
 }
+
+// neverSynced is a file that no start needs.
+type neverSynced struct{ vfs.File }
+
+func (neverSynced) Sync() error     { return nil }
+func (neverSynced) SyncData() error { return nil }
 
 type discardedFile struct{ vfs.File }
 

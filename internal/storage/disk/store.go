@@ -86,10 +86,11 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	d.unflushed = d.DB.recent
 	d.checkpoints.store, d.checkpoints.compactions = d.DB, compactions
 	_, writers := options.CompactionConcurrencyRange()
+	retired := make(chan struct{}, 1)
 	d.flusher = flusher{
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
-		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
+		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake, retired: retired,
 		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) }, waits: &d.waits.flush,
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
@@ -98,6 +99,8 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		return err
 	}
 	d.watching.Go(d.flusher.run)
+	detacher := detacher{store: d.DB, failure: &d.failure, tolerated: window / 8, freed: d.flusher.noteFreed}
+	d.watching.Go(func() { detacher.run(retired, d.stop) })
 	if levels, err := db.SSTables(); err != nil {
 		return err
 	} else if len(levels[0]) >= stallDepth/2 {

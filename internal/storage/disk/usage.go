@@ -3,6 +3,8 @@ package disk
 import (
 	"math"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
 // Usage is how many bytes the store takes, and how many it could before it touched the disk's reserve.
@@ -28,6 +30,20 @@ func (d *Disk) Usage() (used, room uint64) {
 		free = usage.TotalBytes - min(used, usage.TotalBytes)
 	}
 	return used, used + free - min(free, ampleFrom(usage, d.buffer))
+}
+
+// SizeOf is about how many bytes the store's files have for some spans. It may read a few pages of them.
+func (s *Store) SizeOf(spans []Span) (bytes int64, _ error) {
+	sorted := s.tree.runs.View()
+	defer sorted.Release()
+	for _, span := range spans {
+		inTables, err := s.tree.db.EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return 0, err
+		}
+		bytes += int64(inTables) + sorted.SizeOf(runs.Span(span))
+	}
+	return bytes, nil
 }
 
 // usedBytes needs the lock, and an open store.

@@ -84,9 +84,8 @@ func (m *waitMeter) end(took time.Duration) (notable bool) {
 
 // lagFigures says, for a line of the log, how far the flushes and the checkpoint are behind.
 func lagFigures(f *flusher, c *checkpointer) []any {
-	_, total := f.store.recent.Sizes()
 	figures := []any{
-		"memtable_mib", total >> 20, "window_mib", f.window >> 20,
+		"memtable_mib", f.store.recent.Sizes().Total >> 20, "window_mib", f.window >> 20,
 		"last_flush_ms", f.lastFlush.Load(), "last_spill_ms", c.lastSpill.Load(),
 	}
 	if log := f.log.Load(); log != nil {
