@@ -356,6 +356,23 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 	}
 }
 
+func TestErasedBytesLeaveALogThatIsKeptForAnAbsentReplica(t *testing.T) {
+	inWorld(t, 3, func(t *testing.T, w world) {
+		actor, absent := actorIn(upperHalf, 0), w.Nodes[2]
+		s, _ := w.feedingHost(w.Nodes[0], week)
+		absent.Crash()
+		w.Must(<-w.begin(w.activate(s, actor), &journal.Turn{Record: &pb.Record{Id: "1", Body: secret("body")}}))
+		go s.Maintain()
+		w.Must(<-w.begin(w.activate(s, actor), erasing()))
+		time.Sleep(disk.PurgeEvery * 3 / 2)
+		for _, n := range w.Nodes[:2] {
+			if found := w.secretsInFiles(n, "/data"); found != nil {
+				t.Errorf("%s still has %v", n.IP, found)
+			}
+		}
+	})
+}
+
 func TestErasureIsFinishedThoughLaterOnesOvertakeIt(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		s, log := w.feedingHost(w.Nodes[0], sevenEras)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,7 @@ type Config struct {
 	OnLead func(*Lead)
 
 	// LogBytes bounds the logs that are kept for lagging replicas, over all
-	// shards. The default is 8 GiB. They are also kept within [disk.Disk.RoomForLogs].
+	// shards. By default only the disk and the memory do: see logkeep.go.
 	LogBytes int
 	// CacheBytes bounds the machines' caches, over all shards. The default is 32 MiB.
 	CacheBytes int
@@ -116,7 +117,7 @@ type Store struct {
 	starved   atomic.Bool  // see starved.go
 	slowUntil atomic.Int64 // likewise
 	census    census       // the ticker's own
-	logged    int          // the bytes of all logs at the last tick; likewise
+	logs      logBudget    // likewise
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64
@@ -141,7 +142,7 @@ type Store struct {
 
 // New makes a store, which takes no part in any group until [Store.Start].
 func New(c Config) *Store {
-	c.LogBytes = cmp.Or(c.LogBytes, 8<<30)
+	c.LogBytes = cmp.Or(c.LogBytes, math.MaxInt)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
@@ -279,6 +280,7 @@ func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
 
 func (s *Store) tickLoop() {
 	var late lateness
+	var logs []keptLog
 	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
@@ -290,15 +292,15 @@ func (s *Store) tickLoop() {
 			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
 		}
 		s.handBacks.noteCatchUp((s.catchingUp.inUse() || len(s.receiving) > 0) && !s.throttle.spare, now)
-		logged := 0
+		logs = logs[:0]
 		for _, g := range s.all() {
 			g.do(func() {
 				g.tick(now)
-				logged += g.entries.bytes
+				logs = append(logs, g.keptLog())
 				s.busyPeers.note(g.feeder(), now)
 			})
 		}
-		s.logged = logged
+		s.logs.review(logs, s.logLimit())
 		s.busyPeers.each(now, s.Transport.Watch)
 		s.noteCensus(s.census, now)
 		s.census = census{}

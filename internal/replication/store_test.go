@@ -313,6 +313,26 @@ func TestSplit(t *testing.T) {
 	}
 }
 
+// Four logs together take a fifth more than there is room for.
+func TestAbsenceCostsOnlyTheCopiesForWhichThereIsNoRoom(t *testing.T) {
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 1 << 20 }}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		leads, absent := w.divide(4), w.Nodes[2]
+		absent.Crash()
+		for range 30 {
+			for i, l := range leads {
+				w.set(l, ident.Slice(i), make([]byte, 10<<10))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		absent.Restart()
+		w.converge(absent)
+		if n := snapshots(absent); n != 1 {
+			t.Errorf("it needed %.0f copies", n)
+		}
+	})
+}
+
 func TestRecoverKeepsWhatTheSurvivorHas(t *testing.T) {
 	inBothStores(t, rig.Config{Nodes: 5, Replicas: 3}, func(t *testing.T, w *world) {
 		survivor := w.Nodes[2]

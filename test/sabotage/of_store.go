@@ -44,6 +44,20 @@ var _ = guard([]safeguard{
 		unseen: "its disks have no limit in bytes a second",
 	},
 	{
+		name: "log: it yields to an erasure",
+		file: "internal/replication",
+		find: "return k.erasure > l.truncated &&", put: "return !BROKEN && k.erasure > l.truncated &&",
+		pkg: "internal/journal", test: "TestErasedBytesLeaveALogThatIsKeptForAnAbsentReplica",
+		unseen: noAnswerShows,
+	},
+	{
+		name: "log: it yields to the disk's room",
+		file: "internal/replication",
+		find: "outlived || s.logs.drops(g.shard)", put: "outlived || !BROKEN && s.logs.drops(g.shard)",
+		test:   "TestAbsenceCostsOnlyTheCopiesForWhichThereIsNoRoom",
+		unseen: "its disks are never full",
+	},
+	{
 		name: "store: a recovery reads its survivors' disks first",
 		file: "internal/cluster/directory",
 		find: "if question.Reread && len(told.Shards) > 0 {", put: "if !BROKEN && question.Reread && len(told.Shards) > 0 {",

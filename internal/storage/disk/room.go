@@ -77,12 +77,14 @@ func (s *space) RoomForLogs() int { return int(cmp.Or(s.forLogs.Load(), math.Max
 // NearReserve reports whether less than a quarter of the reserve was free beyond it, when [Disk.WatchRoom] last measured.
 func (s *space) NearReserve() bool { return s.nearReserve.Load() }
 
-// roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
-// of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
+// roomForLogs is four times what is free before the disk is near its reserve. The logs themselves are not free, so
+// they stop at four fifths of the room that they found, and give way as other rows take the rest. A truncation
+// frees its files only later, but counts at once, so it leads to no further one.
 // A little is always allowed, or a replica that is a moment behind would need a snapshot, which takes far more room.
 func roomForLogs(usage vfs.DiskUsage, buffer uint64) int64 {
 	reserve := reserveOf(usage, buffer)
-	return int64(max((usage.AvailBytes-min(reserve, usage.AvailBytes))/2, reserve/8))
+	beyond := func(kept uint64) uint64 { return usage.AvailBytes - min(kept, usage.AvailBytes) }
+	return int64(max(4*beyond(reserve/4*5), beyond(reserve)/2, reserve/8))
 }
 
 // alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
