@@ -33,11 +33,11 @@ type flushPace struct {
 	began time.Time
 	spent atomic.Int64
 	lent  atomic.Int64 // what others have written while it was late
-	done  atomic.Bool
+	done  chan struct{}
 }
 
 func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
-	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now()}
+	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now(), done: make(chan struct{})}
 }
 
 // rows yields them no faster than they are earned. A nil pace is no limit.
@@ -74,17 +74,25 @@ func (p *flushPace) goFirst(bytes int) {
 	}
 	turn, deadline := p.lent.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
 	for p.late() && p.spent.Load() < turn && time.Now().Before(deadline) {
-		time.Sleep(flushRest)
+		select {
+		case <-p.done:
+		case <-time.After(flushRest):
+		}
 	}
 }
 
 func (p *flushPace) late() bool {
-	return !p.done.Load() && (p.earned()-p.spent.Load() > flushSlack || p.hurried())
+	select {
+	case <-p.done:
+		return false
+	default:
+		return p.earned()-p.spent.Load() > flushSlack || p.hurried()
+	}
 }
 
 func (p *flushPace) end() {
 	if p != nil {
-		p.done.Store(true)
+		close(p.done)
 	}
 }
 
