@@ -147,7 +147,7 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		}
 	case runs.Rewriting:
 		file = &pacedFile{file, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
-	case receiving:
+	case Receiving:
 		file = &pacedFile{file, g.afterFlush}
 	case detaching:
 		file = &pacedFile{neverSynced{file}, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
