@@ -317,11 +317,21 @@ func TestSplit(t *testing.T) {
 func TestAbsenceCostsOnlyTheCopiesForWhichThereIsNoRoom(t *testing.T) {
 	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 1 << 20 }}
 	inWorld(t, config, func(t *testing.T, w *world) {
-		leads, absent := w.divide(4), w.Nodes[2]
+		const quarter = ident.Slices / 4
+		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 512, 32<<10) // so that each log is far smaller than its shard
+		var leads []*replication.Lead
+		for i := range ident.Shard(4) {
+			if i < 3 {
+				w.Must(w.Prefer(w.Nodes[0], rig.Shard+i).Split(t.Context(), ident.Slice(i+1)*quarter, rig.Shard+i+1))
+			}
+			leads = append(leads, w.Prefer(w.Nodes[0], rig.Shard+i))
+		}
+		time.Sleep(time.Minute)
+		absent := w.Nodes[2]
 		absent.Crash()
 		for range 30 {
 			for i, l := range leads {
-				w.set(l, ident.Slice(i), make([]byte, 10<<10))
+				w.set(l, ident.Slice(i)*quarter, make([]byte, 10<<10))
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
