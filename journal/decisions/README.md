@@ -370,3 +370,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [361](361-trying-the-edges.md) Trying the manual, S3, watches and keys on real processes.
 - [362](362-the-default-order-measured.md) The default order, measured.
 - [363](363-the-fields-own-words.md) The field's own words.
+- [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
