@@ -27,7 +27,7 @@ After a restore or a recovery no call leaves, since the services may remember
 calls whose turns were lost. Have the lost messages sent again, compare the list
 with each service's books, answer or skip the repeats, check the keys that the
 services have had against the cluster's, and then release the rest.`
-	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), c.callsRelease(), c.callsRetry())
+	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), c.callsRelease(), c.callsRetry(), c.callsSettle())
 	return cmd
 }
 

@@ -154,6 +154,9 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 	if cluster.CallsHeld != "" {
 		row(w, "Calls:", "held since a restore or a recovery; see `keelhaul calls --help`")
 	}
+	if cluster.CallsUnsettled != "" {
+		row(w, "Calls:", "released, but those that may repeat a lost one are parked; see `keelhaul calls settle --help`")
+	}
 	if cluster.Shards.Stalled > 0 {
 		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")
 	}

@@ -65,7 +65,7 @@ func (g *Gateway) endCall(answer bool) func(*exchange) error {
 // releaseCalls serves POST /v1/calls/release.
 func (g *Gateway) releaseCalls(x *exchange) error {
 	var order api.ReleaseCalls
-	if err := x.readOrder(&order, `{"hold": ID}`); err != nil {
+	if err := x.readOrder(&order, `{"hold": ID, "settled": false}`); err != nil {
 		return err
 	}
 	ctx, cancel := x.workContext()
@@ -73,7 +73,7 @@ func (g *Gateway) releaseCalls(x *exchange) error {
 	if err := refuseDoubtfulMail(ctx, g.Calls, g.Parking, order.Hold); err != nil {
 		return err
 	}
-	if err := g.Operator.ReleaseCalls(ctx, order.Hold); err != nil {
+	if err := g.Operator.ReleaseCalls(ctx, order); err != nil {
 		return err
 	}
 	return x.respond(struct{}{})

@@ -186,4 +186,4 @@ func statuses(t *testing.T, w *httptest.ResponseRecorder) (got []int) {
 
 func (f *fake) VouchAll(context.Context, api.VouchAll) api.Vouchers { return api.Vouchers{} }
 func (f *fake) SetDisksNeverRestored(context.Context, bool) error   { return nil }
-func (*fake) ReleaseCalls(context.Context, string) error            { return nil }
+func (*fake) ReleaseCalls(context.Context, api.ReleaseCalls) error  { return nil }

@@ -12,7 +12,7 @@ import (
 type Operator interface {
 	ChangeNode(context.Context, api.NodeChange) error
 	Recover(context.Context, api.Recover) (api.Recovery, error)
-	ReleaseCalls(ctx context.Context, hold string) error
+	ReleaseCalls(context.Context, api.ReleaseCalls) error
 }
 
 const maxOrderBytes = 4 << 10

@@ -142,7 +142,7 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 	s, call, nowMs := c.d.actor.s, timer.Call, c.t.Record.TimeMs
 	row.DueMs, row.Service, row.Request = s.AgeMs(), call.Service, call.Request
 	row.Call = &pb.Call{
-		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().Held, UnsentUnder: uint64(s.token),
+		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().covers(row.Scope), UnsentUnder: uint64(s.token),
 		MostAttempts: call.Retry.Attempts, FirstWaitMs: call.Retry.FirstWait.Milliseconds(), LongestWaitMs: call.Retry.LongestWait.Milliseconds(),
 	}
 	if !call.Cancel && !call.Independent {

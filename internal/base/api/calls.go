@@ -73,6 +73,9 @@ type EndCall struct {
 // ReleaseCalls is the body of POST /v1/calls/release. It names its hold, so that it can never release a later one.
 type ReleaseCalls struct {
 	Hold string `json:"hold"`
+	// Settled is the operator's word that every key which the services have had is accounted for. Until a release says so, an
+	// unnamed call is parked if mail or a timer makes it for work from before the hold ended. A release may be repeated for that.
+	Settled bool `json:"settled,omitempty"`
 }
 
 // FailingCalls sums up pending calls whose last attempts have failed.

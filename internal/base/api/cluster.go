@@ -72,6 +72,8 @@ type Cluster struct {
 	Sweeping bool `json:"sweeping,omitempty"`
 	// CallsHeld is the id of the hold that follows a restore or a recovery, until an operator has released it.
 	CallsHeld string `json:"calls_held,omitempty"`
+	// CallsUnsettled is that id from then on, until [ReleaseCalls.Settled].
+	CallsUnsettled string `json:"calls_unsettled,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
 }

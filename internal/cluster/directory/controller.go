@@ -337,7 +337,9 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 			return setDisksNeverRestored(t, r.DisksNeverRestored)
 		})
 	case *pb.Request_ReleaseCalls:
-		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls) })
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls, false) })
+	case *pb.Request_SettleCalls:
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.SettleCalls, true) })
 	case *pb.Request_FinishRestore, *pb.Request_FinishUnheld:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return c.finishRestore(t, request.GetFinishUnheld())

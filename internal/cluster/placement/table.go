@@ -70,6 +70,8 @@ type Settings struct {
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
 	CallsReleased   ident.History
 	CallsReleasedMs int64
+	// CallsUnsettled says that since that release nobody has accounted for the keys of all lost calls. See [Settings.Unsettled].
+	CallsUnsettled bool
 	// CallHoldsMs has the dates at which holds began and ended, in turn. It ends with the beginning of the last.
 	CallHoldsMs []int64
 
