@@ -75,7 +75,7 @@ func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
 
 func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 	known, lost := keysFile(t, firstKey), keysFile(t, lostKey)
-	const held, unsettled = `{"hold": "1f", "calls_held": "1f"}`, `{"calls_unsettled": "1f"}`
+	const held, unsettled = `"hold": "1f", "calls_held": "1f"`, `"calls_unsettled": "1f"`
 	for _, c := range []struct {
 		cluster, command, order string
 		code                    int
@@ -87,12 +87,13 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 		{held, "settle --yes", "", 1},
 		{unsettled, "settle", "", exitUsage},
 		{unsettled, "settle --yes", `{"hold":"1f","settled":true}`, exitOK},
-		{"{}", "settle --yes", "", exitOK},
+		{`"id": "c1"`, "settle --yes", "", exitOK},
 	} {
 		orders := make(chan string, 1)
 		node := http.NewServeMux()
-		node.Handle("GET /v1/calls", saying(200, c.cluster))
-		node.Handle("GET /v1/cluster", saying(200, c.cluster))
+		state := saying(200, `{"node": "a", "in_majority": true, `+c.cluster+`}`)
+		node.Handle("GET /v1/calls", state)
+		node.Handle("GET /v1/cluster", state)
 		node.Handle("GET /v1/calls/keys", saying(200, `{"keys": ["`+firstKey+`"]}`))
 		node.HandleFunc("POST /v1/calls/release", func(w http.ResponseWriter, r *http.Request) {
 			orders <- strings.TrimSpace(string(must.Get(io.ReadAll(r.Body))))

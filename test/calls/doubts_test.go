@@ -110,7 +110,7 @@ func TestNewsAfterOneReleaseIsInDoubtAfterTheNextLoss(t *testing.T) {
 	inShop(t, func(s *shop) {
 		byRestore(s)()
 		s.release()
-		s.order("1", order{After: time.Minute, Also: []order{{Cents: 900, ByStranger: true, After: 10 * time.Minute}}})
+		s.order("1", order{Cents: 900, ByStranger: true, After: 10 * time.Minute})
 		lose := byRestore(s)
 		time.Sleep(20 * time.Minute)
 		s.wantTaken(900)
