@@ -371,3 +371,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [362](362-the-default-order-measured.md) The default order, measured.
 - [363](363-the-fields-own-words.md) The field's own words.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
+- [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
