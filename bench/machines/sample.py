@@ -11,7 +11,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-PROFILE_EVERY, PROFILE_FOR = 45, 8
+PROFILE_EVERY, PROFILE_FOR = 40, 8
 
 
 def lines(path: str | Path) -> list[list[str]]:
@@ -56,7 +56,7 @@ def fetch(url: str, timeout: float) -> bytes:
 
 def metrics(node: str, buckets: bool) -> dict[str, float]:
     try:
-        text = fetch(f"https://{node}:7700/metrics", 2).decode()
+        text = fetch(f"https://{node}:7700/metrics?steps=true", 2).decode()
     except OSError:
         return {}
     pairs = (line.removeprefix("keelhaul_").rpartition(" ") for line in text.splitlines() if line[0] != "#")
