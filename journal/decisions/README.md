@@ -298,6 +298,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [310](310-a-manual-for-whoever-is-on-call.md) A manual for whoever is on call.
 - [311](311-the-promises-checked-for-the-release.md) The promises, checked for the release.
 - [312](312-why-the-full-size-did-not-heal.md) Why the full size did not heal.
+- [364](364-where-the-time-goes-at-full-size.md) Where the time goes at full size.
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
 - [314](314-the-releases-tests-reviewed.md) The release's changed tests, reviewed.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
