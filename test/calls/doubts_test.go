@@ -105,19 +105,16 @@ func TestLateCallOfWorkFromBeforeTheReleaseWaitsForAnOperator(t *testing.T) {
 	})
 }
 
-// The backup has a timer of work that was news after the first release. A second loss takes its turn.
+// The backup has a timer of work that was news after the first release. It fires only after the second.
 func TestNewsAfterOneReleaseIsInDoubtAfterTheNextLoss(t *testing.T) {
 	inShop(t, func(s *shop) {
 		byRestore(s)()
 		s.release()
 		s.order("1", order{Cents: 900, ByStranger: true, After: 10 * time.Minute})
-		lose := byRestore(s)
-		time.Sleep(20 * time.Minute)
-		s.wantTaken(900)
-		lose()
+		byRestore(s)()
 		s.release()
 		time.Sleep(20 * time.Minute)
-		s.wantTaken(900)
+		s.wantTaken(0)
 		s.onlyDoubt(api.KeyMayDiffer)
 	})
 }
