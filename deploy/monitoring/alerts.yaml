@@ -143,6 +143,15 @@ groups:
           description: Its receivers are unavailable, overloaded or have a message parked. Run `keelhaul doctor`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmailstuck
 
+      - alert: KeelhaulTimersLate
+        expr: max by (job) (keelhaul_host_timers_late_seconds) > 15
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Timers run over 15 s late.
+          description: More are due than the nodes can run. Run `keelhaul doctor`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaultimerslate
+
       - alert: KeelhaulHandlersFailing
         expr: sum by (job) (rate(keelhaul_host_handler_failures_total[2m])) > 0
         for: 10m

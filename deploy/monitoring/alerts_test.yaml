@@ -160,6 +160,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_host_timers_late_seconds{job="ill",instance="n1"}', values: "0x37 20x3"}
+      - {series: 'keelhaul_host_timers_late_seconds{job="well",instance="n1"}', values: "10x39 20"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulTimersLate"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_host_handler_failures_total{job="ill",instance="n1"}', values: "0+1x40"}
       - {series: 'keelhaul_host_handler_failures_total{job="well",instance="n1"}', values: "0x38 1x2"}
     promql_expr_test:

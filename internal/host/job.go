@@ -34,6 +34,7 @@ type job struct {
 	slow    bool // its handler overran, now or on an earlier try, or is held by the quarantine
 	onTrial bool // work has less room than its handler's forecast asks for
 	pulled  bool // from an agenda, by a [firing] that has waited for room
+	paid    bool // a timer whose run has had its turn in the admission queue: see [unpaid]
 	timed   bool // see [sendSteps]
 	next    *job // in its [jobList]
 	message string

@@ -90,6 +90,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	} else if err := a.objection(j, &t.Output, err); err != nil {
 		return err
 	}
+	a.shard.metrics.noteTimer(j)
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	} else if forecast.latelySlow() {
 		a.lane.stepAside()
 	}
-	j.run = sh.beginRun(forecast)
+	j.run = sh.beginRun(forecast, j.paid)
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
 	if err := a.reserveForRun(j, given+swelling, expected); err != nil {
 		j.run.cancel()

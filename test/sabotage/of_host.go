@@ -25,8 +25,15 @@ var _ = guard([]safeguard{
 	{
 		name: "a costly handler's runs wait in the queue",
 		file: "internal/host",
-		find: "paced := sh.pace(f)", put: "paced := BROKEN && f.costly() || sh.pace(f)",
+		find: "paid || sh.pace(f)", put: "paid || BROKEN && f.costly() || sh.pace(f)",
 		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
+		unseen: "its handlers take no processor time",
+	},
+	{
+		name: "a costly timer waits for its run outside its mailbox",
+		file: "internal/host",
+		find: "handler == nil || !j.pulled", put: "BROKEN || handler == nil || !j.pulled",
+		test:   "TestABurstOfCostlyTimersHoldsNoActorAndShowsAsLate",
 		unseen: "its handlers take no processor time",
 	},
 	{

@@ -66,6 +66,8 @@ type Report struct {
 	RepairWait *RepairWait `json:"repair_wait,omitempty"`
 	// FailingCalls are those of the shards that it hosts.
 	FailingCalls *FailingCalls `json:"failing_calls,omitempty"`
+	// TimersLateS is the most by which a timer has just run late, in seconds.
+	TimersLateS int64 `json:"timers_late_s,omitempty"`
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.
 	MailBacklogs []MailBacklog `json:"mail_backlogs,omitempty"`
 	// MailHolds lists the recovered shards that this node hosts, and whose mail waits.

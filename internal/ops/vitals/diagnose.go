@@ -215,6 +215,8 @@ func (d *diagnosis) work() {
 	}
 	d.crashes()
 	d.mailBacklogs()
+	d.about("timers_late", api.Warning, d.reporting(func(r *api.Report) bool { return r.TimersLateS >= 15 }),
+		"Timers run over 15 s late on %s.", "More are due than can be run, or the cluster was down. None is lost. Spread their times, make their handlers faster, or add nodes.")
 	d.found = append(d.found, MailHolds(d.Vitals)...)
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")

@@ -90,6 +90,7 @@ func (r reading) report(last reading) answer {
 	a := answer{Report: api.Report{
 		Actors:      level("keelhaul_host_actors"),
 		Parked:      level("keelhaul_host_parked"),
+		TimersLateS: level("keelhaul_host_timers_late_seconds"),
 		StuckRoutes: level("keelhaul_host_routes_stuck"),
 		Sweep: api.SweepReport{
 			SlicesLeft: level("keelhaul_host_sweep_slices_left"), Unreadable: level("keelhaul_host_old_values_unreadable"), Waiting: level("keelhaul_host_old_values_waiting"),
