@@ -373,3 +373,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [363](363-the-fields-own-words.md) The field's own words.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
 - [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
+- [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
