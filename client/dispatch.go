@@ -22,6 +22,7 @@ func (c *Client) wake(lines ...*line) {
 
 // queue has a line wait for its turn, if it has something to send and does not already.
 func (c *Client) queue(l *line) {
+	l.overlaps = c.requester.chains()
 	c.noteGap(l)
 	if l.queued && l.shard.sender.mayOvertake(l) {
 		l.shard.sender.oldestFirst.note(l)
@@ -78,8 +79,9 @@ func (c *Client) dispatch() {
 // failed most. There is always one that has failed only once, and it would lead all to the host again.
 func (c *Client) start(s *sender, b *batch) {
 	leader, failures := b.calls[0].line, 0
-	for _, k := range b.calls {
-		k.settles = c.wantsSettled(k)
+	b.attempt = c.requester.requests.Add(1)
+	for i, k := range b.calls {
+		k.settles, k.sent = c.wantsSettled(k), api.Sent{Attempt: b.attempt, Place: uint64(i)}
 		if b.retry && k.line.failures > failures {
 			leader, failures = k.line, k.line.failures
 		}
@@ -105,7 +107,9 @@ func (c *Client) start(s *sender, b *batch) {
 // request makes one request, and takes in its outcomes.
 func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, wanted *need) {
 	left := time.Now()
-	outcomes, advice := c.requester.post(ctx, n, b.calls, wanted)
+	outcomes, advice := c.requester.post(ctx, n, b.attempt, b.calls, wanted, func(acks []api.EarlyAck) {
+		c.landEarly(s, b, n, acks)
+	})
 	took, waited := time.Since(left), advice.waited
 
 	out := make(results, 0, len(b.calls))
@@ -116,13 +120,17 @@ func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, want
 	}
 	c.emptyInbox() // whose calls leave with those that this answer lets go
 	now, f := time.Now(), feedback{waited: waited}
-	lines := make([]*line, len(b.calls))
+	lines := make([]*line, 0, len(b.calls))
 	var failed []*shard
 	trip := s.plainTrip(b, outcomes, took)
-	headroom := s.headroom(took, waited, c.requester.attemptTimeout)
+	headroom := s.headroom(took, waited, c.requester.limitsOfChains(n))
 	for i, o := range outcomes {
-		lines[i] = b.calls[i].line
-		sh := c.routing.find(lines[i].slice)
+		if o.early && b.calls[i].landsEarly() {
+			f.worked = true
+			continue
+		}
+		lines = append(lines, b.calls[i].line)
+		sh := c.routing.find(b.calls[i].line.slice)
 		o.trip, o.headroom = trip, headroom
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
@@ -165,3 +173,28 @@ func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, want
 	c.stir(s)
 	c.wake(lines...)
 }
+
+// landEarly takes in acknowledgements that have come ahead of the rest of their batch.
+func (c *Client) landEarly(s *sender, b *batch, n *node, acks []api.EarlyAck) {
+	out, lines := make(results, 0, len(acks)), make([]*line, 0, len(acks))
+	c.mu.Lock()
+	defer func() { c.unlockAndDeliver(out) }()
+	if c.closed {
+		return
+	}
+	c.emptyInbox()
+	now := time.Now()
+	took := now.Sub(b.left)
+	headroom := s.headroom(took, s.waited, c.requester.limitsOfChains(n))
+	for _, a := range acks {
+		if k := b.calls[a.Place]; k.landsEarly() {
+			lines = append(lines, k.line)
+			c.succeeded(c.routing.find(k.line.slice), now)
+			c.land(k, outcome{ack: a.Ack, trip: took, headroom: headroom}, &out)
+		}
+	}
+	c.wake(lines...)
+}
+
+// landsEarly is false for a repeat, whose answer may belong to its first copy. See [creditTurns].
+func (k *call) landsEarly() bool { return !k.repeat }

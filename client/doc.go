@@ -43,7 +43,7 @@
 // One Client's messages to one actor are applied in the order in which it took
 // them. It sends those that wait as one chain: each names its predecessor, and the
 // host holds it back until all ahead of it are applied, even if some are repeats.
-// See [Ordering] for how far ahead that can run.
+// The next chain need not wait for the answer, since it names all that are unsettled.
 //
 // A message that the cluster rejects leaves the line, and those behind it close
 // up. So does one whose context ends, provided that it is certainly not applied.

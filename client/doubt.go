@@ -31,8 +31,8 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 	l.stopAndWait.noteRejection()
 	if rejection.Code == api.CodeExpired {
 		k.forgotten, k.repeat = true, true // it may be applied, even if not by this call
-		if k.doubted != nil && k.done != nil {
-			k.doubted.starts.note(k.messageID(), k.doubtSince, true)
+		if k.doubts != nil && k.done != nil {
+			k.doubts.note(k.messageID(), k.doubtSince, true)
 		}
 	}
 	k.kept = k.kept && rejection.Code == api.CodeUnauthenticated // which alone is no verdict on the message
@@ -60,22 +60,22 @@ func (c *Client) wantsSettled(k *call) bool {
 
 // beginDoubt notes that the latest attempt may be applied.
 func (k *call) beginDoubt() {
-	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubted != nil {
-		k.doubted.starts.note(k.messageID(), k.doubtSince, false)
+	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubts != nil {
+		k.doubts.note(k.messageID(), k.doubtSince, false)
 	}
 }
 
 // shareDoubt gives a call the age of any other's doubt about its id.
 func (k *call) shareDoubt() {
-	if k.doubted != nil {
-		k.doubtSince = earlier(k.doubtSince, k.doubted.starts.of(k.messageID()).since)
+	if k.doubts != nil {
+		k.doubtSince = earlier(k.doubtSince, k.doubts.of(k.messageID()).since)
 	}
 }
 
 // endDoubt notes that the cluster has spoken for every attempt with the call's id.
 func (k *call) endDoubt() {
-	if k.doubtSince = (time.Time{}); k.doubted != nil {
-		k.doubted.starts.end(k.messageID())
+	if k.doubtSince = (time.Time{}); k.doubts != nil {
+		k.doubts.end(k.messageID())
 	}
 }
 
@@ -138,8 +138,8 @@ func (b *backlog) setBlocked(l *line, blocked bool) {
 func (c *Client) Forget(actorType, key, id string) {
 	c.lock()
 	defer c.mu.Unlock()
-	if message := (messageID{actorType, key, id}); c.backlog.doubted.starts.of(message).expired {
-		c.backlog.doubted.starts.end(message)
+	if message := (messageID{actorType, key, id}); c.backlog.doubts.of(message).expired {
+		c.backlog.doubts.end(message)
 	}
 	to := ident.Actor{Type: actorType, Key: key}
 	l := c.backlog.ordered.find(to, hashOf(to))

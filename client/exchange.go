@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -118,8 +119,19 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
-	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}); err != nil {
-		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
+	var rest io.Reader = watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}
+	if wanted, _ := ctx.Value(needKey{}).(*need); wanted != nil && resp.Header.Get("Content-Type") == api.EarlyType {
+		leave := n.silence.join(ctx, cancel, upload) // it owes the rest
+		parts := bufio.NewReader(rest)
+		resp.Header, err = wanted.early(parts)
+		leave(err == nil)
+		rest = parts
+	}
+	if err == nil {
+		_, err = answer.ReadFrom(rest)
+	}
+	if err != nil {
+		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, cmp.Or(context.Cause(ctx), err))
 	}
 	if resp.StatusCode != http.StatusOK {
 		err = q.failureOf(n, resp, answer.Bytes())

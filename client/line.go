@@ -13,7 +13,7 @@ import (
 const (
 	// lineWindow is the most messages that one actor has in flight. The smallest
 	// node's mailbox has room for them, and the window cannot see a queue there.
-	lineWindow = 1024
+	lineWindow = api.MaxChainedAfter
 	// maxHandlerFailures keeps a message that always fails from being sent for ever.
 	maxHandlerFailures = 3
 	// callOverhead is roughly what a call and its line cost beyond the message.
@@ -30,20 +30,23 @@ type call struct {
 	patient bool             // its caller blocks, and holds the message
 	resume  chan struct{}    // not nil while [room.hold] holds its caller, who waits for it to be closed
 	lent    *int             // the Client's, while it counts there
-	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
+	doubts  *doubtStarts     // the Client's; nil if that drew the id, which the caller then cannot repeat
 
 	line       *line // nil once settled
 	prev, next *call
 
 	inFlight        bool
-	boarding        bool   // it is in the batch that is being filled
-	link            int32  // which of its line's calls in its latest batch it is, from 1
-	after           string // the predecessor that the attempt in flight names
-	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
-	uncertain       bool   // some past attempt may have been applied, or may yet be
-	repeat          bool   // it was taken while an earlier call with its id was unsettled
-	kept            bool   // a caller has left with [ErrUnknown], and so counts on the message keeping its place
-	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
+	boarding        bool     // it is in the batch that is being filled
+	link            int32    // how many of its line's calls were in flight, with it, when it last left
+	after           string   // the predecessor that the attempt in flight names
+	moreAfter       []string // all else that it names; see chain.go
+	afterSent       api.Sent // where that predecessor's attempt is, if it names more
+	sent            api.Sent // where its own is
+	settles         bool     // the attempt in flight asks for that; see [Client.wantsSettled]
+	uncertain       bool     // some past attempt may have been applied, or may yet be
+	repeat          bool     // it was taken while an earlier call with its id was unsettled
+	kept            bool     // a caller has left with [ErrUnknown], and so counts on the message keeping its place
+	forgotten       bool     // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
 	handlerFailures int
 	cutOffs         int  // see [uploadTime]
 	company         int  // the most calls that its batch may have, if a proxy has objected to one; or zero
@@ -73,9 +76,8 @@ func (k *call) failure(cause error) error {
 		cause = fmt.Errorf("%w (before that: %v)", cause, k.lastErr)
 	}
 	if k.inDoubt() || k.repeat {
-		if k.doubted != nil {
-			k.doubted.add(k.messageID())
-			k.doubted.starts.note(k.messageID(), earlier(k.doubtSince, k.left), false)
+		if k.doubts != nil {
+			k.doubts.note(k.messageID(), earlier(k.doubtSince, k.left), false)
 		}
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
@@ -136,6 +138,7 @@ type line struct {
 	head, tail *call
 	cursor     *call // every call ahead of this one is in flight
 	inFlight   int
+	count      int // of all its calls
 	bytes      int
 
 	shard       *shard       // for which it was last queued
@@ -151,6 +154,8 @@ type line struct {
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
 	reach       reach
+	unpaid      int  // how many calls its latest chain should still get, for the names that it begins with
+	overlaps    bool // the cluster lets it have several chains under way, and answers early
 	stopAndWait stopAndWait
 	eased       chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
 }
@@ -170,22 +175,21 @@ func (l *line) sendable() *call {
 		return nil
 	case l.stopAndWait.alone || k.lent != nil:
 		return nil
-	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
+	case l.inFlight >= lineWindow || !l.mayFollow(k):
 		return nil
-	case k.prev.vouches() || k.prev.boarding && l.reach.goesBeyond(k.prev.link): // see chain.go
-		return k
 	}
-	return nil
+	return k
 }
 
 // launch marks a sendable call as in flight.
 func (l *line) launch(k *call, now time.Time) {
-	k.inFlight, k.after, k.left = true, "", now
+	k.inFlight, k.left = true, now
 	k.shareDoubt()
-	if k.prev != nil {
-		k.after = k.prev.ID
-	}
-	if l.inFlight++; l.inFlight == 1 {
+	k.nameAhead()
+	l.unpaid = max(l.unpaid-1, len(k.moreAfter)/2)
+	l.inFlight++
+	k.link = int32(l.inFlight)
+	if l.inFlight == 1 {
 		l.counted = l.shard
 		l.counted.actors++
 	}
@@ -193,7 +197,7 @@ func (l *line) launch(k *call, now time.Time) {
 
 // landed undoes launch.
 func (l *line) landed(k *call) {
-	k.inFlight = false
+	k.inFlight, k.moreAfter = false, nil
 	if l.inFlight--; l.inFlight == 0 {
 		l.counted.actors--
 	}
@@ -201,6 +205,7 @@ func (l *line) landed(k *call) {
 
 func (l *line) push(k *call) {
 	k.line, k.prev = l, l.tail
+	l.count++
 	if l.tail == nil {
 		l.head = k
 	} else {
@@ -227,6 +232,7 @@ func (l *line) remove(k *call) {
 		k.next.prev = k.prev
 	}
 	k.line, k.prev, k.next = nil, nil, nil
+	l.count--
 }
 
 // keep has a message stay in line for a caller that leaves with [ErrUnknown]. That caller may send the next message,
@@ -272,6 +278,7 @@ type outcome struct {
 	ack        Ack
 	err        error
 	uncertain  bool // it may have been applied despite err
+	early      bool // it has come ahead of its batch's others
 	cutOffs    int  // of its batch, in a row
 	company    int  // the calls in that
 	retryAfter time.Duration

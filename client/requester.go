@@ -23,7 +23,12 @@ type requester struct {
 	name           string // and requests: see [api.Attempt]
 	requests       atomic.Uint64
 	frames         atomic.Bool // the cluster takes batches in binary, by its routes
+	chained        atomic.Bool // also of [api.ChainsType]
+	unframed       atomic.Bool // some node has turned a frame down
 }
+
+// chains reports whether an actor may have several under way.
+func (q *requester) chains() bool { return q.chained.Load() && !q.unframed.Load() }
 
 // patience is how long a node has for a request. It grows for a node that is far, or slow
 // to commit, but not for one that is busy: the window keeps that one's answers in time.

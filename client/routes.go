@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission/window"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
@@ -79,7 +80,7 @@ func (c *Client) refreshRoutes() {
 }
 
 func (c *Client) fetchRoutes(from *node) {
-	var table api.Routes
+	var table api.ChainedRoutes
 	_, err := c.requester.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
 	if err == nil && c.requester.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
@@ -95,8 +96,10 @@ func (c *Client) fetchRoutes(from *node) {
 		c.blame(from, err)
 		return
 	}
-	if c.requester.frames.Store(table.Frames == api.FrameType); len(table.Shards) > 0 {
-		c.adopt(table)
+	c.requester.frames.Store(table.Frames == api.FrameType)
+	c.requester.chained.Store(table.Chains)
+	if len(table.Shards) > 0 {
+		c.adopt(table.Routes)
 	}
 }
 
@@ -167,6 +170,9 @@ func (c *Client) assign(sh *shard) {
 		to = n.sender
 	}
 	if to != sh.sender && !sh.breaker.open && len(sh.lines) > 0 {
+		if sh.sender.waited > window.Target/2 && to.requests == 0 { // it may be the same queue, by another way
+			to.window.Restart(restartWindow)
+		}
 		sh.sender.suspend(sh)
 		to.resume(sh)
 		c.stir(to)

@@ -34,15 +34,11 @@ type Message struct {
 type Ordering uint8
 
 const (
-	// InOrder keeps the order whether or not the id was sent before. A busy actor's
-	// messages go as one chain of up to a thousand, and the next chain when that is answered.
+	// InOrder keeps the order whether or not the id was sent before. A busy actor
+	// has up to a thousand messages under way, if its turns are quick.
 	InOrder Ordering = iota
 
-	// InOrderNew adds the caller's word that the id is new, or that repeats come
-	// only as a replay does: in their first order, ahead of all that is new. The
-	// next message then waits for no answer, which saves a busy actor up to a round
-	// trip. A message without an ID is always new. One for which this Client has
-	// said [ErrUnknown] may be sent again as it is, and then counts as InOrder.
+	// InOrderNew means the same as InOrder.
 	InOrderNew
 
 	// AnyOrder neither waits for other messages nor holds them up.
@@ -86,14 +82,14 @@ func (c *Client) Go(ctx context.Context, m Message, done func(Ack, error)) error
 // submit puts m at the end of its line. A patient caller would rather wait than
 // get ErrBacklog.
 func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(Ack, error)) error {
-	doubted := &c.backlog.doubted
+	doubts := &c.backlog.doubts
 	if m.ID == "" {
-		m.ID, m.Ordering, doubted = rand.Text(), max(m.Ordering, InOrderNew), nil
+		m.ID, doubts = rand.Text(), nil
 	}
 	if err := m.check(); err != nil {
 		return err
 	}
-	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubted: doubted}
+	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubts: doubts}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	k.founded.actor, k.founded.slice, k.founded.hash = to, to.Slice(), hashOf(to)
 	e := entry{k, ctx}
@@ -132,9 +128,6 @@ func (k *call) noteRepeat(b *backlog, made time.Time) {
 // take puts a call for which there is room at the end of its line.
 func (c *Client) take(e entry) *line {
 	k, ctx := e.call, e.ctx
-	if k.Ordering == InOrderNew && k.doubted != nil && (k.repeat || k.doubted.mayHave(k.messageID())) {
-		k.Ordering = InOrder
-	}
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
 	}

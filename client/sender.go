@@ -91,7 +91,8 @@ type batch struct {
 	retry    bool
 	only     *line // if all the calls are of one
 	left     time.Time
-	inFlight int // in the window, with these
+	attempt  uint64 // its number
+	inFlight int    // in the window, with these
 }
 
 func (b *batch) full() bool {
@@ -119,11 +120,8 @@ func (b *batch) board(k *call) {
 		b.only = nil
 	}
 	k.line.launch(k, b.left)
-	k.boarding, k.link = true, 1
-	if k.prev != nil && k.prev.boarding {
-		k.link += k.prev.link
-	}
-	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
+	k.boarding = true
+	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)+len(k.moreAfter)*nameBytes
 }
 
 // gather puts each shard's calls together. A busy host begins only a few at a time, and those can share

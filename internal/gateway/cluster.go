@@ -62,7 +62,7 @@ func (g *Gateway) shardRoutes(x *exchange) error {
 		return err
 	}
 	routes.Frames = api.FrameType
-	return x.respond(routes)
+	return x.respond(api.ChainedRoutes{Routes: routes, Chains: g.Speaks == nil || g.Speaks(api.ChainsVersion)})
 }
 
 // health is the body of a passed check.

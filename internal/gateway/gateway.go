@@ -66,6 +66,8 @@ type Config struct {
 	Indexes  Indexes
 	Stored   Stored
 	Calls    Calls
+	// Speaks reports whether every node knows a cluster version. If nil, all do.
+	Speaks func(version uint32) bool
 	// Hosting returns an [api.HeaderHosting] with all the node's shards, or with its latest takeovers. It may be nil.
 	Hosting func(all bool) string
 	// Histories returns the cluster's history, or 0, and those that forced recoveries have given up for it. It may be nil.

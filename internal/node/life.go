@@ -184,6 +184,7 @@ func begin(cfg Config) (*life, error) {
 		Schemas:    schemas{l},
 		Stored:     l.router,
 		Hosting:    l.router.Hosting,
+		Speaks:     l.router.Speaks,
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
 		Retention: l.retention,

@@ -64,4 +64,16 @@ var _ = guard([]safeguard{
 		find: "return !errors.As(err, new(dialError))", put: "return !(BROKEN && errors.Is(err, errMoved)) && !errors.As(err, new(dialError))",
 		test: "TestMovedSendIsInDoubt", unseen: "it takes a failover and then a rejection",
 	},
+	{
+		name: "takeover: a router ends its calls to the old host",
+		file: "internal/gateway/router/silence.go",
+		find: "if host != 0 &&", put: "if !BROKEN && host != 0 &&",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a router watches a late host that it shares no shard with",
+		file: "internal/gateway/router/late.go",
+		find: "if !d.answered {", put: "if !BROKEN && !d.answered {",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
+	},
 })

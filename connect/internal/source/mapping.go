@@ -52,7 +52,7 @@ func (m *mapping) checkOwnIDs() error {
 	return nil
 }
 
-// message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
+// message is what a record says. One that has no id of its own gets its place for one.
 func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error) {
 	if namesNoSource(r) {
 		return message, errNamesNoSource
@@ -82,7 +82,7 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 		message.ID = m.own(message.ID)
 	}
 	if message.ID == "" {
-		message.ID, message.Ordering = m.own(m.place(r)), client.InOrderNew
+		message.ID = m.own(m.place(r))
 	}
 	return message, nil
 }

@@ -98,7 +98,6 @@ func (rs *rejections) work(ctx context.Context) error {
 		}
 		for _, r := range rs.take(&rs.early) {
 			m, _ := rs.consumer.message(r.Record)
-			m.Ordering = client.InOrder
 			if err := rs.consumer.send(r.item, m, r.earlySince); err != nil {
 				return err
 			}

@@ -137,6 +137,8 @@ type Send struct {
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.
 	MoreAfter []string `json:"-"`
+	// AfterSent may come with MoreAfter.
+	AfterSent Sent `json:"-"`
 	// Request tells this copy of the message from all others. The router draws one if it is zero.
 	Request uint64 `json:"-"`
 	// AfterRequests, unless nil, is beside After and MoreAfter. It has the Request of each predecessor whose own

@@ -35,7 +35,7 @@ func (r *Router) CallKeys(ctx context.Context, after string) (api.CallKeys, erro
 	page := api.CallKeys{Keys: []string{}}
 	if err := r.Ready(); err != nil {
 		return page, err
-	} else if !r.speaks(callKeysVersion) {
+	} else if !r.Speaks(callKeysVersion) {
 		return page, api.ErrNoCallKeysYet
 	}
 	from, err := parseCursor(after)
