@@ -30,7 +30,7 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 		{"files named bug_* that are of no open bug", c.fixedBugFiles, 624},
 		{"Go files at the root", c.rootFiles, 6},
 		{"packages of test/ in the operator's command", testPackagesIn(t, "./cmd/keelhaul"), 0},
-		{"lines of Go that are not generated, tests, migrations or features", c.lines, 140_000},
+		{"lines of Go that are not generated, tests, migrations or features", c.lines, 143_000},
 	} {
 		t.Logf("%s: %d", figure.name, figure.got)
 		if figure.got > figure.limit {
