@@ -49,9 +49,9 @@ type Config struct {
 	Types []actor.Definition
 
 	// MaxPendingBytes bounds the memory held by unanswered messages; beyond it,
-	// sending blocks. The default is 64 MiB. Messages for shards that are not
-	// working are counted apart, so that they cannot crowd out the rest, and the
-	// two together never exceed three times this. Beside that come the messages
+	// sending blocks. The default is 64 MiB. Each host has a little room of its own, and messages for
+	// shards that are not working are counted apart, so that neither can crowd out the rest. All those
+	// together never exceed three times this. Beside that come the messages
 	// to stuck actors that callers hold while they wait, as in [Client.Send].
 	MaxPendingBytes int
 

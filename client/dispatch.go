@@ -32,6 +32,7 @@ func (c *Client) queue(l *line) {
 	}
 	sh := c.routing.find(l.slice)
 	l.queued, l.shard = true, sh
+	c.backlog.room.charge(l, &sh.sender.share)
 	switch {
 	case sh.breaker.open:
 		c.backlog.room.setStalled(l, true)
@@ -82,7 +83,7 @@ func (c *Client) start(s *sender, b *batch) {
 	b.attempt = c.requester.requests.Add(1)
 	for i, k := range b.calls {
 		k.settles, k.sent = c.wantsSettled(k), api.Sent{Attempt: b.attempt, Place: uint64(i)}
-		if b.retry && k.line.failures > failures {
+		if b.retry && k.line.failures > failures && !k.refusedByHost {
 			leader, failures = k.line, k.line.failures
 		}
 	}
@@ -132,6 +133,7 @@ func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, want
 		lines = append(lines, b.calls[i].line)
 		sh := c.routing.find(b.calls[i].line.slice)
 		o.trip, o.headroom = trip, headroom
+		b.calls[i].refusedByHost = false
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeNotYet):
@@ -153,6 +155,7 @@ func (c *Client) request(ctx context.Context, s *sender, b *batch, n *node, want
 			c.succeeded(sh, now) // so that all who wait for the breaker are told too
 		case problem != nil && problem.Code == api.CodeOverloaded:
 			f.refused = true
+			b.calls[i].refusedByHost = n == sh.host
 		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge, errors.Is(o.err, errStale), errors.Is(o.err, errMoved):
 			// These say nothing against the node or the shard.
 		case c.blame(n, o.err):

@@ -47,6 +47,7 @@ type call struct {
 	repeat          bool     // it was taken while an earlier call with its id was unsettled
 	kept            bool     // a caller has left with [ErrUnknown], and so counts on the message keeping its place
 	forgotten       bool     // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
+	refusedByHost   bool     // its latest attempt was, for overload. No other node would do better.
 	handlerFailures int
 	cutOffs         int  // see [uploadTime]
 	company         int  // the most calls that its batch may have, if a proxy has objected to one; or zero
@@ -143,6 +144,7 @@ type line struct {
 
 	shard       *shard       // for which it was last queued
 	oldestFirst *oldestFirst // the heap that has it, or nil
+	share       *share       // that its bytes count for; nil until it is queued
 	counted     *shard       // among whose actors it counts, while something is in flight
 
 	queued    bool // it waits for its shard's turn, or among the retries

@@ -132,6 +132,7 @@ func (c *Client) adopt(table api.Routes) {
 		c.place(sh, route, named)
 		shards[i], c.routing.byID[route.Shard] = sh, sh
 	}
+	c.backlog.room.divide(len(nodes))
 	c.routing.shards, c.routing.nodes, c.routing.named = shards, nodes, named
 	for _, sh := range old {
 		if c.routing.find(sh.start) != sh {

@@ -147,14 +147,15 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		if l != nil && l.blocked {
 			return nil // nothing but a new message can free the room that it holds
 		}
-		stalled := l != nil && l.stalled || c.routing.find(slice).failing()
-		if c.backlog.room.has(stalled) {
+		sh := c.routing.find(slice)
+		stalled := l != nil && l.stalled || sh.failing()
+		if c.backlog.room.has(stalled) || !stalled && c.backlog.room.hasOwn(&sh.sender.share) {
 			return nil
 		}
 		if stalled && !patient {
 			return ErrBacklog
 		}
-		if err := c.awaitRoom(ctx, l, slice, stalled); err != nil {
+		if err := c.awaitRoom(ctx, l, sh, stalled); err != nil {
 			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
 		}
 		if c.emptyInbox() {
@@ -164,11 +165,11 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 	return ErrClosed
 }
 
-func (c *Client) awaitRoom(ctx context.Context, l *line, slice ident.Slice, stalled bool) error {
+func (c *Client) awaitRoom(ctx context.Context, l *line, sh *shard, stalled bool) error {
 	if !stalled {
-		return c.backlog.room.await(ctx)
+		return c.backlog.room.awaitFree(ctx, &sh.sender.share)
 	} else if l == nil || !l.stalled {
-		c.pollLater(c.routing.find(slice)) // which tells when the shard is no longer failing
+		c.pollLater(sh) // which tells when the shard is no longer failing
 	}
 	return c.backlog.room.awaitStalled(ctx, l)
 }

@@ -56,6 +56,7 @@ const (
 // answered only when its slowest message is.
 type sender struct {
 	window window.Window
+	share  share
 	waited time.Duration // in the host's queue, by its latest answer
 	trip   time.Duration // the rest of a round trip, smoothed
 	plain  time.Duration // see [sender.plainTrip]
