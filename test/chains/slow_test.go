@@ -86,9 +86,12 @@ func TestActorThatTurnsSlowDoesNotHoldUpOthers(t *testing.T) {
 		}
 		send("first", 0, 0, time.Minute)
 		time.Sleep(time.Second)
-		for i := range 2100 {
-			send("slow", i, time.Duration(i/2000)*50*time.Millisecond, time.Minute)
-			send(fmt.Sprint("quick", i), 0, 0, 200*time.Millisecond)
+		for i := range 300 { // its first two hundred are quick
+			for j := range 10 {
+				send("slow", 10*i+j, time.Duration(min(i/20, 1))*5*time.Millisecond, time.Minute)
+				send(fmt.Sprint("quick", i, j), 0, 0, 200*time.Millisecond)
+			}
+			time.Sleep(time.Millisecond)
 		}
 		for i := range 4000 {
 			send(fmt.Sprint("later", i), 0, 0, 200*time.Millisecond)
