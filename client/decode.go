@@ -41,7 +41,7 @@ func (o *outlines) now() arrival { return arrival(o.asked.Load()) }
 // outlinesAfter returns those of an actor's host.
 func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) (*members.Program, error) {
 	c.mu.Lock()
-	host := c.pick(c.route(of.Slice()), 0).url
+	host := c.routing.pick(c.routing.route(of.Slice()), 0).url
 	c.mu.Unlock()
 	entry, known := c.outlines.byHost.Load(host)
 	if !known {

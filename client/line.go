@@ -1,9 +1,7 @@
 package client
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -14,8 +12,6 @@ const (
 	// lineWindow is the most messages that one actor has in flight. The smallest
 	// node's mailbox has room for them, and the window cannot see a queue there.
 	lineWindow = api.MaxChainedAfter
-	// maxHandlerFailures keeps a message that always fails from being sent for ever.
-	maxHandlerFailures = 3
 	// callOverhead is roughly what a call and its line cost beyond the message.
 	callOverhead = 400
 )
@@ -23,6 +19,7 @@ const (
 // call is one message, from when the Client takes it until its fate is settled.
 type call struct {
 	Message
+	retryState
 	hash    uint64           // of its messageID
 	number  uint64           // in the order in which the Client took them
 	done    func(Ack, error) // nil once the caller has been answered
@@ -35,29 +32,18 @@ type call struct {
 	line       *line // nil once settled
 	prev, next *call
 
-	inFlight        bool
-	boarding        bool     // it is in the batch that is being filled
-	link            int32    // how many of its line's calls were in flight, with it, when it last left
-	after           string   // the predecessor that the attempt in flight names
-	moreAfter       []string // all else that it names; see chain.go
-	afterSent       api.Sent // where that predecessor's attempt is, if it names more
-	sent            api.Sent // where its own is
-	settles         bool     // the attempt in flight asks for that; see [Client.wantsSettled]
-	uncertain       bool     // some past attempt may have been applied, or may yet be
-	repeat          bool     // it was taken while an earlier call with its id was unsettled
-	kept            bool     // a caller has left with [ErrUnknown], and so counts on the message keeping its place
-	forgotten       bool     // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
-	refusedByHost   bool     // its latest attempt was, for overload. No other node would do better.
-	handlerFailures int
-	cutOffs         int  // see [uploadTime]
-	company         int  // the most calls that its batch may have, if a proxy has objected to one; or zero
-	bare            bool // a proxy has objected to it alone, and even the batch's envelope may be too much
-	rewrapped       bool // see [call.rewrap]
-	attempts        int
-	left            time.Time // when its latest attempt did
-	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
-	lastErr         error
-	own             ownAttempts
+	inFlight      bool
+	boarding      bool      // it is in the batch that is being filled
+	link          int32     // how many of its line's calls were in flight, with it, when it last left
+	moreAfter     []string  // all else that it names; see chain.go
+	afterSent     api.Sent  // where that predecessor's attempt is, if it names more
+	sent          api.Sent  // where its own is
+	repeat        bool      // it was taken while an earlier call with its id was unsettled
+	forgotten     bool      // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
+	refusedByHost bool      // its latest attempt was, for overload. No other node would do better.
+	left          time.Time // when its latest attempt did
+	doubtSince    time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
+	own           ownAttempts
 
 	// founded is the line that it begins, if it finds none. That is then made outside the lock, and read with the call.
 	founded line
@@ -83,20 +69,6 @@ func (k *call) failure(cause error) error {
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return cause
-}
-
-// goesBare reports whether the attempt in flight is a single send, with no batch around it.
-func (k *call) goesBare() bool { return k.bare && k.after == "" }
-
-// rewrap reports whether a call that has got "invalid" is to be tried once more, in a batch. A single send
-// has its key in the path, which a proxy may have changed, and the objection to the batch may have passed.
-func (k *call) rewrap() bool {
-	if !k.goesBare() {
-		return false
-	}
-	k.rewrapped = !k.rewrapped
-	k.bare = !k.rewrapped
-	return k.rewrapped
 }
 
 func (k *call) inDoubt() bool { return k.inFlight || k.uncertain || k.kept }
@@ -252,9 +224,9 @@ func keep(id string, from *call) {
 }
 
 // abandon answers a caller whose context has ended. The message leaves the line only if that answer is "not applied".
-func (c *Client) abandon(k *call, cause error) {
+func (d *dispatcher) abandon(k *call, cause error) {
 	var out results
-	c.lock()
+	d.lock()
 	if l := k.line; l != nil {
 		if k.repeat {
 			keep(k.ID, k)
@@ -262,107 +234,15 @@ func (c *Client) abandon(k *call, cause error) {
 			k.kept = true
 		}
 		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
-			c.backlog.settle(k, Ack{}, nil, &out)
-			c.wake(l)
+			d.backlog.settle(k, Ack{}, nil, &out)
+			d.wake(l)
 		}
 	}
-	c.unlockAndDeliver(out)
+	d.unlockAndDeliver(out)
 }
 
 // droppable reports whether nobody, neither a caller nor a successor, needs to
 // know how the call ends.
 func (k *call) droppable() bool {
 	return k.done == nil && !k.inFlight && (!k.inDoubt() || k.Ordering == AnyOrder || k.forgotten)
-}
-
-// outcome is what one attempt came to.
-type outcome struct {
-	ack        Ack
-	err        error
-	uncertain  bool // it may have been applied despite err
-	early      bool // it has come ahead of its batch's others
-	cutOffs    int  // of its batch, in a row
-	company    int  // the calls in that
-	retryAfter time.Duration
-	host       string        // if the answer has named one
-	trip       time.Duration // see [sender.plainTrip]
-	headroom   float64       // of its batch; see [sender.headroom]
-}
-
-// land takes in the outcome of a call's attempt. The caller wakes the line.
-func (c *Client) land(k *call, o outcome, out *results) {
-	l := k.line
-	l.landed(k)
-	k.attempts++
-
-	problem, _ := o.err.(*api.Error)
-	if problem != nil && problem.Code == api.CodeHandlerFailed {
-		k.handlerFailures++
-	}
-	if problem != nil && problem.Settled && (k.settles || !problem.ActorOnly) { // another in its batch may have asked
-		k.uncertain, k.kept, o.uncertain = false, false, false
-		k.endDoubt()
-	}
-	again := problem != nil && (slices.Contains(c.waitOut, problem.Code) || problem.Code == api.CodeInvalid && k.rewrap())
-	switch {
-	case o.err == nil, problem != nil && problem.Code.Spent():
-		// The journal has spoken for this id, and so for every earlier attempt too.
-		if k.done != nil { // or else its caller may yet repeat it
-			k.endDoubt()
-		}
-		l.failures = 0
-		l.reach.noteTurn(k.link, o.headroom)
-		l.stopAndWait.noteTurn(k, o.trip, c.requester.attemptTimeout)
-		c.backlog.room.setStalled(l, false)
-		c.backlog.settle(k, o.ack, o.err, out)
-	case problem != nil && !again && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
-		c.backlog.reject(k, problem, out)
-	default:
-		if o.uncertain {
-			k.beginDoubt()
-		}
-		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
-		l.cursor = l.head
-		if k.droppable() {
-			c.backlog.settle(k, Ack{}, nil, out)
-		}
-		if errors.Is(o.err, errMoved) { // which is no failure of the line's
-			return
-		}
-		if problem != nil && problem.ActorOnly {
-			o.retryAfter = stuckPause(l.failures)
-			c.backlog.room.noteStuck(k)
-		} else if objects(o.err) {
-			k.company = (o.company + 1) / 2
-			if k.bare = k.company == 1; o.company == 1 {
-				o.retryAfter = stuckPause(l.failures)
-			}
-		}
-		if errors.Is(o.err, errStale) { // which cannot befall its next attempt
-			l.failures = max(l.failures, 1)
-		} else {
-			c.rest(l, o.retryAfter)
-		}
-		if o.uncertain || problem == nil || problem.ActorOnly {
-			c.backlog.room.setStalled(l, true)
-		}
-	}
-}
-
-// rest holds a line back after a failure. Calls that fail together count once.
-func (c *Client) rest(l *line, asked time.Duration) {
-	if !l.resting {
-		l.failures++
-	} else if time.Until(l.restUntil) >= asked {
-		return
-	}
-	pause := c.jitter.backoff(max(l.failures, 1), asked)
-	until := time.Now().Add(pause)
-	l.resting, l.restUntil = true, until
-	c.after(pause, func() {
-		if l.restUntil.Equal(until) {
-			l.resting = false
-			c.wake(l)
-		}
-	})
 }

@@ -146,11 +146,11 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 			c.mu.Unlock()
 			return ErrClosed
 		}
-		sh := c.route(slice)
-		n := c.pick(sh, failures)
+		sh := c.routing.route(slice)
+		n := c.routing.pick(sh, failures)
 		routed := n.silence.chosen(ctx)
 		sh.reading++
-		c.lookLater()
+		c.routing.lookLater()
 		c.mu.Unlock()
 
 		left := time.Now()
@@ -169,8 +169,8 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		}
 		if err == nil && failures > 0 { // it may have been a breaker's trial
 			c.mu.Lock()
-			c.succeeded(c.routing.find(slice), time.Now())
-			c.dispatch()
+			c.sends.succeeded(c.routing.find(slice), time.Now())
+			c.sends.dispatch()
 			c.mu.Unlock()
 		}
 		if err == nil || isVerdict(err) {
@@ -181,13 +181,13 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		}
 		lastErr = err
 		c.mu.Lock()
-		c.blame(n, err)
+		c.routing.blame(n, err)
 		c.mu.Unlock()
 		select {
 		case <-time.After(c.jitter.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():
 		}
-		if failures > 0 && c.awaitBreaker(ctx, slice, left) {
+		if failures > 0 && c.sends.awaitBreaker(ctx, slice, left) {
 			failures, late = -1, true // begin again, at the host
 		}
 	}

@@ -177,7 +177,7 @@ func (r *room) hold(k *call) {
 	r.held.Remove(place)
 }
 
-// releaseHeld lets the callers of [Client.hold] go, in their order, while there is room to keep their messages.
+// releaseHeld lets the callers of [room.hold] go, in their order, while there is room to keep their messages.
 func (r *room) releaseHeld() {
 	for place := r.held.Front(); place != nil; place = r.held.Front() {
 		k := place.Value.(*call)

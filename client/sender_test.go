@@ -122,7 +122,7 @@ func TestRefusedMessagesGoAheadOfNewerOnes(t *testing.T) {
 	}
 }
 
-// player does a Client's part. Whatever the answer, it settles a batch's messages.
+// player does a dispatcher's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender
 	byName map[string]*shard

@@ -31,13 +31,13 @@ type lookout struct {
 }
 
 // hearHosting takes in an [api.HeaderHosting].
-func (c *Client) hearHosting(news api.Hosting) {
-	host, now := c.routing.named[news.Node], time.Now()
+func (r *routing) hearHosting(news api.Hosting) {
+	host, now := r.named[news.Node], time.Now()
 	var deposed []*node
 	for _, hosted := range news.Shards {
-		sh := c.routing.byID[hosted.Shard]
+		sh := r.byID[hosted.Shard]
 		if host == nil || sh == nil {
-			c.routing.doubt()
+			r.doubt()
 			continue
 		} else if hosted.Token < sh.token { // from a node that has not heard of its own fall
 			continue
@@ -47,12 +47,12 @@ func (c *Client) hearHosting(news api.Hosting) {
 		if old == host {
 			continue
 		}
-		c.move(sh, host)
+		r.move(sh, host)
 		if old != nil {
 			old.deposed, deposed = now, append(deposed, old)
 		}
 		if !sh.breaker.stranded && sh.breaker.succeeded(now) { // a heal needs its slow start
-			c.resume(sh)
+			r.changes.regained = append(r.changes.regained, sh)
 		}
 	}
 	for _, old := range deposed {
@@ -69,44 +69,44 @@ func (n *node) recallIfDeposed(now time.Time) {
 }
 
 // lookLater has the Client look for silent hosts, for as long as a request waits for any.
-func (c *Client) lookLater() {
-	if !c.lookout.timed {
-		c.lookout.timed = true
-		c.after(lookEvery, c.look)
+func (r *routing) lookLater() {
+	if !r.lookout.timed {
+		r.lookout.timed = true
+		r.after(lookEvery, r.look)
 	}
 }
 
-func (c *Client) look() {
-	c.lookout.timed = false
+func (r *routing) look() {
+	r.lookout.timed = false
 	now := time.Now()
-	for _, n := range slices.Concat(c.routing.nodes, c.seeds) {
+	for _, n := range slices.Concat(r.nodes, r.seeds) {
 		silent, awaited := n.silence.lasted(now)
 		if !awaited {
 			continue
 		}
-		c.lookLater()
+		r.lookLater()
 		n.recallIfDeposed(now)
-		n.silence.endIfOverdue(c.requester.answerDue(n), now)
-		if silent >= enquireAfter+2*(n.latency.get()+c.requester.queued.get()) && now.After(n.nextEnquiry) {
+		n.silence.endIfOverdue(r.requester.answerDue(n), now)
+		if silent >= enquireAfter+2*(n.latency.get()+r.requester.queued.get()) && now.After(n.nextEnquiry) {
 			n.nextEnquiry = now.Add(min(silent/4, enquireAfter))
-			c.enquireAbout(n, now)
+			r.enquireAbout(n, now)
 		}
 	}
 }
 
 // enquireAbout asks the nodes that could have replaced a host, but for those that are silent too.
-func (c *Client) enquireAbout(host *node, now time.Time) {
-	for _, sh := range c.routing.shards {
+func (r *routing) enquireAbout(host *node, now time.Time) {
+	for _, sh := range r.shards {
 		if sh.host != host || sh.actors+sh.reading == 0 || sh.stranded {
 			continue
 		}
 		for _, n := range sh.nodes {
 			silent, awaited := n.silence.lasted(now)
-			if n == host || n.probing || awaited && silent >= deposedAfter || c.lookout.enquiries == maxEnquiries {
+			if n == host || n.probing || awaited && silent >= deposedAfter || r.lookout.enquiries == maxEnquiries {
 				continue
 			}
-			c.lookout.enquiries++
-			c.probe(n, func() { c.lookout.enquiries-- })
+			r.lookout.enquiries++
+			r.probe(n, func() { r.lookout.enquiries-- })
 		}
 	}
 }
