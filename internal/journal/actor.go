@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -64,6 +65,7 @@ type Activator struct {
 	access
 	activations  atomic.Uint64
 	packed       packedActors
+	coldness     coldness
 	afterErasure func(error)    // runs when a turn that erases is settled, before it is answered
 	oldValues    *sweepProgress // reopened by a turn that writes one
 }
@@ -74,7 +76,9 @@ func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	if packed := s.unpack(o); packed != nil {
 		return packed, s.checked(nil)
 	}
+	began := time.Now()
 	head, err := s.head(o)
+	s.coldness.note(time.Since(began))
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
