@@ -354,10 +354,10 @@ func (l *life) lead(lead *replication.Lead) {
 // resolve prefers gossip's address for a peer, which follows a move at once.
 func (l *life) resolve(id ident.Node) (addr string, ok bool) {
 	if m, ok := l.members.View().Member(id); ok {
-		return membership.TransportAddr(m.Addr), true
+		return membership.TransportAddr(l.members.Locate(id, m.Addr)), true
 	}
 	if t := l.directory.Table(); t != nil && t.Seated(id) {
-		return membership.TransportAddr(t.Member(id).Addr), true
+		return membership.TransportAddr(l.members.Locate(id, t.Member(id).Addr)), true
 	}
 	return "", false
 }
