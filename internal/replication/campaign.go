@@ -99,6 +99,9 @@ func (g *group) awaitsVote(now tick) bool {
 
 func (g *group) tick(now tick) {
 	g.tickRecall(now)
+	if g.backlog > 0 && len(g.toApply) > 0 {
+		wake.Up(g.applyWake) // see [group.appliesAfterFetches]
+	}
 	switch {
 	case g.role == raft.StateLeader:
 		g.tickLeader(now)

@@ -19,7 +19,8 @@ const (
 
 // handBacks is a node's part in that, as a transferee and as a leader.
 type handBacks struct {
-	behindUntil atomic.Int64
+	behindUntil  atomic.Int64
+	awaitedUntil atomic.Int64 // while commits wait for this node to fetch old entries
 
 	beat  tick // the latest at which it has handed back; the ticker's own
 	given int
