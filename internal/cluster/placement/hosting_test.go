@@ -81,7 +81,7 @@ func (p *hostingPlayer) found(t *testing.T, d *datadriven.TestData) {
 	d.MaybeScanArgs(t, "zones", &zones)
 	d.ScanArgs(t, "shards", &shards)
 	d.ScanArgs(t, "rate", &rate)
-	*p = hostingPlayer{table: found(t, nodes(size, zones), Charter{Shards: shards}), machines: map[ident.Node]machine{}}
+	*p = hostingPlayer{table: found(t, nodes(size, zones), Charter{Shards: shards, Peers: 16}), machines: map[ident.Node]machine{}}
 	p.rates, p.reads = map[ident.Shard]float64{}, map[ident.Shard]float64{}
 	for _, n := range everyone(p.table) {
 		p.machines[n] = healthy
