@@ -77,6 +77,7 @@ func (g *group) symptoms(now tick) symptoms {
 
 // follow looks for the transferee that a verdict calls for.
 func (g *group) follow(v verdict, now tick) {
+	anyPeer := func(*peer) bool { return true }
 	switch v {
 	case mustResign:
 		g.resignUnfit(now)
@@ -87,14 +88,15 @@ func (g *group) follow(v verdict, now tick) {
 	case toAnyOther:
 		g.stepAside(now, g.candidates())
 	case toApplied:
-		g.yieldToApplied(now)
+		g.yieldToReady(now, anyPeer)
 	case toFasterDisk:
-		g.yieldToApplied(now)
+		g.yieldToReady(now, anyPeer)
 		if g.handingOver() {
 			g.health.decline.renew(now)
 		}
 	case toBetterLinked:
-		g.yieldToBetterLinked(now)
+		// One with the same trouble has lately declined the shard.
+		g.yieldToReady(now, func(p *peer) bool { return p.lateness < degradedAt && !p.starved && !p.offer.putsOff(now) })
 	case toPreferred:
 		g.yieldToPreferred(now)
 	}
@@ -173,10 +175,10 @@ func (g *group) replaying(now tick) bool {
 	return g.applied.Term != g.hard.term && now-g.roleSince >= 2*beat && g.applied.Index < g.commits[1]
 }
 
-// yieldToApplied hands the shard to a replica that could serve at once, if there is one.
-func (g *group) yieldToApplied(now tick) {
+// yieldToReady hands the shard to a suitable replica that could serve at once, if there is one.
+func (g *group) yieldToReady(now tick, suits func(*peer) bool) {
 	for _, n := range g.candidates() {
-		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) {
+		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) && suits(g.peers[r.ID]) {
 			g.handOver(r)
 			return
 		}

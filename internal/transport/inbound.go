@@ -28,7 +28,7 @@ type inbound struct {
 	conn   *conn
 	from   ident.Node
 	watch  *watch // its peer's
-	queued signal
+	queued chan struct{}
 	// answers are those in the queue and those being written.
 	answers admission.Holder
 	// underWay counts the calls that have not been answered.
@@ -47,7 +47,7 @@ type inbound struct {
 }
 
 func newInbound(t *Transport, c *conn, from ident.Node) *inbound {
-	return &inbound{t: t, conn: c, from: from, watch: &t.peer(from).watch, queued: make(signal, 1)}
+	return &inbound{t: t, conn: c, from: from, watch: &t.peer(from).watch, queued: make(chan struct{}, 1)}
 }
 
 // run returns why the connection ended.

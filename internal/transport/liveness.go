@@ -26,7 +26,7 @@ const (
 
 // liveness is the peers that are watched.
 type liveness struct {
-	wake      signal
+	wake      chan struct{}
 	onSilence []func(ident.Node) // written only before Start
 
 	mu      sync.Mutex
@@ -58,7 +58,7 @@ func (t *Transport) Watch(n ident.Node) {
 	if p.watch.left == 0 {
 		p.watch.quiet = 0
 		l.watched = append(l.watched, p)
-		l.wake.raise()
+		wake.Up(l.wake)
 	}
 	p.watch.left = watchFor
 }

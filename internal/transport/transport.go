@@ -164,8 +164,8 @@ func New(cfg Config) (*Transport, error) {
 		listener: listener,
 		metrics:  newMetrics(cfg.Env.Metrics),
 		warnings: throttledLog{log: cfg.Env.Log},
-		watchdog: watchdog{wake: make(signal, 1), pulse: cfg.Env.Pulse},
-		liveness: liveness{wake: make(signal, 1)},
+		watchdog: watchdog{wake: make(chan struct{}, 1), pulse: cfg.Env.Pulse},
+		liveness: liveness{wake: make(chan struct{}, 1)},
 		started:  make(chan struct{}),
 		lobby:    sealed.NewLobby(cfg.Env.Files.Lobby(), 0),
 
@@ -334,14 +334,4 @@ func (t *Transport) roundTrip() time.Duration {
 		return 0
 	}
 	return t.cfg.RoundTrip()
-}
-
-// signal wakes one goroutine without ever blocking the waker.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

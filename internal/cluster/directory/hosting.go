@@ -103,8 +103,8 @@ func (now readings) since(before readings) placement.Sample {
 	return sample
 }
 
-// glance is those of this node's counters that show whether it is grey. A leader of cluster version 12 asks for them alone.
-func (d *Directory) glance() *pb.Counters {
+// counters are this node's own.
+func (d *Directory) counters() *pb.Counters {
 	syncs, syncing := d.Disk.SyncTime()
 	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing)}
 	if d.Env.Waited != nil {
@@ -112,12 +112,6 @@ func (d *Directory) glance() *pb.Counters {
 		c.WaitedNs, c.RanNs = int64(waited), int64(ran)
 	}
 	c.Overloaded = d.Load != nil && d.Load.Overloaded()
-	return c
-}
-
-// counters are this node's own.
-func (d *Directory) counters() *pb.Counters {
-	c := d.glance()
 	c.Usage = d.usage()
 	if d.Load != nil {
 		c.Sweeps = d.sweeps()

@@ -65,7 +65,8 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	r := b.newRound(t, false)
 	r.evacuate()
 	r.passOnUnreadable()
-	if r.displaced() && b.newRound(t, true).isEven() {
+	displaced := slices.ContainsFunc(t.Shards, func(s Shard) bool { return s.StandIn != 0 })
+	if displaced && b.newRound(t, true).isEven() {
 		r.goHome(true)
 	} else {
 		r.goHome(false)
@@ -194,20 +195,10 @@ func (r *round) away(s *hostedShard) (home *hostLoad) {
 	return home
 }
 
-func (r *round) displaced() bool {
-	for _, s := range r.shards {
-		if r.away(s) != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // isEven reports whether no node stands out, even by half the margin. The other half is the hysteresis.
 func (r *round) isEven() bool {
 	r.departures = nil // a move that must wait is still wanted
-	least := r.nodes[len(r.nodes)-1].with(0)
-	return !slices.ContainsFunc(r.nodes, func(from *hostLoad) bool { return r.relief(from, least, 0.5) != nil })
+	return !slices.ContainsFunc(r.nodes, func(from *hostLoad) bool { return r.relief(from, 0.5) != nil })
 }
 
 // goHome dismisses stand-ins: all, a few at a time, or those whose shards would be no worse off at home.
@@ -229,7 +220,7 @@ func (r *round) level() {
 		if from.moved || len(r.changes) >= max(4, len(r.nodes)/8) {
 			continue
 		}
-		for h := r.relief(from, r.nodes[len(r.nodes)-1].with(0), 1); h != nil && h.shard != nil; h = h.after {
+		for h := r.relief(from, 1); h != nil && h.shard != nil; h = h.after {
 			r.move(h.shard, h.to)
 			r.departures.note(h.shard.ID, r.now)
 		}
@@ -246,9 +237,9 @@ type hop struct {
 }
 
 // relief searches breadth first for a node that can take load off another, and returns the last hop of the way there.
-// The nodes in between pass on about as much as they take. No node's load is under least.
-func (r *round) relief(from *hostLoad, least, strictness float64) *hop {
-	load := from.with(0)
+// The nodes in between pass on about as much as they take.
+func (r *round) relief(from *hostLoad, strictness float64) *hop {
+	load, least := from.with(0), r.nodes[len(r.nodes)-1].with(0)
 	limit := load * (1 - strictness*margin)
 	seen := map[*hostLoad]bool{from: true}
 	front := []*hop{{to: from}}

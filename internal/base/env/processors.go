@@ -6,13 +6,10 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// processorsIdled is [Env.Idled], by what Linux says of each processor. Where there is no /proc it is zero.
-func processorsIdled() time.Duration { return readProcessors().idle }
-
 // processorTimes are those of the processors that the process may use, together.
 type processorTimes struct {
-	idle, busy time.Duration
-	stolen     time.Duration // they had work, and the hypervisor ran another machine
+	busy   time.Duration
+	stolen time.Duration // they had work, and the hypervisor ran another machine
 }
 
 func readProcessors() (all processorTimes) {
@@ -29,7 +26,6 @@ func readProcessors() (all processorTimes) {
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 	for _, number := range status.CpusAllowedList {
 		cpu := stat.CPU[int64(number)]
-		all.idle += seconds(cpu.Idle + cpu.Iowait)
 		all.busy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ)
 		all.stolen += seconds(cpu.Steal)
 	}
