@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -50,9 +51,10 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 		b.cuts.Want(holder, h.Epoch)
 	}
 	return api.Held{
-		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates()},
-		Table:  t.Version,
-		Cuts:   b.cuts.Hold(h.Epoch),
+		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(),
+			AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated()},
+		Table: t.Version,
+		Cuts:  b.cuts.Hold(h.Epoch),
 	}, nil
 }
 

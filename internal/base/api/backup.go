@@ -47,6 +47,8 @@ type Origin struct {
 	Lineage uint64 `json:"lineage,string,omitempty"`
 	// HoldDatesMs has the dates at which holds of calls began and ended, in turn. Backups from before cluster version 12 lack it.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
+	// AllBreaksDated is that of the [Cluster]. Backups from before cluster version 13 lack it.
+	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -83,6 +85,8 @@ type Restore struct {
 	Lineage uint64 `json:"lineage,string,omitempty"`
 	// HoldDatesMs is that of the [Origin]. With it, deadlines still allow for those holds.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
+	// AllBreaksDated is that of the [Origin].
+	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.

@@ -33,8 +33,8 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			CallsReleased: uint64(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
-			CallsUnsettled: s.CallsUnsettled,
-			Ancestor:       uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
+			CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
+			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, FoundedAt: s.Descent.FoundedAt, TokenFloor: uint64(s.Descent.TokenFloor),
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
 		}
@@ -54,7 +54,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
-			DisksNeverRestored: s.DisksNeverRestored, CallsUnsettled: s.CallsUnsettled,
+			DisksNeverRestored: s.DisksNeverRestored, CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

@@ -77,6 +77,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
+		charter.BackupDated = r.AllBreaksDated && r.ClusterVersion >= placement.DatedBackupsVersion
 		if mayHaveHeldUndated(r) {
 			charter.HoldDates = []int64{0}
 		}

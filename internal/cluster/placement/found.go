@@ -57,11 +57,12 @@ type Charter struct {
 
 	// Backup, if set, is the id of a backup that is to be restored. The shards then
 	// begin with this Epoch.
-	Backup     string
-	Epoch      uint32
-	TokenFloor ident.Token
-	Ancestor   ident.Cluster
-	HoldDates  []int64 // as of the backup
+	Backup      string
+	Epoch       uint32
+	TokenFloor  ident.Token
+	Ancestor    ident.Cluster
+	HoldDates   []int64 // as of the backup
+	BackupDated bool
 
 	History            ident.History
 	DisksNeverRestored bool
@@ -104,6 +105,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,
 		Restoring:      c.Backup != "",
+		BackupDated:    c.BackupDated,
 		CallsReleased:  c.firstRelease(),
 		Ancestor:       c.Ancestor,
 

@@ -56,6 +56,8 @@ type Settings struct {
 	// set its rows are still being loaded, and no shard may have a host.
 	Backup    string
 	Restoring bool
+	// BackupDated says that the backup's cluster had a date for each of its restores and recoveries.
+	BackupDated bool
 	// SweptAt is for [Table.Swept].
 	SweptAt uint64
 	// Ancestor is the cluster that a restored one goes back to, through any number of restores.

@@ -138,6 +138,7 @@ type Settings struct {
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
 	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"`  // from cluster version 12
 	CallsUnsettled     bool                   `protobuf:"varint,410,opt,name=calls_unsettled,json=callsUnsettled,proto3" json:"calls_unsettled,omitempty"` // from cluster version 13
+	BackupDated        bool                   `protobuf:"varint,365,opt,name=backup_dated,json=backupDated,proto3" json:"backup_dated,omitempty"`          // from cluster version 13
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -311,6 +312,13 @@ func (x *Settings) GetCallHoldsMs() []int64 {
 func (x *Settings) GetCallsUnsettled() bool {
 	if x != nil {
 		return x.CallsUnsettled
+	}
+	return false
+}
+
+func (x *Settings) GetBackupDated() bool {
+	if x != nil {
+		return x.BackupDated
 	}
 	return false
 }
@@ -2636,7 +2644,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe9\x05\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x8d\x06\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2659,7 +2667,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
 	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\"\n" +
 	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12(\n" +
-	"\x0fcalls_unsettled\x18\x9a\x03 \x01(\bR\x0ecallsUnsettled\x12\x1a\n" +
+	"\x0fcalls_unsettled\x18\x9a\x03 \x01(\bR\x0ecallsUnsettled\x12\"\n" +
+	"\fbackup_dated\x18\xed\x02 \x01(\bR\vbackupDated\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +

@@ -160,6 +160,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.BackupDated {
+		i--
+		if m.BackupDated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.CallHoldsMs) > 0 {
 		var pksize2 int
 		for _, num := range m.CallHoldsMs {
@@ -2665,6 +2677,9 @@ func (m *Settings) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.BackupDated {
+		n += 3
+	}
 	if m.CallsUnsettled {
 		n += 3
 	}
@@ -4381,6 +4396,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallHoldsMs", wireType)
 			}
+		case 365:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupDated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BackupDated = bool(v != 0)
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallsUnsettled", wireType)
