@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // route is one operation of the API. An error from serve becomes the response.
@@ -91,7 +92,7 @@ func (g *Gateway) newRoutes() routes {
 			"/metrics":              get("metrics", g.scrape).to(scrapers),
 			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(scrapers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
-			members.Path:            get("outlines", outlines(g.Types)).to(anyToken),
+			members.Path:            get("outlines", outlines(g.Types, g.Speaks)).to(anyToken),
 			"/v1/schemas":           get("schemas", g.schemas).to(readers),
 			"/v1/schemas/forget":    post("schemas_forget", g.forgetSchema),
 			"/v1/keys":              get("keys", g.keys),
@@ -218,9 +219,13 @@ func describe(types app.Registry) func(*exchange) error {
 }
 
 // outlines serves GET /v1/outlines.
-func outlines(types app.Registry) func(*exchange) error {
+func outlines(types app.Registry, speaks func(version uint32) bool) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
-	return func(x *exchange) error { return x.respond(program()) }
+	return func(x *exchange) error {
+		p := program()
+		p.Gated = speaks == nil || speaks(gate.ClientsVersion)
+		return x.respond(p)
+	}
 }
 
 func noSuchRoute(x *exchange) error {
