@@ -214,3 +214,34 @@ func TestABurstOfCostlyTimersHoldsNoActorAndShowsAsLate(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits(t *testing.T) {
+	for name, stall := range map[string]func(timerWorld) (end func()){
+		"for reads": func(w timerWorld) func() { return w.host.Load().HoldReads() },
+		"for commits": func(w timerWorld) func() {
+			w.node.DelaySyncs(3 * time.Second)
+			return func() { w.node.DelaySyncs(0) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTimerWorld(t, func(t *testing.T, w timerWorld) {
+				for i := range 4000 {
+					w.wind("crowd", fmt.Sprint(i), 0)
+				}
+				time.Sleep(time.Until(w.midnight.Add(500 * time.Millisecond)))
+				end := stall(w)
+				time.Sleep(2 * time.Second)
+				if firing := w.host.Load().Firing(); firing > 500 {
+					t.Errorf("%d timers have left the disk", firing)
+				}
+				end()
+				time.Sleep(10 * time.Second)
+				for key := range w.set {
+					if all := ringsOf(key); len(all) != 1 {
+						t.Fatalf("%q fired %v", key, all)
+					}
+				}
+			})
+		})
+	}
+}

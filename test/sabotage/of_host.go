@@ -30,6 +30,20 @@ var _ = guard([]safeguard{
 		unseen: "its handlers take no processor time",
 	},
 	{
+		name: "a burst stays on the disk while its timers wait for reads",
+		file: "internal/host",
+		find: "w == nil || w.waiting.Load() <", put: "BROKEN || w == nil || w.waiting.Load() <",
+		test:   "TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits",
+		unseen: "it has no bursts of timers",
+	},
+	{
+		name: "a burst stays on the disk while its timers wait for commits",
+		file: "internal/host",
+		find: "sh.unsavedTimers.Load() < int64(share)", put: "(BROKEN || sh.unsavedTimers.Load() < int64(share))",
+		test:   "TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits",
+		unseen: "it has no bursts of timers",
+	},
+	{
 		name: "a costly timer waits for its run outside its mailbox",
 		file: "internal/host",
 		find: "handler == nil || !j.pulled", put: "BROKEN || handler == nil || !j.pulled",
