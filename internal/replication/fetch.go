@@ -122,11 +122,13 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	settle(nil)
 	defer g.awaitTurn(ctx)()
 	var ask pb.Fetch
+	var committed uint64 // by the leader
 	if !locked(func() {
 		o := g.offer
 		if g.offer = nil; g.fetched.term != o.Term {
 			g.fetched = entryID{term: o.Term}
 		}
+		committed = o.Commit
 		ask = pb.Fetch{
 			Shard: o.Shard, Epoch: o.Epoch, From: g.id, Term: o.Term,
 			After: max(o.Index, g.fetched.index), Bytes: o.Withheld.Bytes,
@@ -136,7 +138,10 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}
 	// take appends a piece, and reports whether that has brought the log on.
 	take := func() (advanced bool) {
-		if !s.Disk.SpendOnBacklog(int(ask.Bytes)) && g.atLeisure.Load() { // to stay behind is better than to fill the disk
+		// To stay behind is better than to fill the disk. But an entry that waits for its commit has been charged by its host.
+		needed := !g.atLeisure.Load()
+		fits := s.Disk.SpendOnBacklog(int(ask.Bytes), needed)
+		if !fits && (!needed || ask.After < committed) {
 			return false
 		}
 		if w := s.call(ctx, leader, &ask); w != nil {

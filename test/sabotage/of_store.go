@@ -58,6 +58,13 @@ var _ = guard([]safeguard{
 		unseen: "its disks are never full",
 	},
 	{
+		name: "log: a needed replica fetches only what its disk has room for",
+		file: "internal/replication",
+		find: "(!needed || ask.After < committed)", put: "(!needed || !BROKEN && ask.After < committed)",
+		pkg: "internal/host", test: "TestNeededReplicaCatchesUpOnlyAsFarAsItsDiskHasRoom",
+		unseen: "its disks are never full",
+	},
+	{
 		name: "store: a recovery reads its survivors' disks first",
 		file: "internal/cluster/directory",
 		find: "if question.Reread && len(told.Shards) > 0 {", put: "if !BROKEN && question.Reread && len(told.Shards) > 0 {",
