@@ -162,7 +162,9 @@ func (g *group) campaign(now tick) {
 		self:       s.self,
 		line:       g.candidates(),
 		slack:      s.slack(),
-		eligible:   g.fit() && g.desc.votes(s.self) && !g.health.standsBack(now) && g.mayStand(),
+		eligible:   !g.removed && g.desc.votes(s.self) && !g.health.standsBack(now) && g.mayStand(),
+		fit:        g.fit(),
+		needed:     !g.fit() && !g.othersCanElect(),
 		syncing:    g.syncedTerm < g.hard.term,
 		awaitsVote: g.awaitsVote(now),
 	})
@@ -174,8 +176,8 @@ func (g *group) campaign(now tick) {
 // outrun answers a request for a pre-vote from a replica with a shorter log, by standing at once.
 func (g *group) outrun(w *pb.Message, now tick) {
 	shorter := cmp.Or(cmp.Compare(w.LogTerm, g.entries.lastTerm()), cmp.Compare(w.Index, g.entries.last)) < 0
-	if shorter && g.role == raft.StateFollower && g.leader == raft.None {
-		g.election.outran()
+	if shorter && g.leader == raft.None {
+		g.election.outran(now)
 		g.campaign(now)
 	}
 }

@@ -27,7 +27,7 @@ type leaderNews struct {
 // is heard from it is stale.
 func (n leaderNews) doubtful() bool {
 	return n.silence > 0 && n.refused ||
-		n.overdue >= float64(lenient(1, n.starved)) ||
+		n.overdue >= 1 ||
 		n.silence > beat+1 && n.unwilling ||
 		n.silence > lenient(patience, n.starved) ||
 		n.replyAge > lenient(staleAfter, n.excusesStale)
@@ -47,12 +47,13 @@ func (n leaderNews) seconds() bool {
 type election struct {
 	random func(n int) int // below n
 
-	lost       ident.Node // the leader last given up on
-	lostIn     uint64     // that one's term
-	noticeDue  tick       // when the next notice of another's ballot is overdue
-	campaignAt tick       // the earliest time, for the first in line
-	skipsLine  bool       // at its next turn
-	ballots    int        // real elections seen since there was a leader
+	lost        ident.Node // the leader last given up on
+	lostIn      uint64     // that one's term
+	noticeDue   tick       // when the next notice of another's ballot is overdue
+	campaignAt  tick       // the earliest time, for the first in line
+	skipsLine   bool       // at its next turn
+	outranUntil tick       // another has lately stood with a shorter log
+	ballots     int        // real elections seen since there was a leader
 }
 
 // candidacy is how a replica without a leader stands at one tick.
@@ -61,7 +62,9 @@ type candidacy struct {
 	line  []ident.Node // the voters that could lead, the most preferred first
 	slack tick
 
-	eligible   bool // it may lead, and may ask for votes
+	eligible   bool // it may ask for votes
+	fit        bool // and its node may lead
+	needed     bool // the others that are fit are no majority
 	syncing    bool // its new term is not on the disk yet
 	awaitsVote bool // from a living replica that has promised one
 }
@@ -69,7 +72,7 @@ type candidacy struct {
 // begin starts the replicas' turns.
 func (e *election) begin(now tick) { e.campaignAt = now }
 
-func (e *election) leaderFound() { e.ballots, e.lost, e.skipsLine = 0, 0, false }
+func (e *election) leaderFound() { e.ballots, e.lost, e.skipsLine, e.outranUntil = 0, 0, false, 0 }
 
 func (e *election) leaderLost(leader ident.Node, term uint64) { e.lost, e.lostIn = leader, term }
 
@@ -94,7 +97,9 @@ func (e *election) ballotNoticed(now, slack tick) {
 }
 
 // outran has this replica stand at once, when the one that went first cannot win for its shorter log.
-func (e *election) outran() { e.skipsLine = e.lost != 0 && e.ballots == 0 }
+func (e *election) outran(now tick) {
+	e.skipsLine, e.outranUntil = e.lost != 0 && e.ballots == 0, now+patience
+}
 
 // replacing reports whether the leader of that term was given up, and its successor's ballot waits for a disk.
 func (e *election) replacing(term uint64, now tick) bool {
@@ -103,7 +108,8 @@ func (e *election) replacing(term uint64, now tick) bool {
 
 // tick reports whether to stand now. The preferred replica goes first, but may lack the last entry, so all get their turn.
 func (e *election) tick(now tick, c candidacy) (stand bool) {
-	if !c.eligible {
+	// One that is unfit, as when it is stopping, may be the only one that can win. It then stands to hand its log on.
+	if !c.eligible || !c.fit && !(c.needed && now < e.outranUntil) {
 		e.campaignAt = now + 1
 	}
 	if c.syncing {

@@ -19,6 +19,7 @@ import (
 //	found | ballot | notice [slack=N]     a leader is known; a real election begins; another's waits for a disk
 //	wait for=N line=(NODE,...) FACT...    ticks without a leader, and prints when it stands
 //	lead for=N FACT...                    ticks as a leader with a new entry at each, and prints its verdicts
+//	catch-up for=N FACT...                ticks as a node that has returned
 //	role                                  its role changes
 //	stand-back [alone]                    it leaves the shard to the others, unless it has just done so
 func TestPolicies(t *testing.T) {
@@ -30,10 +31,11 @@ func TestPolicies(t *testing.T) {
 }
 
 type scripted struct {
-	now      tick
-	election election
-	health   leaderHealth
-	log      commitSample
+	now       tick
+	election  election
+	health    leaderHealth
+	handBacks handBacks
+	log       commitSample
 }
 
 func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
@@ -57,7 +59,7 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 		}
 		return "follows"
 	case "outran":
-		r.election.outran()
+		r.election.outran(r.now)
 	case "lose":
 		r.election.leaderLost(ident.Node(number("leader")), 1)
 		r.election.begin(r.now)
@@ -73,6 +75,13 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 		return r.wait(t, d, number("for"), number("slack"))
 	case "lead":
 		return r.lead(d, number("for"))
+	case "catch-up":
+		c := catchUpState{copying: d.HasArg("copying"), spare: d.HasArg("spare"), flushesLag: d.HasArg("flushes-lag")}
+		for range number("for") {
+			r.now++
+			r.handBacks.noteCatchUp(c, r.now)
+		}
+		return fmt.Sprintf("takes shards back: %t", !r.handBacks.catchingUp(r.now))
 	case "role":
 		r.health.roleChanged(r.now)
 		return fmt.Sprintf("declines the shard for %d", max(r.health.decline.until-r.now, 0))
@@ -88,7 +97,8 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 func (r *scripted) wait(t *testing.T, d *datadriven.TestData, length, slack tick) string {
 	c := candidacy{
 		self: 1, slack: slack,
-		eligible: !d.HasArg("ineligible"), syncing: d.HasArg("syncing"), awaitsVote: d.HasArg("awaits-vote"),
+		eligible: !d.HasArg("ineligible"), fit: !d.HasArg("unfit"), needed: d.HasArg("needed"),
+		syncing: d.HasArg("syncing"), awaitsVote: d.HasArg("awaits-vote"),
 	}
 	var line []int
 	d.ScanArgs(t, "line", &line)

@@ -291,7 +291,9 @@ func (s *Store) tickLoop() {
 		if now%beat == 0 {
 			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
 		}
-		s.handBacks.noteCatchUp((s.catchingUp.inUse() || len(s.receiving) > 0) && !s.throttle.spare, now)
+		s.handBacks.noteCatchUp(catchUpState{
+			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.throttle.spare, flushesLag: s.Disk.DB.FlushesLag(),
+		}, now)
 		logs = logs[:0]
 		for _, g := range s.all() {
 			g.do(func() {

@@ -22,7 +22,7 @@ const (
 // detector decides when one peer has fallen silent. It does no I/O, and reads no clock.
 //
 // Its patience follows the peer. A far one gets two round trips more. One whose traffic has had gaps, through lost
-// packets, stolen time or a flapping link, gets half as much again as the second longest: one gap is an accident.
+// packets, stolen time or a flapping link, gets twice the second longest: one gap is an accident.
 // So whatever keeps happening stops raising alarms, and the slower time-outs of the layers above take over.
 type detector struct {
 	quiet time.Duration // since it was last heard
@@ -45,7 +45,7 @@ func (d *detector) advance(now time.Time, heard bool) (probe bool) {
 		d.quiet += step
 		return d.quiet%probeAfter == 0
 	}
-	if length := d.quiet + step; 3*length/2 > leastPatience && length < outage {
+	if length := d.quiet + step; 2*length > leastPatience && length < outage {
 		d.remember(append(d.gaps, gap{length, now}))
 	}
 	d.quiet = 0
@@ -77,6 +77,6 @@ func (d *detector) overdue() float64 {
 	if d.trip == 0 {
 		return 0
 	}
-	patience := max(leastPatience+(2*d.trip).Truncate(step), 3*d.usual/2)
+	patience := max(leastPatience+(2*d.trip).Truncate(step), 2*d.usual)
 	return float64(d.quiet) / float64(patience)
 }
