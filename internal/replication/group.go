@@ -58,7 +58,7 @@ type group struct {
 	floor      uint64            // every replica has the log up to here
 
 	lead      *Lead // while this node may propose
-	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
+	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the scheduler
 	hearing   bool  // or it follows from a post, on the connection's reader
 
 	roleSince tick      // when its role or its leader last changed
@@ -69,7 +69,8 @@ type group struct {
 	health    leaderHealth
 	transfer
 	fetcher
-	recall
+	rejoin    rejoin
+	inherited entryID // the last term in which it led and applied an earlier leader's change; see [group.confirmed]
 	audit
 	heartbeatCoalescer
 	currency
@@ -156,7 +157,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	if g.lineage, err = openLineage(s.Disk.DB, shard, rows.truncated.Index); err != nil {
 		return nil, err
 	}
-	g.recall = recall{recalled: rows.hard.Recalled, openAt: s.now()}
+	g.rejoin = rejoin{recalled: rows.hard.Recalled, openAt: s.now()}
 	if g.hard.commit > g.entries.last {
 		return nil, fmt.Errorf("%w: shard %d's log ends before its commit index", disk.ErrCorrupt, shard)
 	}
@@ -376,7 +377,7 @@ func (g *group) grantPreVotes(messages []*raftpb.Message) (rest []*raftpb.Messag
 }
 
 func (g *group) hardState() *pb.HardState {
-	return &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit, Recalled: g.recalled}
+	return &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit, Recalled: g.rejoin.recalled}
 }
 
 // stored runs once a write is in the store, perhaps not yet synced.

@@ -76,7 +76,7 @@ type Config struct {
 	CheckEvery time.Duration
 	// TrialEvery is how often the node tries whether it can call a peer. The default is 2 s, and see reach.go.
 	TrialEvery time.Duration
-	// BusyRate is how many writes a second make the node propose in rounds. The default follows its processors: see rounds.go.
+	// BusyRate is how many writes a second make the node propose in rounds. The default follows its processors: see scheduler.go.
 	BusyRate int
 }
 
@@ -85,9 +85,7 @@ type Store struct {
 	Config
 	self      ident.Node
 	writer    *writer
-	cork      *transport.Cork // on proposals' appends
-	pacer     pacer
-	rounds    rounds
+	scheduler *commitScheduler
 	lazy      lazyAppliers
 	handBacks handBacks
 	openings  atomic.Uint64 // of replicas
@@ -167,12 +165,8 @@ func New(c Config) *Store {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
-	s.writer, s.cork = startWriter(s), c.Transport.NewCork()
-	s.rounds = rounds{pacer: &s.pacer, now: c.Env.Now, busyRate: float64(c.BusyRate)}
-	s.pacer.start = func() {
-		s.writer.start()
-		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
-	}
+	s.writer = startWriter(s)
+	s.scheduler = newCommitScheduler(s.writer.start, c.Transport.NewCork(), c.Env.Now, c.BusyRate)
 	c.Transport.OnSilence(s.replaceSilent)
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
@@ -184,7 +178,7 @@ func New(c Config) *Store {
 }
 
 // Start opens the replicas on the disk, and lets them vote. The caller must
-// have trusted the disk. If that took [disk.Disk.TrustUnproven], they first ask their peers: see recall.go.
+// have trusted the disk. If that took [disk.Disk.TrustUnproven], they first ask their peers: see rejoin.go.
 func (s *Store) Start() error {
 	return s.rebuild(func() error {
 		shards, err := savedShards(s.Disk.DB)
@@ -286,10 +280,10 @@ func (s *Store) tickLoop() {
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
-		s.rounds.review()
+		s.scheduler.review()
 		now := tick(s.ticks.Add(1))
 		if now%beat == 0 {
-			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
+			s.throttle.review(s.Env.Busy, s.scheduler.round() != 0)
 		}
 		s.handBacks.noteCatchUp(catchUpState{
 			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.throttle.spare, flushesLag: s.Disk.DB.FlushesLag(),

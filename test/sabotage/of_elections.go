@@ -45,4 +45,22 @@ var _ = guard([]safeguard{
 		find: "d.trip = max(trip, 1)", put: "if d.trip = max(trip, 1); BROKEN {\nd.trip = 1\n}",
 		test: "TestFarPeerIsNotSilent", unseen: "it costs only time",
 	},
+	{
+		name: "elections: an unfit replica with the longest log stands",
+		file: "internal/replication/election.go",
+		find: "!(c.needed &&", put: "!(!BROKEN && c.needed &&",
+		test: "TestUnfitReplicaHandsOnTheLongestLog", unseen: onlyLate,
+	},
+	{
+		name: "elections: no shard goes back to a node whose flushes lag",
+		file: "internal/replication/handback.go",
+		find: "|| c.flushesLag &&", put: "|| !BROKEN && c.flushesLag &&",
+		test: "TestPolicies", unseen: "it costs only time",
+	},
+	{
+		name: "gossip: a host name is found again without the name server",
+		file: "internal/cluster/membership/addr.go",
+		find: "ok && known.name == hostPort", put: "!BROKEN && ok && known.name == hostPort",
+		pkg: "test/memcluster", test: "TestClusterHealsWithoutItsNameServer", unseen: "its nodes have no host names",
+	},
 })

@@ -6,17 +6,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 func TestRecalledTermGetsNoSecondVote(t *testing.T) {
-	g := &group{store: &Store{Config: Config{Disk: new(disk.Disk)}}}
-	g.recalled = &pb.Recalled{Spent: 5, LastTerm: 4, LastIndex: 10}
+	r := rejoin{recalled: &pb.Recalled{Spent: 5, LastTerm: 4, LastIndex: 10}}
 	for _, c := range []struct {
 		term, logTerm, index uint64
 		want                 bool
 	}{{5, 4, 10, false}, {6, 4, 10, true}, {6, 4, 9, false}, {6, 3, 99, false}, {6, 5, 2, true}} {
-		if got := g.heeds(&pb.Message{Type: int32(raftpb.MsgVote), Term: c.term, LogTerm: c.logTerm, Index: c.index}); got != c.want {
+		request := &pb.Message{Type: int32(raftpb.MsgVote), Term: c.term, LogTerm: c.logTerm, Index: c.index}
+		if got := r.heeds(request, 0, entryID{}); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

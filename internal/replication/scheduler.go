@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // An entry costs its three replicas as much as several turns do, and its syncs and packets cost more again.
@@ -22,9 +24,11 @@ const (
 	busyRatePerCore = 500
 )
 
-// rounds decides whether a node is busy, and if so when its proposers are called.
-type rounds struct {
-	pacer    *pacer
+// commitScheduler decides when a node's proposals leave for its disk and its peers: in rounds
+// if it is busy, and otherwise as its [pacer] says. Until then their appends are corked.
+type commitScheduler struct {
+	pacer    pacer
+	cork     *transport.Cork
 	now      func() time.Time
 	busyRate float64
 
@@ -44,65 +48,82 @@ type rounds struct {
 	timer     *time.Timer
 }
 
+// newCommitScheduler takes what wakes the writer for the writes that it holds.
+func newCommitScheduler(write func(), cork *transport.Cork, now func() time.Time, busyRate int) *commitScheduler {
+	start := func() {
+		write()
+		cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
+	}
+	return &commitScheduler{pacer: pacer{start: start}, cork: cork, now: now, busyRate: float64(busyRate)}
+}
+
 // Gathers is to be asked once for each write that comes to a proposer. It reports whether
 // that should wait for others to share its entry: see [Lead.AtNextRound].
-func (l *Lead) Gathers() bool {
-	r := &l.g.store.rounds
-	if r.gathering.Load() || r.pacer.underWay() {
-		r.overlaps.Add(1)
+func (l *Lead) Gathers() bool { return l.g.store.scheduler.gathers() }
+
+func (c *commitScheduler) gathers() bool {
+	if c.gathering.Load() || c.pacer.underWay() {
+		c.overlaps.Add(1)
 	}
-	return r.period.Load() != 0
+	return c.round() != 0
 }
+
+// round is the period of the rounds, or zero unless the node is busy.
+func (c *commitScheduler) round() time.Duration { return time.Duration(c.period.Load()) }
 
 // AtNextRound has propose called once, on another goroutine, within [longestRound]. It must not block.
-func (l *Lead) AtNextRound(propose func()) { l.g.store.rounds.join(propose) }
+func (l *Lead) AtNextRound(propose func()) { l.g.store.scheduler.join(propose) }
 
-func (r *rounds) join(propose func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.waiting = append(r.waiting, propose)
-	if r.gathering.Swap(true) {
+func (c *commitScheduler) join(propose func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waiting = append(c.waiting, propose)
+	if c.gathering.Swap(true) {
 		return
 	}
-	period := uint64(max(r.period.Load(), int64(shortestRound)))
-	if wait := time.Duration(period - uint64(r.now().UnixNano())%period); r.timer == nil {
-		r.timer = time.AfterFunc(wait, r.run)
+	period := uint64(max(c.period.Load(), int64(shortestRound)))
+	if wait := time.Duration(period - uint64(c.now().UnixNano())%period); c.timer == nil {
+		c.timer = time.AfterFunc(wait, c.run)
 	} else {
-		r.timer.Reset(wait)
+		c.timer.Reset(wait)
 	}
 }
 
-func (r *rounds) run() {
-	r.mu.Lock()
-	due := r.waiting
-	r.waiting = make([]func(), 0, len(due))
-	r.gathering.Store(false)
-	r.mu.Unlock()
-	r.pacer.together(func() {
+func (c *commitScheduler) run() {
+	c.mu.Lock()
+	due := c.waiting
+	c.waiting = make([]func(), 0, len(due))
+	c.gathering.Store(false)
+	c.mu.Unlock()
+	c.pacer.together(func() {
 		for _, propose := range due {
 			propose()
 		}
 	})
 }
 
-// committed notes how long an entry took from its proposal until it was applied.
-func (r *rounds) committed(took time.Duration) {
-	r.commits.Add(1)
-	r.commitTime.Add(int64(took))
+// proposed notes a proposal whose write and appends are queued, and returns its number.
+func (c *commitScheduler) proposed(bytes int) (serial uint64) { return c.pacer.add(bytes) }
+
+// applied notes how long an entry took from its proposal until it was applied.
+func (c *commitScheduler) applied(serial uint64, took time.Duration) {
+	c.pacer.done(serial)
+	c.commits.Add(1)
+	c.commitTime.Add(int64(took))
 }
 
 // review sets the period by the load since it was last called.
-func (r *rounds) review() {
+func (c *commitScheduler) review() {
 	now := time.Now()
-	load := float64(r.overlaps.Swap(0)) / max(now.Sub(r.since), tickEvery).Seconds() / r.busyRate
+	load := float64(c.overlaps.Swap(0)) / max(now.Sub(c.since), tickEvery).Seconds() / c.busyRate
 	if load > 0 { // A node that stalls counts few writes, and needs its rounds most just after.
-		load = max(load, min(r.load, float64(2*longestRound/shortestRound))*3/4)
+		load = max(load, min(c.load, float64(2*longestRound/shortestRound))*3/4)
 	}
-	if commits := r.commits.Swap(0); commits > 0 {
-		r.commit = time.Duration(r.commitTime.Swap(0) / commits)
+	if commits := c.commits.Swap(0); commits > 0 {
+		c.commit = time.Duration(c.commitTime.Swap(0) / commits)
 	}
-	r.since, r.load = now, load
-	r.period.Store(int64(roundFor(load, r.commit)))
+	c.since, c.load = now, load
+	c.period.Store(int64(roundFor(load, c.commit)))
 }
 
 // roundFor doubles the period with the load, but not beyond twice what a commit takes. So callers that wait for
