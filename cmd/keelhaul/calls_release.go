@@ -56,7 +56,7 @@ fails if another restore or recovery has followed.`,
 				return err
 			}
 			if seen != "" && !settled {
-				fmt.Fprintln(c.log, "Work from before this release may yet repeat a lost call, so its unnamed calls are parked until `keelhaul calls settle`.")
+				c.warnOfLateCalls(ctx)
 			}
 			released := map[string]any{"held": false, "released": hold}
 			return c.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
@@ -66,6 +66,20 @@ fails if another restore or recovery has followed.`,
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask, and without --keys do not check the services' keys")
 	cmd.Flags().StringVar(&hold, "hold", "", "release only the hold that has this `id`")
 	return cmd
+}
+
+// warnOfLateCalls says whether anything guards against a lost call that is made again after an unsettled release.
+func (c *cli) warnOfLateCalls(ctx context.Context) {
+	const risk = "Work from before this release may yet repeat a lost call"
+	switch cluster, err := c.view(ctx); {
+	case err != nil:
+		fmt.Fprintln(c.log, risk+". See in `keelhaul status` whether such calls are parked.")
+	case cluster.Version < api.UnsettledVersion:
+		fmt.Fprintf(c.log, "%s, under another key. This cluster has version %d and parks no such call, not even "+
+			"after its upgrade: look for them in the services' books.\n", risk, cluster.Version)
+	default:
+		fmt.Fprintln(c.log, risk+", so its unnamed calls are parked until `keelhaul calls settle`.")
+	}
 }
 
 // agreeToRelease fails unless the operator has seen what the services' keys show, or has chosen not to.

@@ -109,6 +109,25 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 	}
 }
 
+func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
+	for cluster, says := range map[string]string{
+		`{"node": "n1", "in_majority": true, "version": 12}`: "parks no such call",
+		`{"node": "n1", "in_majority": true, "version": 13}`: "are parked until",
+		`no answer`: "whether such calls are parked",
+	} {
+		node := http.NewServeMux()
+		node.Handle("GET /v1/calls", saying(200, `{"hold": "1f"}`))
+		node.Handle("GET /v1/cluster", saying(200, cluster))
+		node.Handle("POST /v1/calls/release", saying(200, "{}"))
+		var said bytes.Buffer
+		command := &cli{out: &said, log: &said}
+		code := command.run(t.Context(), strings.Fields("calls release --yes --url "+scripted(t, node.ServeHTTP)))
+		if code != exitOK || !strings.Contains(said.String(), says) {
+			t.Errorf("given %s it exited %d, and did not say %q:\n%s", cluster, code, says, &said)
+		}
+	}
+}
+
 func TestKeysAreReadAsPeopleSaveThem(t *testing.T) {
 	url, _ := heldCluster(t)
 	plain := firstKey + "\n" + lostKey + "\n" + laterKey + "\n"

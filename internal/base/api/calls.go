@@ -57,6 +57,9 @@ type CallKeys struct {
 	Next string `json:"next,omitempty"`
 }
 
+// UnsettledVersion brought [Cluster.CallsUnsettled].
+const UnsettledVersion = 13
+
 // ErrNoCallKeysYet is the answer of a cluster that cannot list [CallKeys].
 var ErrNoCallKeysYet = Errorf(CodeUnavailable, "the keys of calls can be listed from cluster version 13 on, "+
 	"so upgrade every node and drop --cluster-version; or compare the services' books with `keelhaul calls list`, "+

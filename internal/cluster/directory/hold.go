@@ -11,16 +11,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
-// unsettledVersion brought [placement.Settings.Unsettled].
-const unsettledVersion = 13
-
 // ReleaseCalls ends a hold. It may be repeated, as to settle the books later. Its errors are [*api.Error].
 func (d *Directory) ReleaseCalls(ctx context.Context, order api.ReleaseCalls) error {
 	history, err := strconv.ParseUint(order.Hold, 16, 64)
 	if err != nil {
 		return api.Errorf(api.CodeInvalid, "a release must name its hold, as `keelhaul calls list` shows it, and %.40q is none", order.Hold)
 	}
-	if t := d.Table(); order.Settled && t != nil && t.ClusterVersion >= unsettledVersion {
+	if t := d.Table(); order.Settled && t != nil && t.ClusterVersion >= api.UnsettledVersion {
 		return d.change(ctx, &pb.Request{Kind: &pb.Request_SettleCalls{SettleCalls: history}})
 	}
 	return d.change(ctx, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
@@ -41,7 +38,7 @@ func (c *controller) releaseCalls(t *placement.Table, history uint64, settled bo
 	}
 	rows.Settings = new(t.Settings)
 	c.endHold(rows.Settings)
-	rows.Settings.CallsUnsettled = !settled && t.ClusterVersion >= unsettledVersion
+	rows.Settings.CallsUnsettled = !settled && t.ClusterVersion >= api.UnsettledVersion
 	return rows, nil
 }
 
