@@ -23,8 +23,14 @@
 
 The actors that share a slice with a lost turn go back with it, and so do the narrowest runs if there are over about 32. On a large disk a block has few slices of many actors each, so this is the usual case there.
 
-**An argument that nobody has checked yet.** Take two pasts. In one the gap has a turn of actor A. In the other it has that turn, and an aside of B, in the same slice. The entries of the gap are on no disk, the rows of both actors are in the bad block, and the trail has the one slice in both.
+**An argument.** Take two pasts. In one the gap has a turn of actor A. In the other it has that turn, and an aside of B, in the same slice. The entries of the gap are on no disk, the rows of both actors are in the bad block, and the trail has the one slice in both.
 B's later turn is right to replay in the first, and in the second [leaves B without a message](bug-log-beyond-a-gap-is-not-replayed.md) that it had taken. So nothing on today's disks tells them apart.
 
 The fact could be recorded, by a trail of actors. That is one more row for each actor that takes a turn while any replica lags: with a zone down and 400 million actors, for nearly every turn, on the nodes that are then the busiest. That cost was not measured.
 Nor are a slice's rows all of single actors: its schemas, its indexes' catalog and its sweep's progress would have to be replayed in part.
+
+**A second reader's check.** It holds only for some gaps, so the bug stays open, and is no limit. The two pasts do not always leave the same bytes, since B's later turn is in the log, and names the activation that it follows.
+An aside takes a new number, so within one session that turn follows another in the second past than in the first, and compare-and-set refuses it there.
+They are equal only if the gap has a fence, after which numbers begin again, or a headless aside, which takes no number. The trail has the shard's value, and with it the token and the count of those asides. So today's disks do say whether the gap had either.
+
+Where it had neither, as when only a follower was away and states are small, the actors of a slice could be told apart with nothing new stored. The slice's shared rows would still stand in the way, which is a cost and no proof. This was read from the code, and not run.
