@@ -65,9 +65,9 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
-		name: "hosting: an overloaded node takes nothing from one that is not",
+		name: "hosting: a node is given no more than has overloaded it",
 		file: "internal/cluster/placement/hosting.go",
-		find: "(!to.overloaded ||", put: "(BROKEN || !to.overloaded ||",
+		find: "s.weight <= to.room", put: "(BROKEN || s.weight <= to.room)",
 		test:   "TestHostBalancer",
 		unseen: "it only costs time",
 	},

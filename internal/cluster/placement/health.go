@@ -156,3 +156,37 @@ func (ss samples) speed(n ident.Node, before float64, busier bool) float64 {
 	}
 	return max(speed, leastSpeed)
 }
+
+// ceilings are the turns a second that nodes have hosted while they were overloaded. That is the one true measure of a
+// node's capacity, so it is given no shard that would take it there again. Only a try can show that it has improved.
+type ceilings map[ident.Node]ceiling
+
+type ceiling struct {
+	turns      float64
+	at, length int // in samples
+}
+
+// A ceiling holds for four times as long after each try that failed.
+const firstCeiling, longestCeiling = int(10 * time.Minute / SampleEvery), int(4 * time.Hour / SampleEvery)
+
+// note takes what a node has hosted in the latest sample.
+func (cs ceilings) note(n ident.Node, hosted float64, ss samples, now int) {
+	c, overloaded := cs[n], ss.latest().Health[n].Overloaded
+	switch {
+	case overloaded && ss.overloaded(n):
+		if now-c.at >= c.length {
+			c.length = min(max(4*c.length, firstCeiling), longestCeiling)
+		}
+		cs[n] = ceiling{hosted, now, c.length}
+	case !overloaded && hosted > c.turns, now-c.at >= 2*c.length:
+		delete(cs, n)
+	}
+}
+
+// of is how much a node may host, with a margin.
+func (cs ceilings) of(n ident.Node, now int) float64 {
+	if c := cs[n]; now-c.at < c.length {
+		return (1 - margin) * c.turns
+	}
+	return math.Inf(1)
+}

@@ -30,9 +30,10 @@ const (
 // Each move lowers the greater of two loads, so under steady conditions the moves end, and a hot shard cannot circle.
 // The table has the result, so a new leader of the directory can start with the zero value.
 type HostBalancer struct {
-	now     int // counts samples
-	samples samples
-	speeds  map[ident.Node]float64
+	now      int // counts samples
+	samples  samples
+	speeds   map[ident.Node]float64
+	ceilings ceilings
 
 	departures, evacuations rests
 }
@@ -54,13 +55,13 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 // Next takes the latest sample, and returns what should change.
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	if b.now == 0 {
-		b.departures, b.evacuations = rests{}, rests{}
+		b.departures, b.evacuations, b.ceilings = rests{}, rests{}, ceilings{}
 	}
 	b.now++
 	b.samples = b.samples.with(sample)
 	b.departures.forget(b.now)
 	b.evacuations.forget(b.now)
-	b.reviseSpeeds(t)
+	b.reviseCapacities(t)
 
 	r := b.newRound(t, false)
 	r.evacuate()
@@ -75,7 +76,7 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	return r.changes
 }
 
-func (b *HostBalancer) reviseSpeeds(t *Table) {
+func (b *HostBalancer) reviseCapacities(t *Table) {
 	latest := b.samples.latest()
 	hosted, mean := map[ident.Node]float64{}, 0.0
 	for i := range t.Shards {
@@ -88,6 +89,7 @@ func (b *HostBalancer) reviseSpeeds(t *Table) {
 		speeds[m.ID] = cmp.Or(b.speeds[m.ID], 1)
 		if _, reported := latest.Health[m.ID]; reported {
 			speeds[m.ID] = b.samples.speed(m.ID, speeds[m.ID], hosted[m.ID] > 1.25*mean)
+			b.ceilings.note(m.ID, hosted[m.ID], b.samples, b.now)
 		}
 	}
 	b.speeds = speeds
@@ -95,13 +97,14 @@ func (b *HostBalancer) reviseSpeeds(t *Table) {
 
 // hostLoad is one node's part in a round.
 type hostLoad struct {
-	id                        ident.Node
-	speed                     float64
-	capacity                  float64 // 1 for a sound node of the median size
-	work                      float64 // in hosted turns a second
-	hosted                    []*hostedShard
-	steady, sound, overloaded bool
-	moved                     bool // a shard has come or gone in this round, which is enough for one second
+	id            ident.Node
+	speed         float64
+	capacity      float64 // 1 for a sound node of the median size
+	work          float64 // in hosted turns a second
+	room          float64 // for more of those, under its ceiling
+	hosted        []*hostedShard
+	steady, sound bool
+	moved         bool // a shard has come or gone in this round, which is enough for one second
 }
 
 // with is the node's load, if it had so much more work.
@@ -139,7 +142,7 @@ func (b *HostBalancer) newRound(t *Table, atHome bool) *round {
 			continue
 		}
 		h := &hostLoad{id: m.ID, speed: b.speeds[m.ID], capacity: b.speeds[m.ID] * b.samples.latest().size(m.ID)}
-		h.steady, h.sound, h.overloaded = b.samples.steady(m.ID), b.samples.sound(m.ID), b.samples.overloaded(m.ID)
+		h.steady, h.sound, h.room = b.samples.steady(m.ID), b.samples.sound(m.ID), b.ceilings.of(m.ID, b.now)
 		r.nodes, r.byID[m.ID] = append(r.nodes, h), h
 	}
 	for i := range t.Shards {
@@ -153,6 +156,7 @@ func (b *HostBalancer) newRound(t *Table, atHome bool) *round {
 		}
 		r.shards[s.ID], s.host.hosted = s, append(s.host.hosted, s)
 		s.host.work += s.weight
+		s.host.room -= s.weight
 		s.settled = !busy(s.Shard)
 		for _, n := range s.Replicas {
 			s.settled = s.settled && !unsettled[n]
@@ -180,11 +184,11 @@ func (r *round) move(s *hostedShard, to *hostLoad) {
 // mayTake reports whether a node is fit to be given a shard of another's, and enough is known of both.
 func (r *round) mayTake(from, to *hostLoad) bool {
 	return to != nil && to != from && from.steady && to.steady && to.sound &&
-		(!to.overloaded || from.overloaded) && !r.samples.readsLess(to.id, from.id)
+		!r.samples.readsLess(to.id, from.id)
 }
 
 func (r *round) mayMove(s *hostedShard, to *hostLoad) bool {
-	return r.mayTake(s.host, to) && !to.moved && s.settled && !r.departures.resting(s.ID, r.now)
+	return r.mayTake(s.host, to) && s.weight <= to.room && !to.moved && s.settled && !r.departures.resting(s.ID, r.now)
 }
 
 // away returns a shard's first replica, if that is present and another stands in for it.

@@ -210,6 +210,7 @@ func TestSteadyConditionsComeToRest(t *testing.T) {
 			m := healthy
 			m.Waiting = rapid.SampledFrom([]float64{0.1, 0.1, 0.3, 0.6, 2}).Draw(t, "waiting")
 			m.Cores = rapid.SampledFrom([]float64{8, 8, 4}).Draw(t, "cores")
+			m.capacity = rapid.SampledFrom([]float64{1e6, 3000, 1000}).Draw(t, "capacity")
 			m.absent = rapid.IntRange(0, 5).Draw(t, "absent") == 5
 			p.machines[n] = m
 		}
@@ -218,7 +219,7 @@ func TestSteadyConditionsComeToRest(t *testing.T) {
 		}
 		for second := range 600 {
 			rows := p.balancer.Next(p.table, p.sample()).Rows(p.table)
-			if second > 120 && !rows.Empty() {
+			if second > 300 && !rows.Empty() { // a speed takes 95 s to recover, and a shard may then have to rest
 				t.Fatalf("after %d s, shard %d moves from %s", second, rows.Shards[0].ID, p.hosts())
 			}
 			p.table = p.table.With(p.table.Version+1, rows)
@@ -256,7 +257,7 @@ func TestSurvivorsShareTheLoadByCapacityWithinSeconds(t *testing.T) {
 
 func TestAHostOfHotShardsShedsOthers(t *testing.T) {
 	const usual, hot = 30, 200 // turns a second
-	p := newHostingPlayer(found(t, nodes(30, 3), Charter{Shards: 256, Peers: 16}), usual)
+	p := newHostingPlayer(found(t, nodes(30, 3), Charter{}), usual)
 	unlucky, heated := p.table.Shards[0].Replicas[0], 0
 	for _, s := range p.table.Shards {
 		if p.rates[s.ID] = usual; s.Replicas[0] == unlucky && heated < 3 {
@@ -306,5 +307,36 @@ func TestBugReturnedShardStays(t *testing.T) {
 	p.run(t, time.Hour)
 	if of := p.hosted(); of[a] > 3*of[c] {
 		t.Errorf("after an hour it still hosts %v turns a second, and its fellow %v: %s", of[a], of[c], p.hosts())
+	}
+}
+
+func TestANodeThatIsStillCatchingUpIsGivenNoMoreShards(t *testing.T) {
+	const a, b, returned = 1, 2, 3
+	table := found(t, nodes(3, 1), Charter{Shards: 6})
+	survivor := Health{Waiting: 1.5, Running: 6, Cores: 8}
+	sample := Sample{Health: map[ident.Node]Health{a: survivor, b: survivor, returned: {Waiting: 0.3, Running: 2, Cores: 8}}, Rates: map[ident.Shard]float64{}}
+	for _, s := range table.Shards {
+		sample.Rates[s.ID] = 1000
+	}
+	var balancer HostBalancer
+	for range 120 {
+		if changes := balancer.Next(table, sample); len(changes) > 0 {
+			t.Fatal(changes)
+		}
+	}
+}
+
+// One node of four can bear only a fifth of either hot shard.
+func TestAnOverloadedNodeIsSeldomTriedAgain(t *testing.T) {
+	p := newHostingPlayer(found(t, nodes(4, 3), Charter{Shards: 16}), 0)
+	small := healthy
+	small.capacity = 1000
+	p.machines[4] = small
+	for i, rate := range []float64{100, 30, 0, 0, 500, 500, 5000, 500, 0, 100, 500, 30, 0, 100, 0, 5000} {
+		p.rates[p.table.Shards[i].ID] = rate
+	}
+	p.run(t, time.Hour)
+	if moves := p.run(t, 2*time.Hour); strings.Count(moves, "\n") > 0 || p.hosted()[4] > small.capacity {
+		t.Errorf("in the second and third hours:\n%s", moves)
 	}
 }
