@@ -1,0 +1,49 @@
+# Overlapping chains, and answers in parts
+
+**Problem.** [Chains](352-chains-in-the-default-order.md) left three things. One actor took 42,000 events a second, against 53,000 to 65,000 with `InOrderNew`, since its host
+idled between two chains. A quick actor that turned slow kept the others in its batch waiting for 0.8 s. And a repeat within a chain could take the turn, so that the first call heard `Duplicate`.
+On 36 machines a batch also waited for the slowest of its 25 shards: a send's median was 56 ms, and a read's 16.
+
+## A second chain in flight
+
+| Option | Finding |
+| --- | --- |
+| Name every unsettled id | Safe, with no new rule. But the host would look up one or two receipts more for each turn, on the actor's one thread. And a repeat that came early would leave a link of hundreds of ids, for which the next chain gets 429. Not measured. |
+| Name the predecessor, with the attempt that carried it | Costs nothing. But if that one is a repeat, the gateway has no more names to try, and the chain waits out its second at the host. |
+| **Both** | The list travels as far as the gateway, which hands on only the first name with its stamp. It uses the rest if the host says that another copy took that turn, as it already did within a batch. |
+
+For the stamp to be known in advance, a send's request is now its attempt and its place, and no longer drawn. A node that ignored the stamp would still be right.
+A chain begins only if it can be half as long as its list, or the list has at most 16 ids. So names cost at most two for each message, and a trickle waits for no answer.
+
+Three nodes and the load shared four busy cores, with TLS and data in memory. Runs were of 4 s, in turn. No answer was wrong.
+
+| Thousands a second (µs each) | One actor | Zipf keys | At 20,000 a second on uniform keys: p50 / p99, ms |
+| --- | --- | --- | --- |
+| Before | 47 (42); 38 (49) | 77 (42); 64 (49) | 6.3 / 23; 4.6 / 20 |
+| After | 62 (43); 58 (43) | 58 (54); 70 (45) | 3.9 / 17; 4.0 / 17 |
+
+The two changes of this entry were measured only together. One actor's gain should be the overlap's, and the latency's that of the parts. On Zipf keys, which fill the cores, we cannot tell a change.
+
+`InOrderNew` now means the same as the default. Its Bloom filter of doubted ids has gone, and so has the connector's memory of each actor's partition.
+Against a cluster below version 13 it is slower than it was.
+
+## Answers in parts
+
+Our first thought was to give long chains batches of their own. But 15 turns of 50 ms are already 0.75 s, and on Zipf keys most batches have such chains.
+The first form that we built sent one early part, when at most 16 actors were missing. That cured the slow actor, and did nothing for the slow shard.
+
+Now a part leaves 4 ms after half of the outstanding sends are ready, and 50 ms after any is. So a batch of n has about log n parts at most, beside those of slow actors, and one that completes evenly has none.
+The headers that depend on all the results come after the parts. A proxy that buffers only delays them. No stream or new connection was needed.
+
+## What else it took
+
+- Since others no longer wait for a chain, a line starts with 16 calls in flight, and may have 600 ms of turns. Both were wrong before: see 352.
+- `TestBacklogMovesToItsHostInOrderOnceThatIsKnown` had passed by luck. A backlog that moved to a host with an unused window of 500 swamped it, and with the new client the failure began a detour.
+  A backlog that leaves a long queue now starts slowly at an idle sender.
+- If a batch has an id twice, the attempt's turn is credited to the first call. A repeat does not leave while its first copy is in an earlier batch.
+
+## Python and TypeScript
+
+The call that has its actor's line takes those behind it along, for its first attempt only. A rider whose id is not spent goes again in its own turn, so retries, bars and blocked lines needed no change.
+With 256 callers on one actor, on the same four cores, TypeScript sent 13,900 a second and Python 4,500. The aim was 10,000.
+Python's calls block, so each costs a thread's wake-up: its process took 259 µs a send.
