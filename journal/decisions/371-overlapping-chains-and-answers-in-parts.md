@@ -29,7 +29,7 @@ Against a cluster below version 13 it is slower than it was.
 
 ## Answers in parts
 
-Our first thought was to give long chains batches of their own. But 15 turns of 50 ms are already 0.75 s, and on Zipf keys most batches have such chains.
+Our first thought was to give long chains batches of their own. But 15 turns of 50 ms are already 0.75 s, and on Zipf keys most batches probably have such chains.
 The first form that we built sent one early part, when at most 16 actors were missing. That cured the slow actor, and did nothing for the slow shard.
 
 Now a part leaves 4 ms after half of the outstanding sends are ready, and 50 ms after any is. So a batch of n has about log n parts at most, beside those of slow actors, and one that completes evenly has none.

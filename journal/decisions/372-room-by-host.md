@@ -11,7 +11,7 @@
 In `TestSlowHostDelaysOnlyItsOwnActors` the others' messages take under 10 ms while a hundred callers wait for the slow host. It was not measured on real nodes.
 A program with a single caller still runs at its slowest host's pace, once the room is full. Only moving hosts can help that one.
 
-**Refusals.** On 36 machines at the peak, 67,000 sends a second were refused, many for a forwarding node's window. A message's second retry went to another replica, whatever had failed.
+**Refusals.** On 36 machines at the peak, 67,000 sends a second were refused, some for a forwarding node's window. A message's second retry went to another replica, whatever had failed.
 After a 429 that node could only pass it on, singly, to the same busy host. It now returns to the host. We have not measured what that gains.
 
 **Idle connections.** A token's newcomer could take a seat only from another token, so a pool of idle connections kept it out for up to two minutes.
