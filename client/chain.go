@@ -24,7 +24,7 @@ const (
 func (l *line) mayFollow(k *call) bool {
 	room := l.mostInFlight() - l.inFlight
 	switch {
-	case room <= 0 || k.prev.ID == k.ID || k.repeat && k.repeatsAnEarlierBatch():
+	case room <= 0 || k.prev.ID == k.ID || k.repeat && k.repeatsBeyondItsChain():
 		return false
 	case k.prev.boarding || k.prev == l.head:
 		return true
@@ -33,10 +33,13 @@ func (l *line) mayFollow(k *call) bool {
 	return l.overlaps && (l.inFlight <= fewAhead || 2*min(room, l.count-l.inFlight) >= l.inFlight)
 }
 
-// repeatsAnEarlierBatch reports whether a call ahead has its id, and has left. This one could take that one's turn.
-func (k *call) repeatsAnEarlierBatch() bool {
+// repeatsBeyondItsChain reports whether a call has its id that is ahead of the chain which it would join or begin.
+// The first call of that chain would then name that id, and this one could take the other's turn.
+func (k *call) repeatsBeyondItsChain() bool {
+	inChain := true
 	for ahead := k.prev; ahead != nil; ahead = ahead.prev {
-		if ahead.hash == k.hash && !ahead.boarding {
+		inChain = inChain && ahead.boarding
+		if ahead.hash == k.hash && !inChain {
 			return true
 		}
 	}
