@@ -33,4 +33,4 @@ So 150,000 needs the engine's own cost to fall by half, or callers that go to th
 ## One actor
 
 With overlapping chains, one actor's limit is its lane. That ran for 2.5 s of a profile's 4, at about 54,000 turns a second: 12 µs or more a turn, and so at most about 85,000.
-The handler has 40% of that, with the message's digest half of it. The append and the look for the id have 16% each. The aim of 100,000 needs the digest to be made before the turn, on another thread.
+The program's code has 40% of that, and half of it is the message's digest. The append and the look for the id have 16% each. The aim of 100,000 needs the digest to be made before the turn, on another thread.

@@ -371,6 +371,10 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [361](361-trying-the-edges.md) Trying the manual, S3, watches and keys on real processes.
 - [362](362-the-default-order-measured.md) The default order, measured.
 - [363](363-the-fields-own-words.md) The field's own words.
+- [370](370-news-of-hosts.md) News of hosts: no door waits for a time-out at a silent one.
+- [371](371-overlapping-chains-and-answers-in-parts.md) Overlapping chains, and answers in parts.
+- [372](372-room-by-host.md) Room by host, and where a refused message goes.
+- [373](373-what-a-plain-request-costs.md) What a plain request costs, and what limits one actor.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
 - [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
 - [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
