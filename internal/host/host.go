@@ -256,13 +256,14 @@ func (h *Host) Lead(log journal.Log) {
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
 	for {
+		desc := log.Descriptor() // once, since it takes Raft's lock, and each turn asks for the hold
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads,
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
-			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
+			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(desc) },
 			Checker: h.IndexChecker,
-			Spend:   func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
+			Spend:   func(bytes int) bool { return h.RoomFor(desc.Shard).spend(bytes, true) },
 		})
 		if err != nil {
 			return
