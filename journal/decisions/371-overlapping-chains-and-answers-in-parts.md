@@ -48,3 +48,5 @@ The headers that depend on all the results come after the parts. A proxy that bu
 The call that has its actor's line takes those behind it along, for its first attempt only. A rider whose id is not spent goes again in its own turn, so retries, bars and blocked lines needed no change.
 With 256 callers on one actor, on the same four cores, TypeScript sent 13,900 a second and Python 4,500. The aim was 10,000.
 Python's calls block, so each costs a thread's wake-up: its process took 259 µs a send.
+Released riders then stopped taking the line's lock, and ids stopped asking the system for randomness, which gives up the GIL. In two rounds, 2,700 and 3,500 a second became 5,200 and 3,500 by the first change, and 4,900 and 5,600 by both.
+To reach 10,000, Python needs a call that sends many messages from one thread. That is not built.

@@ -1,5 +1,6 @@
 """One attempt at one node."""
 
+import hashlib
 import itertools
 import json
 import math
@@ -43,15 +44,23 @@ MAX_INTERIM_ANSWERS = 32
 ATTEMPT = "Keelhaul-Attempt"
 DOUBT = "Keelhaul-Doubt-Seconds"
 _names: dict[int, str] = {}  # by process
-_numbers = itertools.count(1)
+_secrets: dict[int, bytes] = {}  # likewise
+_numbers, _ids = itertools.count(1), itertools.count()
 if hasattr(os, "register_at_fork"):  # a process may have the pid of an ancestor
     os.register_at_fork(after_in_child=_names.clear)
+    os.register_at_fork(after_in_child=_secrets.clear)
 
 
 def next_attempt() -> bytes:
     """Number a request, so that a node can tell a delayed copy of a message from one that is sent anew."""
     name = _names.get(os.getpid()) or _names.setdefault(os.getpid(), uuid.uuid4().hex)
     return b"%b %d" % (name.encode(), next(_numbers))
+
+
+def draw_id() -> str:
+    """Return a random UUID. To ask the system for each would give up the GIL, and a busy process is slow to get it back."""
+    secret = _secrets.get(os.getpid()) or _secrets.setdefault(os.getpid(), os.urandom(32))
+    return str(uuid.UUID(bytes=hashlib.blake2b(b"%d" % next(_ids), key=secret, digest_size=16).digest(), version=4))
 
 
 Moment = tuple[float, float]  # by the monotonic and the wall clock

@@ -102,13 +102,14 @@ class _Kept(NamedTuple):
 class _Turn:
     """A caller's place in a line."""
 
-    __slots__ = ("wakes", "id", "rider", "result")
+    __slots__ = ("wakes", "id", "rider", "result", "released")
 
     def __init__(self, id: str, rider: Request | None) -> None:
         self.wakes: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
         self.id = id
         self.rider = rider  # its message, for as long as an earlier one may take that along
-        self.result: Any = None  # if one has, and the id is spent. It has then left the line.
+        self.result: Any = None  # if one has, and the id is spent
+        self.released = False  # that one's caller has then taken it out of the line, and passes the line on
 
 
 @dataclass
@@ -126,6 +127,12 @@ class _Line:
 
     def has(self, id: str) -> bool:
         return id in self.ids or id in self.kept or self.doubt is not None and self.doubt.id == id
+
+    def is_first(self, turn: _Turn) -> bool:
+        try:
+            return self.turns[0] is turn
+        except IndexError:  # it has just been released
+            return False
 
     def remove(self, turn: _Turn) -> None:
         if turn in self.turns:  # unless it was interrupted on its way in, or on its first way out
@@ -336,6 +343,7 @@ class Lines:
                     turn.result = result
                     turn.wakes.put(None)
                     line.remove(turn)
+                    turn.released = True
                 line.kept.pop(rider.id, None)
         return released
 
@@ -394,8 +402,9 @@ class Lines:
         """
 
         def leave() -> None:
-            with lock:
-                self._leave(actor, turn)
+            if not turn.released:
+                with lock:
+                    self._leave(actor, turn)
 
         lock = self._lock(actor)
         id = request.id if request else ""
@@ -403,7 +412,7 @@ class Lines:
         place = None
         try:
             with lock:
-                line = self._lines.setdefault(actor, _Line())
+                line = self._lines.get(actor) or self._lines.setdefault(actor, _Line())
                 repeat = line.has(id)
                 line.turns.append(turn)
                 line.ids[id] += 1
@@ -414,10 +423,7 @@ class Lines:
                     self._starts.share(actor, request)
                     turn.rider = request if may_ride and request.entry else None
             entered(line)
-            while True:
-                with lock:
-                    if turn.result or line.turns[0] is turn:
-                        break
+            while not (turn.result or line.is_first(turn)):  # without the lock, for which a chain's riders would queue
                 if (left := deadline - time.monotonic()) <= 0:
                     raise Unavailable("the time ran out behind earlier messages")
                 with suppress(queue.Empty):
@@ -444,11 +450,8 @@ class Lines:
         line = self._lines.get(actor)
         if line is None:
             return
-        released = turn.result and turn not in line.turns  # by a caller who has the line, and passes it on
-        if not released:
-            line.remove(turn)
+        line.remove(turn)
         if line.turns:
-            if not released:
-                line.turns[0].wakes.put(None)
+            line.turns[0].wakes.put(None)
         elif not (line.doubt or line.kept or line.left):
             del self._lines[actor]
