@@ -378,3 +378,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
 - [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
 - [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
+- [400](400-a-session-in-parts.md) A session in parts.
+- [401](401-the-hosts-processor-time.md) The host's processor time, and the collector.
+- [402](402-bursts-of-timers.md) Bursts of timers.
+- [403](403-small-receipts-designed.md) Small receipts: a design, not built.
