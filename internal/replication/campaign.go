@@ -165,6 +165,7 @@ func (g *group) campaign(now tick) {
 		eligible:   !g.removed && g.desc.votes(s.self) && !g.health.standsBack(now) && g.mayStand(),
 		fit:        g.fit(),
 		needed:     !g.fit() && !g.othersCanElect(),
+		slowDisk:   s.syncs.slow.Load(),
 		syncing:    g.syncedTerm < g.hard.term,
 		awaitsVote: g.awaitsVote(now),
 	})

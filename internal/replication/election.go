@@ -65,6 +65,7 @@ type candidacy struct {
 	eligible   bool // it may ask for votes
 	fit        bool // and its node may lead
 	needed     bool // the others that are fit are no majority
+	slowDisk   bool // its syncs have lately taken over a tick
 	syncing    bool // its new term is not on the disk yet
 	awaitsVote bool // from a living replica that has promised one
 }
@@ -124,6 +125,9 @@ func (e *election) tick(now tick, c candidacy) (stand bool) {
 	line := slices.DeleteFunc(slices.Clone(c.line), func(n ident.Node) bool { return n == e.lost })
 	turn := stagger + c.slack/2
 	place := max(slices.Index(line, c.self), 0)
+	if c.slowDisk { // it would only hand over again, at the cost of several more syncs
+		place += len(line)
+	}
 	if e.skipsLine {
 		place = 0
 	}

@@ -98,7 +98,7 @@ func (r *scripted) wait(t *testing.T, d *datadriven.TestData, length, slack tick
 	c := candidacy{
 		self: 1, slack: slack,
 		eligible: !d.HasArg("ineligible"), fit: !d.HasArg("unfit"), needed: d.HasArg("needed"),
-		syncing: d.HasArg("syncing"), awaitsVote: d.HasArg("awaits-vote"),
+		slowDisk: d.HasArg("slow-disk"), syncing: d.HasArg("syncing"), awaitsVote: d.HasArg("awaits-vote"),
 	}
 	var line []int
 	d.ScanArgs(t, "line", &line)

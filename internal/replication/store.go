@@ -114,8 +114,9 @@ type Store struct {
 
 	starved   atomic.Bool  // see starved.go
 	slowUntil atomic.Int64 // likewise
-	census    census       // the ticker's own
-	logs      logBudget    // likewise
+	syncs     syncWatch
+	census    census    // the ticker's own
+	logs      logBudget // likewise
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64
@@ -283,6 +284,7 @@ func (s *Store) tickLoop() {
 		s.scheduler.review()
 		now := tick(s.ticks.Add(1))
 		if now%beat == 0 {
+			s.syncs.note(s.Disk.SyncTime())
 			s.throttle.review(s.Env.Busy, s.scheduler.round() != 0)
 		}
 		s.handBacks.noteCatchUp(catchUpState{

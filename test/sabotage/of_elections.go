@@ -63,4 +63,10 @@ var _ = guard([]safeguard{
 		find: "ok && known.name == hostPort", put: "!BROKEN && ok && known.name == hostPort",
 		pkg: "test/memcluster", test: "TestClusterHealsWithoutItsNameServer", unseen: "its nodes have no host names",
 	},
+	{
+		name: "elections: a replica with a slow disk stands last",
+		file: "internal/replication/election.go",
+		find: "if c.slowDisk {", put: "if !BROKEN && c.slowDisk {",
+		test: "TestPolicies", unseen: onlyLate,
+	},
 })
