@@ -43,7 +43,8 @@ These are real processes on three cores at 4,000 events a second, with the clien
 | 3 | One's links flap | 0 | 1 | 672 |
 | 9 | Thirty busy loops begin at once | 2 | 24 | 1,794; before all of this, 1,933 |
 
-So the election alone gains a quarter, and the rest needs the clients to hear of it. The last row's changes include the [balancer's](382-hosting-by-capacity.md).
+With nine nodes on 32 cores at 40,000 a second, a frozen zone's longest wait was 303, 395 and 434 ms, and 1.3 to 1.5 s with the elections alone.
+So those gain a quarter, and the rest needs the clients to hear of it. The last row's changes include the [balancer's](382-hosting-by-capacity.md).
 Far nodes were tried only under virtual time, since this kernel has no `netem`. Nothing larger than nine nodes was tried under a sudden overload.
 
 ## What it costs

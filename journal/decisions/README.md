@@ -375,6 +375,10 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [371](371-overlapping-chains-and-answers-in-parts.md) Overlapping chains, and answers in parts.
 - [372](372-room-by-host.md) Room by host, and where a refused message goes.
 - [373](373-what-a-plain-request-costs.md) What a plain request costs, and what limits one actor.
+- [380](380-silence-by-node.md) Silence by node.
+- [381](381-a-ring-of-four-peers.md) A ring of four peers.
+- [382](382-hosting-by-capacity.md) Hosting by capacity.
+- [383](383-a-needed-replica-applies-last.md) A needed replica applies last.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
 - [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
 - [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
