@@ -12,7 +12,7 @@ When a zone came back at the full size, the survivors' writes waited for up to 4
 
 | Option | Verdict |
 | --- | --- |
-| Copy a shard as of the last flush | It holds no memtable, and a prototype cut the longest wait from 27 s to between 1.2 and 4.3. But a backup and a check need an exact entry, so they would need a second mechanism. A new replica's log does not reach back to the last flush, so each such copy would force one. And it must wait between two flushes, which now leave hardly a gap ([391](391-work-that-can-wait.md)). Not built. |
+| Copy a shard as of the last flush | It holds no memtable, and a prototype cut the longest wait from 27 s to between 1.2 and 4.3. But a backup and a check need an exact entry, so they would need a second mechanism. A new replica's log does not reach back to the last flush, so each such copy would force one. And it must wait for a gap between two flushes. Not built. |
 | Freeze a window at each snapshot | No second write, but a backup would make one flush for each shard. Not built. |
 | Keep what later writes replaced, and read the tree after the flush | No second write either, but the flush must then read old rows, and a deleted span can be of any size. Not built. |
 | Each snapshot writes its own spans, beside the flushes | **Chosen,** for copies, backups and checks alike. |

@@ -40,7 +40,7 @@ An earlier series meant to offer two thirds of saturation, and offered all of it
 - **Deadlines are kept.** They take about a tenth off the median second's p99, for about 1 µs. They were no worse in any of six runs by that measure, and did nothing for the whole run's p99. The study had expected half.
   Background work also gets a slice a round for each two cores now, where a node of any size had one.
 - **A flush goes first when it is late, and is otherwise spread as before,** over a quarter of its bytes of log ([390](390-copies-that-no-write-waits-for.md)).
-  The even flush cost 3 µs and gained nothing that we could see. Its first form also made saturated writes wait for up to 1.2 s in a run, which the others did not: it fell behind in its slices, and hurried too late.
+  The even flush cost 3 µs and gained nothing that we could see. Its first form also made saturated writes wait for up to 1.2 s in a run, against 0.1 without it. It probably fell behind in its slices, and hurried too late; the table has its second form, in which a late flush waits for no slice.
 - **Slow merges are not kept.** They seem to save 5 µs, but only put the work off: reads had nearly twice as many runs to consult.
 - **Recycled chunks are not kept.** They saved no CPU, and perhaps cost some, since a read of the frozen window must then hold a lock and copy. And a caller that kept an iterator's bytes too long would read another row's.
   We looked for such a caller by poisoning those bytes, in the tests of the journal, the host and the directory and in 12 simulated runs, and found none.

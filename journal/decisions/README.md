@@ -386,3 +386,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [401](401-the-hosts-processor-time.md) The host's processor time, and the collector.
 - [402](402-bursts-of-timers.md) Bursts of timers.
 - [403](403-small-receipts-designed.md) Small receipts: a design, not built.
+- [391](391-work-that-can-wait.md) Work that can wait.
