@@ -43,6 +43,13 @@ var _ = guard([]safeguard{
 		test:   "TestCatchingUpDoesNotCountAsLateness",
 		unseen: "it costs only time",
 	},
+	{
+		name: "a needed replica applies its backlog last",
+		file: "internal/replication/apply.go",
+		find: "if !g.appliesAfterFetches() {", put: "if BROKEN || !g.appliesAfterFetches() {",
+		test:   "TestNeededReplicaAppliesOnlyOnceItHasTheLog",
+		unseen: "its entries take no time to apply",
+	},
 })
 
 var _ = guard([]safeguard{
