@@ -61,8 +61,21 @@ func (k *call) nameAhead() {
 	}
 }
 
-// extend makes a line's chain worth the names that it begins with or, where chains cannot overlap, adds what would
-// otherwise wait a whole round trip. It returns how many calls that was.
+// noteChained keeps count of how many more calls a chain should get. It must be worth the names that it
+// begins with. And where unsettled ids are being repeated, the next chain would soon stop at one of those.
+func (l *line) noteChained(k *call) {
+	switch {
+	case k.repeat:
+		l.unpaid = lineWindow
+	case k.prev == nil || !k.prev.boarding:
+		l.unpaid = len(k.moreAfter) / 2
+	default:
+		l.unpaid = max(l.unpaid-1, 0)
+	}
+}
+
+// extend adds those calls to a line's chain or, where chains cannot overlap, all that
+// would otherwise wait a whole round trip. It returns how many calls that was.
 // Neither the pace nor the usual size of a batch stops it. It stops when the batch has limit calls, or at the call
 // whose number is before.
 func (b *batch) extend(l *line, limit int, before uint64) (added int) {

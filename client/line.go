@@ -128,7 +128,7 @@ type line struct {
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
 	reach       reach
-	unpaid      int  // how many calls its latest chain should still get, for the names that it begins with
+	unpaid      int  // how many calls its latest chain should still get; see [line.noteChained]
 	overlaps    bool // the cluster lets it have several chains under way, and answers early
 	stopAndWait stopAndWait
 	eased       chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
@@ -160,7 +160,7 @@ func (l *line) launch(k *call, now time.Time) {
 	k.inFlight, k.left = true, now
 	k.shareDoubt()
 	k.nameAhead()
-	l.unpaid = max(l.unpaid-1, len(k.moreAfter)/2)
+	l.noteChained(k)
 	l.inFlight++
 	k.link = int32(l.inFlight)
 	if l.inFlight == 1 {

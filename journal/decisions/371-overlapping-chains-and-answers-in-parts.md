@@ -40,6 +40,7 @@ The headers that depend on all the results come after the parts. A proxy that bu
 - Since others no longer wait for a chain, a line starts with 16 calls in flight, and may have 600 ms of turns. Both were wrong before: see 352.
 - `TestBacklogMovesToItsHostInOrderOnceThatIsKnown` had passed by luck. A backlog that moved to a host with an unused window of 500 swamped it, and with the new client the failure began a detour.
   A backlog that leaves a long queue now starts slowly at an idle sender.
+- Where unsettled ids are repeated, the second chain stops at the next repeat. The first then had only a batch's usual 500, half of what it had before. So a chain with such a repeat goes whole.
 - If a batch has an id twice, the attempt's turn is credited to the first call. A repeat does not leave while its first copy is ahead of its chain.
   At first we asked only whether that copy was in an earlier batch. The simulator found a retry that was in the same one, with older calls in flight between the two: the repeat named its own id, and was rejected.
 
