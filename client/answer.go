@@ -105,7 +105,7 @@ func (d *dispatcher) land(k *call, o *outcome, out *results) {
 	switch next.step {
 	case spent:
 		l.failures = 0
-		l.reach.noteTurn(k.link, o.headroom)
+		l.noteReach(k, o.headroom)
 		l.stopAndWait.noteTurn(k, o.trip, d.requester.attemptTimeout)
 		room.setStalled(l, false)
 		d.backlog.settle(k, o.ack, o.err, out)

@@ -111,7 +111,7 @@ const (
 
 	leastReach = 2
 	// firstReach is what a line has until an answer has shown how quick its actor is, unless others would wait for it.
-	firstReach = 16
+	firstReach = 256
 )
 
 // reach is the most calls that a line may have in flight.
@@ -124,11 +124,11 @@ func (l *line) mostInFlight() int {
 	return int(max(l.reach, leastReach))
 }
 
-// noteTurn takes in that a chain's call has had its turn, in a batch with that [sender.headroom].
-func (r *reach) noteTurn(link int32, headroom float64) {
-	fits := reach(min(max(float64(link)*headroom, 1), lineWindow))
-	if headroom < 1 || fits > *r {
-		*r = fits
+// noteReach takes in that a call has had its turn, in a batch with that [sender.headroom].
+func (l *line) noteReach(k *call, headroom float64) {
+	fits := int(min(max(float64(k.link)*headroom, 1), lineWindow))
+	if headroom < 1 || fits > l.mostInFlight() {
+		l.reach = reach(fits)
 	}
 }
 

@@ -37,7 +37,8 @@ The headers that depend on all the results come after the parts. A proxy that bu
 
 ## What else it took
 
-- Since others no longer wait for a chain, a line starts with 16 calls in flight, and may have 600 ms of turns. Both were wrong before: see 352.
+- Since others no longer wait for a chain, a line starts with 256 calls in flight, and may have 600 ms of turns. Both were wrong before: see 352.
+  With 16, a burst of 200 took a round trip more than with `InOrderNew` on 3 seeds of 12. A slow actor now pays for the start with one attempt that runs out.
 - `TestBacklogMovesToItsHostInOrderOnceThatIsKnown` had passed by luck. A backlog that moved to a host with an unused window of 500 swamped it, and with the new client the failure began a detour.
   A backlog that leaves a long queue now starts slowly at an idle sender.
 - Where unsettled ids are repeated, the second chain stops at the next repeat. The first then had only a batch's usual 500, half of what it had before. So a chain with such a repeat goes whole.
