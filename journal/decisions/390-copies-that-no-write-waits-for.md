@@ -35,6 +35,20 @@ Our first rule gave them the last 20 ms of every 200 instead. A share of time is
 
 The tests use a device of 4 MiB a second, of which the load needs about 70%. No write waits beside a backup, wherever in a window its cuts fall, nor beside four copies that write as fast as they can.
 
+## On real processes
+
+Three nodes of 512 MiB with six shards and 400,000 stored actors took 3,000 events a second, of 600 bytes each. One was frozen for 20 s.
+A patch let each node write its tables at only 7 MB a second, and keep 8 MiB of log, so that the return needed copies. The two builds ran side by side, three times, on four cores of a busy machine. No answer was wrong.
+
+| | Before (`a94731a3`) | After (`d47a91f7`) |
+| --- | --- | --- |
+| Both survivors' writes waited, s | 59, 70, 62 | **0, 0, 0** |
+| After the return: the median second's p99, ms | 16,384; 10,486; 9,634 | **44, 34, 21** |
+| The worst second's | 29,622; 26,870; 25,166 | **130, 112, 98** |
+| Copied, MB | 337, 369, 251 | 220, 221, 220 |
+
+That is both changes together. We did not run each alone on processes, but the test of the four copies fails without the second, and `TestOpenSnapshotStallsNoWrite` failed before either.
+
 ## The log
 
 A log is kept until it has outgrown its shard, or has held erased data for half an hour, or the node's logs together lack room. The limit of 8 GiB is gone.
@@ -44,6 +58,9 @@ A log is kept until it has outgrown its shard, or has held erased data for half 
   The limit is a multiple of what is still free, and not a level of it. A truncation frees its files only seconds later, and a level would drop every log meanwhile.
 - **A shard at a time.** The logs that save the least copying for each of their bytes go first. Of four logs that were a fifth too large together, one is dropped, where all were.
 - **Memory.** A log has 8 bytes in memory for each entry, which nothing bounded. They are now limited like the bytes: 33 million entries on a node of 16 GiB.
+
+A replica that commits wait for used to fetch its log whatever its disk had left. With logs kept longer, a test of a nearly full disk then failed in 3 of 16 seeds, because that node stopped.
+Such a fetch of committed entries now leaves the log its next segment, as an urgent copy does, and otherwise waits for room.
 
 **What is left.** Kept entries still pass through the memtable into Pebble, and a start reads them all. So a survivor that restarts during a long absence starts later, in proportion to its logs.
 Files of their own for each shard's old entries, with an index, would end both.
