@@ -33,8 +33,12 @@ Packing also costs 5 µs where all the keys used to fit unpacked. The higher lea
 A prefetch repeats most of a read's work, and on 36 machines nearly all heads were in the kernel's cache. So it is on only while more than one read in 32 takes over 60 µs.
 The filters of receipts are not prefetched. That needs old, busy and cold actors, which no benchmark has yet.
 
+With all of these, and other changes of the same day to the client and the store, the saturated run took 106 to 110 µs at 194 to 206 thousand a second. That was on another machine
+than the table's, with no run of the old code beside it, so **no gain in `make bench` is shown.** One actor took 36 and 40 thousand a second, on four cores a node.
+
 ## What failed
 
+- **No PGO.** Its inlining sends a hash's state to the heap. Without it three saturated runs took 1 to 6% less, but one actor was slower in three of four. The profile stays.
 - **Convoys.** A client's batch of 11 sends starts about as many lanes, each on its own goroutine. We expected a tenth from running them on one. With no alarm at all, which is the bound,
   72 shards at 40,000 a second went from 169, 160 and 160 µs to 167, 158 and 155, and p99.9 was worse in two of three. The code is in the history.
 - **Replicas' reads of heads** were to give 1.4 µs. In the profile of 36 machines they are under 0.05%. There was nothing to remove.

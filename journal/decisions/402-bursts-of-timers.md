@@ -19,6 +19,17 @@ These are 300,000 timers, with three nodes on four busy cores, and 1,000 sends t
 | A type's scan pauses while 64 of its timers wait for a read or a run | 119, 128, 111 | 461, 573, 396 | 88, 72, 88 | 43, 53, 42 |
 | And while 256 for each core wait for their commits | 70, 64 | 366, 316 | 99, 95 | 37, 38 |
 
+And these are the million, on 12 cores of a separate machine. **The 10 s are met, and the 100 ms are missed.**
+
+| | All have fired, s | Sends' median, ms | p99 | Longest | µs a timer |
+| --- | --- | --- | --- | --- | --- |
+| Without the two limits and the packed list, one run | 13.4 | 86 | 2,881 | 3,297 | 152 |
+| With them, four runs | 7.0, 7.4, 6.9, 9.9 | 38 to 39 | 98, 146, 113, 130 | 140, 187, 131, 142 | 81, 86, 80, 102 |
+| With 96 in place of 256 | 6.9, 6.8, 16.0 | 31, 72 | 110, 216 | 133, 331 | 80, 79, 130 |
+
+The last run of the last two rows was robbed by its host, and one line of waits was lost. A lower limit gains too little to pay for what it costs on slow links.
+What is left is a saturated node's ordinary wait: `make bench` has much the same p99. To go lower, a burst must leave some processors idle.
+
 One window on all timers under way would be simpler. But a few slow actors could fill it, and hold up their whole type. So it counts only the waits that others share.
 The second limit costs rate where commits are slow: at 100 ms it allows 2,560 timers a second for each core.
 
@@ -44,4 +55,5 @@ The delay was measured before that wait. It is now measured after the run: of 8,
 
 A timer's turn already read its row only once, but by an iterator over all its actor's timers, to keep their order. That took about 80 µs, for each activation.
 It was 3% of the time on 36 machines, and 4.3% of `make bench` once fewer actors stayed unpacked. Now a new actor is known to have no timers, and a known list is packed with its actor.
-So the row costs one `Get`. An actor that comes from the disk still needs the iterator; to spare it that, its head would have to count its timers.
+So the row costs one `Get`. `make bench` took 117, 110 and 107 µs without that, and 109, 110 and 106 with it, which is within the noise.
+An actor that comes from the disk still needs the iterator; to spare it that, its head would have to count its timers.
