@@ -387,3 +387,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [402](402-bursts-of-timers.md) Bursts of timers.
 - [403](403-small-receipts-designed.md) Small receipts: a design, not built.
 - [391](391-work-that-can-wait.md) Work that can wait.
+- [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
