@@ -149,6 +149,10 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		_ = folder.close()
 		return nil, err
 	}
+	// Before the node takes any write. If there is no room yet, [Disk.WatchRoom] tries again.
+	if usage, err := d.measure(); err == nil {
+		d.takeBallast(usage)
+	}
 	return d, nil
 }
 
