@@ -51,3 +51,5 @@ The three are in the history, with the rig that compared them.
 
 The whole run's p99 is three to five times the median second's, and it moved together in all four clusters of a run. So a few seconds decide it, and they probably come from what the clusters shared, which was the disk.
 That may also have hidden a gain of the even flush. The next measurement should give each node a device, as the runs on separate machines do.
+
+`bench/deep.sh` has run only at a tenth of its size, on a busy machine: 2 million stored and 20,000 aged shipments, which made 447 MiB on nodes of 256. No answer was wrong, and its rates there mean nothing.
