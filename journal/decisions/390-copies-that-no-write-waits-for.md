@@ -49,6 +49,9 @@ A patch let each node write its tables at only 7 MB a second, and keep 8 MiB of 
 
 That is both changes together. We did not run each alone on processes, but the test of the four copies fails without the second, and `TestOpenSnapshotStallsNoWrite` failed before either.
 
+On 36 machines, at `52c60ca6`, a zone was cut off for 90 s under each of two loads. All nodes' writes together waited 0.65 s, in one wait, and three snapshots were installed.
+That run served only about half of the larger load, so it pressed the store less than the first did.
+
 ## The log
 
 A log is kept until it has outgrown its shard, or has held erased data for half an hour, or the node's logs together lack room. The limit of 8 GiB is gone.
