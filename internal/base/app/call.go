@@ -118,6 +118,7 @@ type Service struct {
 	Reply       func(reply []byte) (Result, error)
 	Timeout     time.Duration // for one attempt
 	Concurrency int           // attempts at once, from one node
+	Remote      bool          // its provider is in a worker
 	// Places says how its requests and replies are stored.
 	Places []Place
 	// RewriteRequest is [Handler.RewriteBody] for a request.

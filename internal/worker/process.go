@@ -1,0 +1,109 @@
+package worker
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+// Launch starts a worker, and does not wait for it.
+type Launch func() (Process, error)
+
+// Process is a worker and its pipes. All methods may be called at once.
+type Process interface {
+	io.ReadWriter
+	// Step is the number, from 1, of the step of its frame that it is taking or has died in. It is 0 between frames.
+	Step() int
+	// Memory is the resident bytes of the process that a [Hello] names, or 0 if those are unknown.
+	Memory(pid int) int64
+	// Kill ends it, and makes reads and writes fail.
+	Kill()
+	// Wait returns once it has ended, and says how. Reads and writes fail from then on.
+	Wait() string
+	// Close frees what Step needs.
+	Close()
+}
+
+// variable tells a worker that it is one.
+const variable = "_KEELHAUL_WORKER=1"
+
+// Command launches a line for the shell. The worker reads descriptor 3, writes 4, and notes its step in the file at 5.
+// What it prints goes to this process's standard error.
+func Command(line string) Launch {
+	return func() (Process, error) {
+		workerReads, to, err1 := os.Pipe()
+		from, workerWrites, err2 := os.Pipe()
+		step, err3 := newStepFile()
+		defer closeAll(workerReads, workerWrites)
+		cmd := exec.Command("/bin/sh", "-c", line)
+		cmd.Env = append(os.Environ(), variable)
+		cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{workerReads, workerWrites, step}
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
+		err := errors.Join(err1, err2, err3)
+		if err == nil {
+			err = cmd.Start()
+		}
+		if err != nil {
+			closeAll(to, from, step)
+			return nil, err
+		}
+		p := &osProcess{Reader: from, Writer: to, step: step}
+		p.kill = sync.OnceFunc(func() {
+			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // it may have ended
+			closeAll(to, from)
+		})
+		p.wait = sync.OnceValue(func() string {
+			_ = cmd.Wait() // ProcessState has the outcome
+			p.kill()       // what it has started may hold the pipes open
+			return cmd.ProcessState.String()
+		})
+		return p, nil
+	}
+}
+
+func newStepFile() (*os.File, error) {
+	f, err := os.CreateTemp("", "keelhaul-worker-")
+	if err != nil {
+		return nil, err
+	}
+	_, err = f.Write(make([]byte, 4))
+	return f, errors.Join(err, os.Remove(f.Name()))
+}
+
+func closeAll(files ...*os.File) {
+	for _, f := range files {
+		_ = f.Close() // it may be nil
+	}
+}
+
+type osProcess struct {
+	io.Reader
+	io.Writer
+	step *os.File
+	kill func()
+	wait func() string
+}
+
+func (p *osProcess) Kill()        { p.kill() }
+func (p *osProcess) Wait() string { return p.wait() }
+func (p *osProcess) Close()       { closeAll(p.step) }
+
+func (p *osProcess) Step() int {
+	var step [4]byte
+	_, _ = p.step.ReadAt(step[:], 0) // if it fails, no step is blamed
+	return int(binary.LittleEndian.Uint32(step[:]))
+}
+
+// Memory needs Linux.
+func (p *osProcess) Memory(pid int) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	var size, resident int64
+	_, _ = fmt.Fscan(strings.NewReader(string(text)), &size, &resident)
+	return resident * int64(os.Getpagesize())
+}
