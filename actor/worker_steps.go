@@ -23,6 +23,9 @@ func (w *workerProgram) Foresees(a ident.Actor, message string) bool {
 	return h != nil && !h.reads.Load() && !w.runner.Apart(a)
 }
 
+// Apart does too.
+func (w *workerProgram) Apart(a ident.Actor) bool { return w.runner.Apart(a) }
+
 // run is [app.Handler.Run].
 func (w *workerProgram) run(message string, in app.Input) (app.Output, error) {
 	s := in.Step

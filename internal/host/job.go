@@ -79,6 +79,7 @@ type job struct {
 	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
 	errand func(*activation, *job) error
 
+	step  *app.Step            // that a worker has been asked for, ahead of its turn
 	now   time.Time            // of its turn
 	crash string               // how its handler crashed a sandbox, if it did
 	held  admission.Claim      // what it was admitted at

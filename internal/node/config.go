@@ -26,6 +26,8 @@ type Config struct {
 	Env      env.Env
 	Types    app.Registry
 	Services app.Services
+	// Trouble, if set, says why their workers cannot be run, if that is so. The node then hosts nothing.
+	Trouble func() error
 	// Sandbox, if set, starts a child process that runs their code.
 	Sandbox sandbox.Launch
 	// Executable, unless zero, is a digest that tells this program from its other releases.

@@ -14,6 +14,8 @@ type Remote interface {
 	Work([]*Step)
 	// Foresees reports whether a step is worth working out before its turn has come.
 	Foresees(a ident.Actor, message string) bool
+	// Apart reports whether an actor has lately held up or ended a worker, so that nobody should wait for it.
+	Apart(ident.Actor) bool
 }
 
 // Step is a turn that a worker is asked to work out.

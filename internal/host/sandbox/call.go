@@ -245,6 +245,11 @@ func failureOf(err error, role Role) *Failure {
 	if v := reflect.ValueOf(err); v.Kind() == reflect.Pointer && v.IsNil() {
 		return Failuref(Failed, "it returned a nil %T as its error, which to Go is not nil: return a plain nil", err)
 	}
+	if raised, ok := err.(*app.Raised); ok {
+		return failureInWorker(raised)
+	} else if errors.Is(err, app.ErrNoWorker) {
+		return Failuref(Held, "%v", err)
+	}
 	text := err.Error()
 	f := &Failure{Text: brief(text), ForLog: brief(text)}
 	// A provider words its errors for the log. All others that wrap a cause have it from
