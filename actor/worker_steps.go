@@ -125,13 +125,13 @@ func (k *workerType) appendStateFields(b []byte, stored app.State) ([]byte, erro
 
 // occasion is what only some turns are told.
 type occasion struct {
-	AfterLoss  bool           `json:"after_loss,omitzero"`
-	DueUs      int64          `json:"due_us,omitzero"`
-	Beats      int            `json:"beats,omitzero"`
-	Reply      jsontext.Value `json:"reply,omitzero"`
-	Refused    *string        `json:"refused,omitzero"`
-	TimedOut   bool           `json:"timed_out,omitzero"`
-	Unanswered *app.NoAnswer  `json:"unanswered,omitzero"`
+	AfterLoss  bool          `json:"after_loss,omitzero"`
+	DueUs      int64         `json:"due_us,omitzero"`
+	Beats      int           `json:"beats,omitzero"`
+	Reply      string        `json:"reply,omitzero"` // JSON in a string, so that only its own type decodes it
+	Refused    *string       `json:"refused,omitzero"`
+	TimedOut   bool          `json:"timed_out,omitzero"`
+	Unanswered *app.NoAnswer `json:"unanswered,omitzero"`
 }
 
 func (s *sentStep) appendOccasion(b []byte) (_ []byte, err error) {
@@ -153,9 +153,11 @@ func (s *sentStep) appendOccasion(b []byte) (_ []byte, err error) {
 	case result.Ending == app.Refused:
 		o.Refused = new(string(result.Data))
 	case result.Ending == app.Replied:
-		if o.Reply, err = s.handler.result.appendJSON(nil, result.Data); err != nil {
+		reply, err := s.handler.result.appendJSON(nil, result.Data)
+		if err != nil {
 			return nil, err
 		}
+		o.Reply = string(reply)
 	}
 	text, err := json.Marshal(&o, jsontext.AllowInvalidUTF8(true)) // a reason may have been cut
 	return append(b, text...), err

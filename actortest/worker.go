@@ -97,6 +97,11 @@ func (s *workerWorld) try(c command) (r result) {
 		r.Value = s.listParked()
 	case "find":
 		r.Value = s.findKeys(c)
+	case "send_json":
+		var text string
+		s.must(json.Unmarshal(c.Body, &text))
+		c.Body = []byte(text)
+		return s.sendFor(c)
 	case "send":
 		return s.sendFor(c)
 	default:
