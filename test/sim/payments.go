@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/worker"
 	"github.com/keelhaul/keelhaul/test/chains"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/dossier"
@@ -44,6 +45,13 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	providers := []actor.Provider{rogue.Provider()}
 	if s.Pressure {
 		types, providers = append(types, pressure.Types...), append(providers, s.pressure.Provider(cfg.Name, dead))
+	}
+	if s.Workers {
+		var pool *worker.Pool
+		if types, pool, err = withShipmentsInWorkers(ctx, &cfg, types, len(rogue.Types(upgraded))); err != nil {
+			return err
+		}
+		defer pool.Close()
 	}
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err

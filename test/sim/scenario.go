@@ -33,6 +33,8 @@ type Scenario struct {
 	CheckRaft bool
 	// Eager is for the seeds in eager.go.
 	Eager bool
+	// Workers is for those in workers.go.
+	Workers bool
 	// Lasting, unless nil, is the first round's fault, which stays in force. See lasting.go.
 	Lasting *Fault
 	// Pressure is for the seeds in pressure.go. DiskBytes, unless zero, is the size of each disk.
@@ -110,6 +112,8 @@ func Draw(seed uint64) Scenario {
 		s.aimAtLastingFaults(env.Seeded(seed, rollbackStream))
 	case seed >= eagerSeeds:
 		s.aimAtBusyHosts()
+	case seed >= workerSeeds:
+		s.aimAtWorkers()
 	case seed >= slowSyncSeeds:
 		s.aimAtSlowSyncs(env.Seeded(seed, rollbackStream))
 	case seed >= ballotSeeds:
