@@ -129,11 +129,11 @@ func (d *decoder) value(s *Shape, v reflect.Value) *Misfit {
 	if err != nil {
 		return unsound(err)
 	}
-	return d.scalar(s.kind, literal, v)
+	return d.scalar(s, literal, v)
 }
 
-func (d *decoder) scalar(k kind, literal jsontext.Value, v reflect.Value) *Misfit {
-	switch k {
+func (d *decoder) scalar(s *Shape, literal jsontext.Value, v reflect.Value) *Misfit {
+	switch s.kind {
 	case boolean:
 		v.SetBool(literal[0] == 't')
 	case integer:
@@ -150,6 +150,7 @@ func (d *decoder) scalar(k kind, literal jsontext.Value, v reflect.Value) *Misfi
 		v.SetFloat(f)
 	case text:
 		v.SetString(string(d.unquote(literal)))
+		return s.checkText(v.String())
 	case raw:
 		if string(literal) != "null" { // which is the zero, so that a release without the field can pass over it
 			literal = literal.Clone()

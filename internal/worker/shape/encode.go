@@ -32,6 +32,9 @@ func (s *Shape) append(b []byte, v reflect.Value, written *values.Outline) ([]by
 	case number:
 		return appendFloat(b, v.Float())
 	case text:
+		if m := s.checkText(v.String()); m != nil {
+			return nil, m
+		}
 		return appendText(b, v.String())
 	case list:
 		return s.appendList(b, v, elemOf(written))

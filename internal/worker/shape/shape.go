@@ -31,7 +31,7 @@ const (
 	boolean kind = iota
 	integer
 	number
-	text // also enums, times and decimals, which the node never interprets
+	text // also enums, times and decimals, which the node keeps as they are written
 	raw
 	dropped
 	nullable
@@ -48,6 +48,8 @@ type Shape struct {
 	elem   *Shape
 	fields []field
 	named  map[string]int
+	// begins, unless nil, matches the texts that it takes. Lenient decoders read a string of digits as a time.
+	begins *regexp.Regexp
 }
 
 type field struct {
@@ -92,7 +94,7 @@ type keywords struct {
 	Additional jsontext.Value            `json:"additionalProperties"`
 	Default    jsontext.Value            `json:"default"`
 	Dropped    bool                      `json:"x-dropped"`
-	Others     map[string]jsontext.Value `json:",unknown"`
+	Others     map[string]jsontext.Value `json:",embed"`
 }
 
 // harmless keywords describe a value, or narrow it. The worker checks those.
@@ -105,6 +107,19 @@ var scalars = map[string]*Shape{
 	`"integer"`: {Type: reflect.TypeFor[int64](), kind: integer},
 	`"number"`:  {Type: reflect.TypeFor[float64](), kind: number},
 	`"string"`:  {Type: reflect.TypeFor[string](), kind: text},
+}
+
+var formats = map[string]*Shape{
+	`"date"`:      {Type: reflect.TypeFor[string](), kind: text, begins: regexp.MustCompile(`^\d{4}-\d\d-\d\d$`)},
+	`"date-time"`: {Type: reflect.TypeFor[string](), kind: text, begins: regexp.MustCompile(`^\d{4}-\d\d-\d\d[Tt ]`)},
+}
+
+// checkText returns nil for any text, unless the shape is a date's or a time's.
+func (s *Shape) checkText(text string) *Misfit {
+	if s.begins != nil && !s.begins.MatchString(text) {
+		return misfit("is not a date such as 2030-01-31, or a time such as 2030-01-31T08:00:00Z, whichever it takes")
+	}
+	return nil
 }
 
 var (
@@ -150,6 +165,8 @@ func (p *parser) parse(schema jsontext.Value, path string) (*Shape, error) {
 		return nil, fmt.Errorf("%s is an enum of several types: use only strings, or only integers", path)
 	case k.Type == nil:
 		return rawShape, nil
+	case string(k.Type) == `"string"` && formats[string(k.Others["format"])] != nil:
+		return formats[string(k.Others["format"])], nil
 	case scalars[string(k.Type)] != nil:
 		return scalars[string(k.Type)], nil
 	case isArray:

@@ -127,6 +127,6 @@ def _parts(schema: Any, path: str) -> Iterator[tuple[dict[str, Any], str]]:
         yield schema, path or "it"
         for key in _INNER:
             yield from _parts(schema.get(key), path)
-        fields = schema.get("fields", {})
+        fields = schema.get("fields", {}) if schema["type"] != "dataclass" else {}  # those are only names
         for name, field in fields.items() if isinstance(fields, dict) else ((f["name"], f) for f in fields):
             yield from _parts(field, f"{path}.{name}")
