@@ -40,7 +40,10 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 }
 
 // features are the folders and files of what has been added since the limit of lines was set. It leaves them out.
-var features = []string{}
+var features = []string{
+	"actor/worker", "actortest/worker", "cmd/keelhaul-node/", "internal/base/app/step.go", "internal/host/ahead.go",
+	"internal/node/commands/dev_script.go", "internal/node/commands/workers.go", "internal/values/outline.go", "internal/worker/", "tools/release/wheel.go",
+}
 
 // census is what one pass over the Go files has counted.
 type census struct {

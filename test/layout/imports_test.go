@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"internal/node/commands", "internal/node/process"},
 	{"internal/node", "internal/node/program", "internal/ops/dev", "internal/ops/backup", "client", "actortest"},
 	{"actor"},
+	{"internal/worker"},
 	{"internal/gateway"},
 	{"internal/gateway/router", "internal/ops/vitals"},
 	{"internal/host"},

@@ -71,6 +71,12 @@ def explain(error: ValidationError) -> str:
 class _WithDefaults(GenerateJsonSchema):
     """States the defaults that factories make, since the node fills them in."""
 
+    def generate_inner(self, schema: Any) -> Any:
+        generated = super().generate_inner(schema)
+        if generated.get("writeOnly"):
+            raise PydanticUserError("it has a secret, which would be saved as asterisks: use a str", code=None)
+        return generated
+
     def get_default_value(self, schema: core_schema.WithDefaultSchema) -> Any:
         factory: Any = schema.get("default_factory")
         return factory() if isinstance(factory, type) else schema.get("default", NoDefault)
