@@ -175,7 +175,7 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	m.await("/readyz", "", "", "its worker .* ended before it had declared its actors")
 	pack(2)
 	must.Do(t, os.Remove(m.flaw))
-	m.await("/readyz", "", "", `^(ok|ready)`)
+	m.await("/readyz", "", "", `"status":"ready"`)
 	pack(3)
 }
 

@@ -1,4 +1,4 @@
-"""Durable actors in Python. Install ``keelhaul[actors]``, and run the file with ``keelhaul-node dev app.py``.
+"""Durable actors in Python. They need pydantic. Run the file with ``keelhaul-node dev app.py``.
 
 from pydantic import BaseModel
 from keelhaul import actors as kh

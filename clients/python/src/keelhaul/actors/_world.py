@@ -62,7 +62,7 @@ class World:
         try:
             self._node = subprocess.Popen(["keelhaul-node", "world"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         except FileNotFoundError:
-            raise FileNotFoundError("keelhaul-node is not on the PATH: install keelhaul[actors]") from None
+            raise FileNotFoundError("keelhaul-node is not on the PATH: install its wheel, or build it") from None
         assert self._node.stdin and self._node.stdout
         self._pipes = Pipes(self._node.stdout, self._node.stdin)
         self._program = Program(())
