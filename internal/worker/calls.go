@@ -92,7 +92,7 @@ func (c *caller) enter(ctx context.Context, result chan []byte) (*provider, uint
 	}
 	if c.current == nil {
 		c.mu.Unlock()
-		started, err := c.cfg.start(c.stopped, c.manifest)
+		started, err := c.cfg.start(c.stopped, c.cfg.Launch, c.manifest)
 		c.mu.Lock()
 		if err != nil {
 			return nil, 0, err

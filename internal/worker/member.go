@@ -10,7 +10,7 @@ import (
 
 const (
 	// lookEvery is how often a busy worker's step is read. Time is counted in looks, so a pause of the node is none.
-	lookEvery = 50 * time.Millisecond
+	lookEvery = 25 * time.Millisecond
 	// stallAfter on one step, the frame's other requests go to another worker.
 	stallAfter = 100 * time.Millisecond
 

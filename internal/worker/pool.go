@@ -33,7 +33,8 @@ const (
 
 // Config describes a [Pool].
 type Config struct {
-	Launch Launch
+	// Launch starts the first worker, and the one for calls. Copy, unless nil, starts all others.
+	Launch, Copy Launch
 	// Workers is how many take shared frames at once.
 	Workers int
 	// Limit is how long a step may take.
@@ -95,16 +96,19 @@ func (r *request) keep(n int) {
 // Start returns once all its workers are ready, and agree on their manifest.
 func Start(ctx context.Context, cfg Config) (*Pool, error) {
 	cfg.Workers, cfg.Memory = max(cfg.Workers, 1), cmp.Or(cfg.Memory, DefaultMemory)
+	if cfg.Copy == nil {
+		cfg.Copy = cfg.Launch
+	}
 	first := make([]*child, cfg.Workers+spares)
 	errs := make([]error, len(first))
-	first[0], errs[0] = cfg.start(ctx, nil) // alone, so that a broken program says so once
+	first[0], errs[0] = cfg.start(ctx, cfg.Launch, nil) // alone, so that a broken program says so once
 	if errs[0] != nil {
 		return nil, errs[0]
 	}
 	p := &Pool{cfg: cfg, hello: first[0].hello, apart: map[ident.Actor]time.Time{}}
 	var started sync.WaitGroup
 	for i := 1; i < len(first); i++ {
-		started.Go(func() { first[i], errs[i] = cfg.start(ctx, p.hello.Manifest) })
+		started.Go(func() { first[i], errs[i] = cfg.start(ctx, cfg.Copy, p.hello.Manifest) })
 	}
 	started.Wait()
 	p.stopped, p.stop = context.WithCancel(context.Background())
@@ -129,7 +133,7 @@ func Start(ctx context.Context, cfg Config) (*Pool, error) {
 
 // Describe starts one worker, only to hear its hello.
 func Describe(ctx context.Context, launch Launch) (Hello, error) {
-	c, err := Config{Launch: launch}.start(ctx, nil)
+	c, err := Config{}.start(ctx, launch, nil)
 	if err != nil {
 		return Hello{}, err
 	}
@@ -154,14 +158,14 @@ func (c *child) end() (status string, step int) {
 var errOtherManifest = errors.New("the worker's types have changed, and the cluster has not judged them: restart the node")
 
 // start wants that very manifest, unless it is nil.
-func (cfg Config) start(ctx context.Context, manifest []byte) (*child, error) {
-	process, err := cfg.Launch()
+func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*child, error) {
+	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	defer cancel()
+	process, err := launch(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("cannot start the worker: %w", err)
 	}
 	c := &child{Process: process, conn: NewConn(process)}
-	ctx, cancel := context.WithTimeout(ctx, startLimit)
-	defer cancel()
 	spare := context.AfterFunc(ctx, process.Kill)
 	kind, content, err := c.conn.Receive()
 	if err != nil && err != errGarbled {
@@ -325,7 +329,7 @@ func (p *Pool) reviewTrouble() error {
 }
 
 func (p *Pool) startOne() {
-	c, err := p.cfg.start(p.stopped, p.hello.Manifest)
+	c, err := p.cfg.start(p.stopped, p.cfg.Copy, p.hello.Manifest)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil && p.stopped.Err() == nil && (p.startErr == nil || p.startErr.Error() != err.Error()) {

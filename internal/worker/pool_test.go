@@ -47,7 +47,7 @@ func play(t *testing.T, story func(*testing.T, *rig)) {
 	})
 }
 
-func (r *rig) launch() (worker.Process, error) {
+func (r *rig) launch(context.Context) (worker.Process, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := inworker.Program{Manifest: r.manifest, StartTime: startTime, Step: r.step, Call: call}.Start()

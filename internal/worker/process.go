@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,8 +13,8 @@ import (
 	"syscall"
 )
 
-// Launch starts a worker, and does not wait for it.
-type Launch func() (Process, error)
+// Launch starts a worker. The context bounds only that.
+type Launch func(context.Context) (Process, error)
 
 // Process is a worker and its pipes. All methods may be called at once.
 type Process interface {
@@ -33,38 +34,61 @@ type Process interface {
 // variable tells a worker that it is one.
 const variable = "_KEELHAUL_WORKER=1"
 
-// Command launches a line for the shell. The worker reads descriptor 3, writes 4, and notes its step in the file at 5.
-// What it prints goes to this process's standard error.
+// Command launches a line for the shell. What the worker prints goes to this process's standard error.
 func Command(line string) Launch {
-	return func() (Process, error) {
-		workerReads, to, err1 := os.Pipe()
-		from, workerWrites, err2 := os.Pipe()
-		step, err3 := newStepFile()
-		defer closeAll(workerReads, workerWrites)
-		cmd := exec.Command("/bin/sh", "-c", line)
-		cmd.Env = append(os.Environ(), variable)
-		cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{workerReads, workerWrites, step}
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
-		err := errors.Join(err1, err2, err3)
-		if err == nil {
-			err = cmd.Start()
-		}
+	return func(context.Context) (Process, error) {
+		p, err := startCommand(line)
 		if err != nil {
-			closeAll(to, from, step)
 			return nil, err
 		}
-		p := &osProcess{Reader: from, Writer: to, step: step}
-		p.kill = sync.OnceFunc(func() {
-			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // it may have ended
-			closeAll(to, from)
-		})
-		p.wait = sync.OnceValue(func() string {
-			_ = cmd.Wait() // ProcessState has the outcome
-			p.kill()       // what it has started may hold the pipes open
-			return cmd.ProcessState.String()
-		})
 		return p, nil
 	}
+}
+
+// startCommand gives the worker its files as descriptors 3 to 5, and any others after those.
+func startCommand(line string, others ...*os.File) (*osProcess, error) {
+	f, err := newFiles()
+	defer closeAll(f.reads, f.writes)
+	cmd := exec.Command("/bin/sh", "-c", line)
+	cmd.Env = append(os.Environ(), variable)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, append([]*os.File{f.reads, f.writes, f.step}, others...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		closeAll(f.to, f.from, f.step)
+		return nil, err
+	}
+	return f.process(cmd.Process.Pid, func() string {
+		_ = cmd.Wait() // ProcessState has the outcome
+		return cmd.ProcessState.String()
+	}), nil
+}
+
+// files are a worker's two pipes, with the node's ends first, and the file in which it notes its step.
+type files struct{ to, from, reads, writes, step *os.File }
+
+func newFiles() (f files, _ error) {
+	var errs [3]error
+	f.reads, f.to, errs[0] = os.Pipe()
+	f.from, f.writes, errs[1] = os.Pipe()
+	f.step, errs[2] = newStepFile()
+	return f, errors.Join(errs[:]...)
+}
+
+// process takes the worker's process group, and what waits for its end.
+func (f files) process(group int, wait func() string) *osProcess {
+	p := &osProcess{Reader: f.from, Writer: f.to, step: f.step}
+	p.kill = sync.OnceFunc(func() {
+		_ = syscall.Kill(-group, syscall.SIGKILL) // it may have ended
+		closeAll(f.to, f.from)
+	})
+	p.wait = sync.OnceValue(func() string {
+		defer p.kill() // what it has started may hold the pipes open
+		return wait()
+	})
+	return p
 }
 
 func newStepFile() (*os.File, error) {

@@ -6,6 +6,7 @@
 //	protocol.go  frames, and the hello with which a worker begins
 //	manifest.go  the types that the hello declares
 //	process.go   a worker as a process of this machine
+//	fork.go      or as a copy of one
 //	pool.go      which worker gets which steps
 //	member.go    one frame's trip, and what follows when a worker exits, hangs or leaks
 //	calls.go     the worker that runs providers
@@ -33,12 +34,13 @@ type Kind byte
 
 // The kinds of frame.
 const (
-	KindHello  Kind = 'H' // the worker's first
-	KindSteps  Kind = 'S' // a line for each step, and back a line for each of the first few
-	KindRead   Kind = 'R' // a step's number and its query, and back the result
-	KindCall   Kind = 'C' // a call's number and its request, and back that number and the result
-	KindCancel Kind = 'X' // a call's number
-	KindWorld  Kind = 'W' // a test's command, and back its result
+	KindHello    Kind = 'H' // the worker's first
+	KindSteps    Kind = 'S' // a line for each step, and back a line for each of the first few
+	KindRead     Kind = 'R' // a step's number and its query, and back the result
+	KindCall     Kind = 'C' // a call's number and its request, and back that number and the result
+	KindCancel   Kind = 'X' // a call's number
+	KindTemplate Kind = 'T' // the node's word that the worker is to fork, and do nothing else
+	KindWorld    Kind = 'W' // a test's command, and back its result
 )
 
 // maxFrame is far more than the largest turn.
@@ -96,6 +98,8 @@ type Hello struct {
 	PID int `json:"pid"`
 	// Code is a digest of its source, which tells one release from another.
 	Code uint64 `json:"code"`
+	// Forks says that it can be a template: see [Forker].
+	Forks bool `json:"forks"`
 	// Manifest is a [Manifest]. It is the same, byte for byte, for all the workers of a node.
 	Manifest json.RawMessage `json:"manifest"`
 }

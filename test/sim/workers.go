@@ -51,7 +51,7 @@ type workerFaults struct {
 	hit     map[string]time.Time // when an actor's step last met a fault
 }
 
-func (f *workerFaults) launch() (worker.Process, error) {
+func (f *workerFaults) launch(context.Context) (worker.Process, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	program := f.sound

@@ -3,6 +3,7 @@ package workers_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -86,7 +87,7 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 			return spoil(line, sound(p, line, before))
 		}
 		pool := must.Get(worker.Start(t.Context(), worker.Config{
-			Launch: func() (worker.Process, error) { return program.Start(), nil }, Limit: 2 * time.Second, Log: slog.Default(),
+			Launch: func(context.Context) (worker.Process, error) { return program.Start(), nil }, Limit: 2 * time.Second, Log: slog.Default(),
 		}))
 		defer pool.Close()
 		types, _, err := actor.OfWorker(pool.Hello().Manifest, pool)

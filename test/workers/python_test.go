@@ -77,10 +77,12 @@ func (m mixed) await(path, id, body, pattern string) string {
 	}
 }
 
-func (m mixed) workersOf(n *cluster.Node) (pids []int) {
-	output, _ := exec.Command("pgrep", "-P", strconv.Itoa(n.PID())).Output() // it fails if there are none
+// offspringOf lists all the processes below one.
+func offspringOf(pid int) (pids []int) {
+	output, _ := exec.Command("pgrep", "-P", strconv.Itoa(pid)).Output() // it fails if there are none
 	for field := range strings.FieldsSeq(string(output)) {
-		pids = append(pids, must.Get(strconv.Atoi(field)))
+		child := must.Get(strconv.Atoi(field))
+		pids = append(append(pids, child), offspringOf(child)...)
 	}
 	return pids
 }
@@ -140,7 +142,7 @@ func TestAWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
 	}
 
 	// Not even one in an endless loop outlives its node.
-	workers := m.workersOf(m.Nodes[0])
+	workers := offspringOf(m.Nodes[0].PID())
 	go m.request("/v1/actors/box/orphan/trouble", "1", `{"how": "hang"}`)
 	time.Sleep(500 * time.Millisecond)
 	m.Nodes[0].Kill()
@@ -169,8 +171,8 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	}
 	pack(1)
 	must.Do(t, os.WriteFile(m.flaw, []byte("import"), 0o600))
-	for _, pid := range m.workersOf(m.Nodes[0]) {
-		must.Do(t, syscall.Kill(-pid, syscall.SIGKILL))
+	for _, pid := range offspringOf(m.Nodes[0].PID()) {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // the node may have been first
 	}
 	m.await("/readyz", "", "", "its worker .* ended before it had declared its actors")
 	pack(2)

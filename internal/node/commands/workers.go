@@ -95,16 +95,22 @@ func (p Program) Start(ctx context.Context, limits WorkerLimits, log *slog.Logge
 	} else if limits.Count < 0 || limits.Count > maxWorkers || limits.Memory < 0 || limits.TurnTimeout < 0 {
 		return r, fmt.Errorf("--workers must be from 1 to %d, and neither --worker-memory nor --turn-timeout can be negative", maxWorkers)
 	}
+	forker := worker.NewForker(p.Worker)
 	pool, err := worker.Start(ctx, worker.Config{
-		Launch: worker.Command(p.Worker), Log: log, Memory: limits.Memory, Limit: cmp.Or(limits.TurnTimeout, 2*time.Second),
+		Launch: worker.Command(p.Worker), Copy: forker.Launch, Log: log,
+		Memory: limits.Memory, Limit: cmp.Or(limits.TurnTimeout, 2*time.Second),
 		Workers: cmp.Or(limits.Count, min(runtime.GOMAXPROCS(0)/4, 8)), // a node's own work on a turn takes several times a worker's
 	})
 	if err != nil {
+		forker.Close()
 		return r, err
 	}
-	r = Running{Code: pool.Hello().Code, Trouble: pool.Trouble, Close: pool.Close}
-	if r.Types, r.Services, err = p.whole(pool.Hello().Manifest, pool); err != nil {
+	r = Running{Code: pool.Hello().Code, Trouble: pool.Trouble, Close: func() {
 		pool.Close()
+		forker.Close()
+	}}
+	if r.Types, r.Services, err = p.whole(pool.Hello().Manifest, pool); err != nil {
+		r.Close()
 	}
 	return r, err
 }

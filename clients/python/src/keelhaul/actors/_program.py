@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import inspect
-import os
 import time
 import traceback
 from collections.abc import Callable, Iterable, MutableSequence
@@ -45,7 +44,7 @@ class Program:
         """Is kept only if ``keeps_failures``, since a traceback holds on to all that its handler had."""
         self.keeps_failures = False
 
-    def hello(self, stubs: Iterable[Message[Any]]) -> bytes:
+    def hello(self, stubs: Iterable[Message[Any]]) -> dict[str, Any]:
         manifest = {
             "types": [_describe(actor) for actor in self.actors],
             "services": [_describe_service(service) for service in self.services],
@@ -54,7 +53,7 @@ class Program:
                 for s in stubs
             ],
         }
-        return to_json({"protocol": PROTOCOL, "pid": os.getpid(), "code": self._digest(), "manifest": manifest})
+        return {"protocol": PROTOCOL, "code": self._digest(), "manifest": manifest}
 
     def _digest(self) -> int:
         """Tells releases apart by the files that have their functions. The node checks its indexes after each."""

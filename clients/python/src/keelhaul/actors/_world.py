@@ -86,7 +86,7 @@ class World:
         """Replaces the code and keeps the data, as a release does. Raises DeclarationError if a cluster would refuse it."""
         program = Program(parts)
         program.keeps_failures = True
-        hello, before, self._program = program.hello(()), self._program, program
+        hello, before, self._program = to_json(program.hello(())), self._program, program
         try:
             self._do("deploy", hello)
         except TurnFailed as refused:
