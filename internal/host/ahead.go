@@ -118,7 +118,7 @@ func (t *trip) gather(a *activation, position ident.Position, chained bool) {
 			continue
 		}
 		j.step = &app.Step{Message: j.message, Chained: chained, In: app.Input{
-			Actor: a.actor, Position: position, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(),
+			Actor: a.actor, Position: position, Body: j.body, Stored: j.kind == mailJob, State: a.journal.State(),
 		}}
 		t.steps, position, chained = append(t.steps, j.step), position+1, true
 	}
