@@ -18,7 +18,8 @@ import (
 )
 
 // InWorker returns the definition as a stub for a type that a worker has, which may be written in Python. Go's
-// actors can then send to that type and ask it. The stub needs only the messages that they use, and no fields in its state:
+// actors can then send to that type and ask it. The stub needs only the messages that they use, and no fields in its
+// state:
 //
 //	var Shipments = actor.Define("shipment", actor.On[Payment]("payment")).InWorker()
 //
@@ -41,7 +42,12 @@ func OfWorker(manifest []byte, runner worker.Runner) (Definition, []Provider, er
 	if err != nil {
 		return Definition{}, nil, err
 	}
-	w := &workerProgram{runner: runner, declared: declared, types: map[string]*workerType{}, requests: map[string]*shapedPlace{}}
+	w := &workerProgram{
+		runner:   runner,
+		declared: declared,
+		types:    map[string]*workerType{},
+		requests: map[string]*shapedPlace{},
+	}
 	var providers []Provider
 	var errs []error
 	for number, s := range declared.Services {
@@ -101,7 +107,9 @@ func (w *workerProgram) addTo(registry app.Registry, whole *program) error {
 		t, err := w.compile(number, declared)
 		switch stub := registry[declared.Name]; {
 		case stub != nil && !stub.Stub:
-			err = errors.New("it is given twice: drop or rename one, or if Go only sends to it, call InWorker on its definition")
+			err = errors.New(
+				"it is given twice: drop or rename one, or if Go only sends to it, call InWorker on its definition",
+			)
 		case stub != nil && err == nil:
 			err = w.replaceStub(stub)
 		}
@@ -127,7 +135,8 @@ func (w *workerProgram) compile(number int, d worker.Type) (*app.Type, error) {
 		handlers: map[string]*workerHandler{}, items: map[string]*shapedPlace{}, places: map[string]*place{},
 	}
 	t := &app.Type{
-		Name: d.Name, Feed: d.Feed, Remote: w, Program: w.whole, Handlers: map[string]*app.Handler{}, Collections: map[string]reflect.Type{},
+		Name: d.Name, Feed: d.Feed, Remote: w, Program: w.whole,
+		Handlers: map[string]*app.Handler{}, Collections: map[string]reflect.Type{},
 		View: k.view, ViewItem: k.viewItem, IndexState: k.indexState,
 	}
 	w.types[d.Name] = k
@@ -175,7 +184,10 @@ func (k *workerType) addStates(t *app.Type, schemas []worker.Schema) error {
 		k.initial, err = k.present().shape.Append(nil, initial, nil)
 	}
 	if err != nil {
-		return fmt.Errorf("its state must be an object whose fields all have defaults, since every key names an actor from the start: %w", err)
+		return fmt.Errorf(
+			"its state must be an object whose fields all have defaults, since no actor is ever created: %w",
+			err,
+		)
 	}
 	return nil
 }
@@ -258,7 +270,7 @@ func (w *workerProgram) replaceStub(stub *app.Type) error {
 			err = to.checkSender(sent.codec, w.whole.replies[stub.Handlers[name].Reply])
 		}
 		if err != nil {
-			return fmt.Errorf("Go's stub of %q: %w", name, err)
+			return fmt.Errorf("the Go stub of %q: %w", name, err)
 		}
 		receiver := w.types[stub.Name].handlers[name].message
 		sent.receiver = func(json []byte) ([]byte, error) { return receiver.store(json, shape.Go) }
@@ -303,7 +315,8 @@ func (w *workerProgram) inbox(typ, message string) (inbox, error) {
 		return inbox{}, fmt.Errorf("the program has no actor type %.70q", typ)
 	} else if h := t.Handlers[message]; h != nil {
 		key := [2]reflect.Type{t.State, h.Message}
-		return inbox{w.whole.sent[key], w.whole.replies[h.Reply], w.whole.sequels[key], w.whole.sent[key].storeJSON}, nil
+		p := w.whole.sent[key]
+		return inbox{p, w.whole.replies[h.Reply], w.whole.sequels[key], p.storeJSON}, nil
 	}
 	return inbox{}, fmt.Errorf("the actor type %q has no message %.70q", typ, message)
 }
@@ -333,7 +346,10 @@ func (to inbox) checkSender(message *values.Codec, reply *place) error {
 	}
 	misfits, err := values.Compare(to.reply.codec.Schema(), reply.codec.Schema())
 	if len(misfits) > 0 {
-		return fmt.Errorf("its reply must have the fields of its receiver's, of the same kinds, and with strings for times: %v", misfits[0])
+		return fmt.Errorf(
+			"its reply must have the fields of its receiver's, of the same kinds, and with strings for times: %v",
+			misfits[0],
+		)
 	}
 	return err
 }

@@ -73,7 +73,8 @@ func (p *shapedPlace) result(reply []byte, source shape.Source) (app.Result, err
 	if err != nil {
 		return app.Result{}, fmt.Errorf("the reply does not fit its declared type: %v", err)
 	} else if size := app.Counted(data); size > api.MaxBodyBytes {
-		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", size, api.MaxBodyBytes)
+		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it",
+			size, api.MaxBodyBytes)
 	}
 	return app.Result{Ending: app.Replied, Data: data}, nil
 }

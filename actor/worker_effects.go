@@ -51,9 +51,13 @@ type encoded struct {
 // Apply is never called: a worker has the handler.
 func (encoded) Apply(*Turn[any]) error { return nil }
 
-// finish makes a turn's output of a worker's answer, as [run] does of a Go handler's work. It needs the turn's own input.
+// finish makes a turn's output of a worker's answer, as [run] does of a Go handler's work. It needs the turn's own
+// input.
 func (w *workerProgram) finish(s sentStep, a answer, state app.State, in *app.Input) (out app.Output, err error) {
-	t := &Turn[any]{now: s.In.Now, effects: effects{rand: in.Rand, collections: s.of.places, rows: app.Overlay{Below: in.Rows}}}
+	t := &Turn[any]{
+		now:     s.In.Now,
+		effects: effects{rand: in.Rand, collections: s.of.places, rows: app.Overlay{Below: in.Rows}},
+	}
 	var done []effect
 	if len(a.effects) > 0 && json.Unmarshal(a.effects, &done, knownOnly) != nil {
 		return out, errGarbled
@@ -161,7 +165,8 @@ func (w *workerProgram) send(t *Turn[any], own *workerType, e *effect) error {
 	if err != nil {
 		return err
 	} else if !ident.ValidKey(e.Key) {
-		t.refusal = fmt.Errorf("cannot send %q to the key %.40q: a key is 1 to %d bytes of UTF-8", e.Message, e.Key, ident.MaxKeyBytes)
+		t.refusal = fmt.Errorf("cannot send %q to the key %.40q: a key is 1 to %d bytes of UTF-8",
+			e.Message, e.Key, ident.MaxKeyBytes)
 	}
 	mail := app.Send{To: ident.Actor{Type: e.Type, Key: e.Key}, Message: m.name, Body: m.body}
 	if e.Do == "ask" {
@@ -212,7 +217,7 @@ func (w *workerProgram) storeRequest(service string, body []byte) (stored []byte
 	} else if p, ok := w.whole.requests.Load(service); ok {
 		stored, err = p.(*place).storeJSON(body)
 	} else {
-		return nil, fmt.Errorf("the program does not provide the service %q: give it a provider, and serve it with the actors", service)
+		return nil, fmt.Errorf("the program lacks the service %q: give it a provider, and serve it too", service)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the request does not fit the service %q: %v", service, err)

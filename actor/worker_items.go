@@ -33,8 +33,8 @@ func (k *workerType) errNotHeld(collection string) error {
 	return fmt.Errorf("the actor type %q has no collection %.70q", k.name, collection)
 }
 
-// itemReader answers a step's queries of its collections. Each brings the changes that the step has made since the last,
-// so a worker needs no logic to see its own. They serve only that: the step's answer lists them all again.
+// itemReader answers a step's queries of its collections. Each brings the changes that the step has made since the
+// last, so a worker needs no logic to see its own. They serve only that: the step's answer lists them all again.
 type itemReader struct {
 	of      *workerType
 	handler *workerHandler
@@ -91,7 +91,12 @@ func (r *itemReader) answer(q *itemQuery) ([]byte, error) {
 	case q.Do != "scan":
 		return nil, errGarbled
 	case q.Limit > MaxScan:
-		r.refusal = fmt.Errorf("cannot scan %d items of %q in one go: take up to %d, and go on from the last", q.Limit, q.Name, MaxScan)
+		r.refusal = fmt.Errorf(
+			"cannot scan %d items of %q in one go: take up to %d, and go on from the last",
+			q.Limit,
+			q.Name,
+			MaxScan,
+		)
 		return nil, nil
 	}
 	return r.page(held, q)

@@ -145,7 +145,9 @@ func (s *sentStep) appendOccasion(b []byte) (_ []byte, err error) {
 	}
 	switch {
 	case (s.handler.result == nil) != (result.Ending == 0):
-		return nil, errors.New("it was a message and is now a sequel, or the other way round: give the new one a name of its own")
+		return nil, errors.New(
+			"it was a message and is now a sequel, or the other way round: give the new one a name of its own",
+		)
 	case result.Ending == app.TimedOut, result.Ending == app.Replied && len(result.Data) == 0:
 		o.TimedOut = true
 	case result.Ending == app.Unanswered:
@@ -169,7 +171,9 @@ type answer struct{ state, reply, effects, wasIndexed, indexed []byte }
 // errGaveUp is the verdict of a step that has not been taken.
 var errGaveUp = fmt.Errorf("%w: the worker passed over it", app.ErrNoWorker)
 
-var errGarbled = errors.New("the worker's answer is not in Keelhaul's protocol: install its library and the node from one release")
+var errGarbled = errors.New(
+	"the worker's answer is not in Keelhaul's protocol: install its library and the node from one release",
+)
 
 func parseAnswer(line []byte) (a answer, _ error) {
 	verdict, rest, _ := bytes.Cut(line, []byte{'\t'})
@@ -241,7 +245,8 @@ func (w *workerProgram) take(s sentStep, line []byte, first bool, reader *itemRe
 		return &s.In.State
 	case *app.BadMessage:
 		if s.In.Stored {
-			err = &app.Raised{Text: "the stored message is no longer valid: " + bad.Error(), ForLog: "the stored message is no longer valid"}
+			const invalid = "the stored message is no longer valid"
+			err = &app.Raised{Text: invalid + ": " + bad.Error(), ForLog: invalid}
 		}
 	}
 	if err == errGaveUp && !first {
@@ -287,9 +292,11 @@ func (k *workerType) entries(list []byte) (entries []app.IndexEntry, _ error) {
 	return entries, nil
 }
 
-// indexChange compares a turn's entries with those before it. A worker gives none for a state that an index cannot take.
+// indexChange compares a turn's entries with those before it. A worker gives none for a state that an index cannot
+// take.
 func (k *workerType) indexChange(a answer, before app.State, ends bool) (change app.IndexChange, err error) {
-	if len(k.indexes) == 0 || !ends && before.Version != 0 && bytes.Equal(a.wasIndexed, a.indexed) && len(a.indexed) > 0 {
+	if len(k.indexes) == 0 ||
+		!ends && before.Version != 0 && bytes.Equal(a.wasIndexed, a.indexed) && len(a.indexed) > 0 {
 		return change, nil
 	}
 	if !ends {

@@ -27,7 +27,10 @@ type shaped struct {
 func (s *shaped) appendJSON(b, data []byte) ([]byte, error) {
 	schema := app.SchemaOf(data)
 	if schema == nil {
-		return nil, fmt.Errorf("%s is from before cluster version 11: let the Go program that wrote it finish its sweep", s.what)
+		return nil, fmt.Errorf(
+			"%s is from before cluster version 11: let the Go program that wrote it finish its sweep",
+			s.what,
+		)
 	}
 	value := reflect.New(s.shape.Type).Interface()
 	written, err := s.outline(schema)
@@ -45,7 +48,12 @@ func (s *shaped) appendJSON(b, data []byte) ([]byte, error) {
 
 func errWorkerCannotRead(what string, err error) error {
 	if misfit, ok := errors.AsType[values.Misfit](err); ok {
-		return fmt.Errorf("cannot read %s: %s; if a later release wrote it, %w", what, worker.Reword(misfit.Error()), app.ErrNewer)
+		return fmt.Errorf(
+			"cannot read %s: %s; if a later release wrote it, %w",
+			what,
+			worker.Reword(misfit.Error()),
+			app.ErrNewer,
+		)
 	}
 	return fmt.Errorf("cannot read %s: %v", what, err)
 }
@@ -125,7 +133,8 @@ func (k *workerType) appendState(b []byte, stored app.State) ([]byte, uint32, er
 	if stored.Version == 0 {
 		return append(b, k.initial...), k.version(), nil
 	} else if stored.Version > k.version() {
-		return nil, 0, fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w", stored.Version, k.version(), app.ErrNewer)
+		return nil, 0, fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w",
+			stored.Version, k.version(), app.ErrNewer)
 	}
 	b, err := k.states[stored.Version-1].appendJSON(b, stored.Data)
 	return b, stored.Version, err
@@ -184,7 +193,12 @@ func (k *workerType) indexState(stored app.State, only uint64) ([]app.IndexEntry
 // tooLong is the refusal of a message that a turn would send, if that is over the limit.
 func tooLong(name string, body []byte) error {
 	if size := app.Counted(body); size > api.MaxBodyBytes {
-		return fmt.Errorf("the message %q would be %d bytes, over the limit of %d: send it in parts, or send a reference", name, size, api.MaxBodyBytes)
+		return fmt.Errorf(
+			"the message %q would be %d bytes, over the limit of %d: send it in parts, or send a reference",
+			name,
+			size,
+			api.MaxBodyBytes,
+		)
 	}
 	return nil
 }

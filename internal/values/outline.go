@@ -1,6 +1,7 @@
 package values
 
-// Outline has the names in a schema, and nothing of its kinds. It tells a field that a writer lacked from one that it left at zero.
+// Outline has the names in a schema, and nothing of its kinds. It tells a field that a writer lacked from one that it
+// left at zero.
 type Outline struct {
 	// Fields is nil unless it is of a struct. It lacks those that are dropped.
 	Fields map[string]*Outline

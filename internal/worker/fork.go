@@ -16,9 +16,9 @@ import (
 // forkLimit is how long a template may take to say that it has forked.
 const forkLimit = 5 * time.Second
 
-// Forker launches workers as copies of a template, which is a worker that takes no steps. That takes milliseconds, where
-// a program may take seconds to load. So a burst of fatal messages holds up nobody for a start each. A program whose
-// library cannot fork is run anew for each worker.
+// Forker launches workers as copies of a template, which is a worker that takes no steps. That takes milliseconds,
+// where a program may take seconds to load. So a burst of fatal messages holds up nobody for a start each. A program
+// whose library cannot fork is run anew for each worker.
 type Forker struct {
 	line string
 	busy chan struct{} // guards the rest
@@ -86,7 +86,8 @@ func (f *Forker) startTemplate(ctx context.Context) (Process, error) {
 		io.Reader
 		io.Writer
 	}{Reader: io.TeeReader(p.Reader, &heard)}).Receive() // the pool meets the same error
-	if hello, err := ParseHello(kind, content); err == nil && hello.Forks && (f.manifest == nil || bytes.Equal(f.manifest, hello.Manifest)) {
+	if hello, err := ParseHello(kind, content); err == nil && hello.Forks &&
+		(f.manifest == nil || bytes.Equal(f.manifest, hello.Manifest)) {
 		f.manifest, f.template, f.socket = hello.Manifest, p, ours
 		return nil, NewConn(p).Send(KindTemplate)
 	}
@@ -114,13 +115,19 @@ func socketPair() (ours *net.UnixConn, theirs *os.File, _ error) {
 	return conn.(*net.UnixConn), theirs, nil
 }
 
-// fork hands the template a worker's files, and a pipe. On that come two lines: the copy's process group, and how it has ended.
+// fork hands the template a worker's files, and a pipe. On that come two lines: the copy's process group, and how it
+// has ended.
 func (f *Forker) fork() (Process, error) {
 	files, err1 := newFiles()
 	report, reportTo, err2 := os.Pipe()
 	err, group, lines := errors.Join(err1, err2), 0, bufio.NewReader(report)
 	if err == nil {
-		rights := syscall.UnixRights(int(files.reads.Fd()), int(files.writes.Fd()), int(files.step.Fd()), int(reportTo.Fd()))
+		rights := syscall.UnixRights(
+			int(files.reads.Fd()),
+			int(files.writes.Fd()),
+			int(files.step.Fd()),
+			int(reportTo.Fd()),
+		)
 		_, _, err = f.socket.WriteMsgUnix([]byte{0}, rights, nil)
 	}
 	closeAll(files.reads, files.writes, reportTo)

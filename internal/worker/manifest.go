@@ -73,7 +73,10 @@ type Stub struct {
 // ParseManifest refuses whatever it does not know, since a later library may mean something by it.
 func ParseManifest(text []byte) (m Manifest, _ error) {
 	if err := json.Unmarshal(text, &m, json.RejectUnknownMembers(true)); err != nil {
-		return m, fmt.Errorf("cannot read the worker's manifest; install its library and the node from one release: %w", err)
+		return m, fmt.Errorf(
+			"cannot read the worker's manifest; install its library and the node from one release: %w",
+			err,
+		)
 	}
 	return m, nil
 }

@@ -81,7 +81,8 @@ func (m *member) kill(verdict *app.Raised) {
 	}
 }
 
-// find returns the share that has a step, and the step's place in that. The share is nil if there is none, or it was taken back.
+// find returns the share that has a step, and the step's place in that. The share is nil if there is none, or it was
+// taken back.
 func (m *member) find(step int) (*share, int) {
 	for i := range m.load {
 		if s := &m.load[i]; step > s.steps {
@@ -312,7 +313,10 @@ func (p *Pool) bury(m *member) {
 			r.losses++
 		}
 		if r.losses == maxLosses {
-			r.finish(nil, fmt.Errorf("%w: %d have ended before they came to it (%s)", app.ErrNoWorker, maxLosses, status))
+			r.finish(
+				nil,
+				fmt.Errorf("%w: %d have ended before they came to it (%s)", app.ErrNoWorker, maxLosses, status),
+			)
 		}
 		return r.losses == maxLosses
 	}))

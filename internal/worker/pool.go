@@ -20,7 +20,8 @@ import (
 const (
 	// frameBytes ends a frame, unless its first request is larger.
 	frameBytes = 128 << 10
-	// spares are kept ready, since a worker may take seconds to start. After an exit, one goes on and one repeats the suspect.
+	// spares are kept ready, since a worker may take seconds to start. After an exit, one goes on and one repeats the
+	// suspect.
 	spares = 2
 	// startLimit is how long a worker may take to say hello, and startPause follows one that has not.
 	startLimit, startPause = time.Minute, time.Second
@@ -124,7 +125,9 @@ func Start(ctx context.Context, cfg Config) (*Pool, error) {
 	if err := cmp.Or(errs...); err != nil {
 		p.Close()
 		if errors.Is(err, errOtherManifest) {
-			err = errors.New("two starts of the worker declare different types: no default may come from the clock or from chance")
+			err = errors.New(
+				"two starts of the worker declare different types: no default may come from the clock or from chance",
+			)
 		}
 		return nil, err
 	}
@@ -155,7 +158,9 @@ func (c *child) end() (status string, step int) {
 	return c.Wait(), c.Step()
 }
 
-var errOtherManifest = errors.New("the worker's types have changed, and the cluster has not judged them: restart the node")
+var errOtherManifest = errors.New(
+	"the worker's types have changed, and the cluster has not judged them: restart the node",
+)
 
 // start wants that very manifest, unless it is nil.
 func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*child, error) {
@@ -176,7 +181,10 @@ func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*c
 	}
 	switch inTime := spare(); {
 	case !inTime:
-		err = fmt.Errorf("cannot start the worker: it had not declared its actors within %v, or the node was stopped", startLimit)
+		err = fmt.Errorf(
+			"cannot start the worker: it had not declared its actors within %v, or the node was stopped",
+			startLimit,
+		)
 	case err != nil:
 		err = fmt.Errorf("cannot start the worker: %w", err)
 	case manifest != nil && !bytes.Equal(manifest, c.hello.Manifest):
@@ -380,7 +388,10 @@ func (p *Pool) tidy() {
 	}
 }
 
-var errCrowded = fmt.Errorf("%w: its actor has lately held up or ended a worker, and others like it have all the spare ones", app.ErrNoWorker)
+var errCrowded = fmt.Errorf(
+	"%w: its actor has lately held up or ended a worker, and others like it have all the spare ones",
+	app.ErrNoWorker,
+)
 
 func (p *Pool) expire(now time.Time) {
 	maps.DeleteFunc(p.apart, func(_ ident.Actor, until time.Time) bool { return !now.Before(until) })

@@ -41,7 +41,12 @@ type rig struct {
 func play(t *testing.T, story func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, manifest: []byte("{}"), taken: map[string]int{}}
-		r.Pool = must.Get(worker.Start(t.Context(), worker.Config{Launch: r.launch, Limit: limit, Memory: memory, Log: slog.New(slog.DiscardHandler)}))
+		r.Pool = must.Get(
+			worker.Start(
+				t.Context(),
+				worker.Config{Launch: r.launch, Limit: limit, Memory: memory, Log: slog.New(slog.DiscardHandler)},
+			),
+		)
 		defer r.Close()
 		story(t, r)
 	})
@@ -117,7 +122,8 @@ func (r *rig) beside(story func()) {
 			for n := 0; over.Err() == nil; n++ {
 				lines, began := []string{fmt.Sprint("a ", i, n), fmt.Sprint("b ", i, n)}, time.Now()
 				answers, err := r.run(lines...)
-				if took := time.Since(began); err != nil || !slices.Equal(answers, lines[:len(answers)]) || took > mostDelay {
+				if took := time.Since(began); err != nil || !slices.Equal(answers, lines[:len(answers)]) ||
+					took > mostDelay {
 					r.t.Errorf("%q got %q, %v after %v", lines, answers, err, took)
 					return
 				}
@@ -158,7 +164,8 @@ func TestOneActorsTroubleIsItsOwn(t *testing.T) {
 				r.beside(func() {
 					for range 5 {
 						answers, err := r.run(line)
-						if _, raised := errors.AsType[*app.Raised](err); failure != "" && (!raised || !strings.Contains(err.Error(), failure)) ||
+						if _, raised := errors.AsType[*app.Raised](err); failure != "" &&
+							(!raised || !strings.Contains(err.Error(), failure)) ||
 							failure == "" && (err != nil || answers[0] != line) {
 							t.Errorf("it got %q, %v", answers, err)
 						}
@@ -169,7 +176,8 @@ func TestOneActorsTroubleIsItsOwn(t *testing.T) {
 				if apart := r.Apart(actorOf(line)); apart != (failure != "") {
 					t.Errorf("after two minutes, that it is kept apart is %v", apart)
 				}
-				if alive := r.alive(); len(alive) != 3 || slices.ContainsFunc(alive, func(p *inworker.Process) bool { return p.Bytes.Load() > memory }) {
+				if alive := r.alive(); len(alive) != 3 ||
+					slices.ContainsFunc(alive, func(p *inworker.Process) bool { return p.Bytes.Load() > memory }) {
 					t.Errorf("%d workers are left, or one has leaked", len(alive))
 				}
 			})
@@ -183,7 +191,8 @@ func TestAStepThatWasRunAheadHoldsNobodyUp(t *testing.T) {
 			r.beside(func() {
 				began := time.Now()
 				answers, err := r.run("first", "second", line, "last")
-				if err != nil || !slices.Equal(answers, []string{"first", "second"}) || time.Since(began) > mostDelay || !r.Apart(actorOf(line)) {
+				if err != nil || !slices.Equal(answers, []string{"first", "second"}) || time.Since(began) > mostDelay ||
+					!r.Apart(actorOf(line)) {
 					t.Errorf("beside %q they got %q, %v after %v", line, answers, err, time.Since(began))
 				}
 			})
@@ -229,7 +238,8 @@ func TestKillsFromOutsideFailNothing(t *testing.T) {
 func TestOnlyAStepInItsTurnMayRead(t *testing.T) {
 	play(t, func(t *testing.T, r *rig) {
 		r.beside(func() {
-			if answers, err := r.run("read 1", "read 2"); err != nil || !slices.Equal(answers, []string{"read item", "read "}) {
+			if answers, err := r.run("read 1", "read 2"); err != nil ||
+				!slices.Equal(answers, []string{"read item", "read "}) {
 				t.Errorf("they got %q, %v", answers, err)
 			}
 		})
@@ -249,7 +259,8 @@ func TestAPoolWithoutWorkersSaysSoUntilOneStarts(t *testing.T) {
 			first[1].Kill()
 			first[2].Kill()
 			time.Sleep(5 * time.Second)
-			if _, err := r.run("a"); !errors.Is(err, app.ErrNoWorker) || !strings.Contains(fmt.Sprint(r.Trouble()), why) {
+			if _, err := r.run("a"); !errors.Is(err, app.ErrNoWorker) ||
+				!strings.Contains(fmt.Sprint(r.Trouble()), why) {
 				t.Errorf("with none: %v, %v", err, r.Trouble())
 			}
 			r.declare([]byte("{}"))
@@ -268,7 +279,8 @@ func TestAProvidersTroubleFailsOnlyAttempts(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
 				began := time.Now()
-				if _, err := r.Call(ctx, []byte(request)); (err != nil) != fails || errors.Is(err, app.ErrNotSent) || time.Since(began) >= 3*time.Second+limit {
+				if _, err := r.Call(ctx, []byte(request)); (err != nil) != fails || errors.Is(err, app.ErrNotSent) ||
+					time.Since(began) >= 3*time.Second+limit {
 					t.Errorf("%s: %v after %v", request, err, time.Since(began))
 				}
 				if answer, err := r.Call(t.Context(), []byte("next")); err != nil || string(answer) != "next" {

@@ -51,7 +51,9 @@ func startCommand(line string, others ...*os.File) (*osProcess, error) {
 	defer closeAll(f.reads, f.writes)
 	cmd := exec.Command("/bin/sh", "-c", line)
 	cmd.Env = append(os.Environ(), variable)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, append([]*os.File{f.reads, f.writes, f.step}, others...)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, append(
+		[]*os.File{f.reads, f.writes, f.step},
+		others...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
 	if err == nil {
 		err = cmd.Start()

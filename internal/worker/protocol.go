@@ -109,7 +109,8 @@ func ParseHello(kind Kind, content []byte) (h Hello, _ error) {
 	if kind != KindHello || json.Unmarshal(content, &h) != nil {
 		return h, errGarbled
 	} else if h.Protocol != Protocol {
-		return h, fmt.Errorf("its library speaks protocol %d, and this node %d: install both from one release", h.Protocol, Protocol)
+		return h, fmt.Errorf("its library speaks protocol %d, and this node %d: install both from one release",
+			h.Protocol, Protocol)
 	}
 	return h, nil
 }

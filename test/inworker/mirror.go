@@ -28,10 +28,16 @@ func Mirror(t *app.Type) Program {
 	declared := worker.Type{Name: t.Name, Feed: t.Feed, States: []worker.Schema{m.declare(t.State)}}
 	for _, name := range m.names {
 		h := t.Handlers[name]
-		declared.Handlers = append(declared.Handlers, worker.Handler{Name: name, Message: m.declare(h.Message), Reply: m.declare(h.Reply), Internal: !h.Open})
+		declared.Handlers = append(
+			declared.Handlers,
+			worker.Handler{Name: name, Message: m.declare(h.Message), Reply: m.declare(h.Reply), Internal: !h.Open},
+		)
 	}
 	for _, x := range t.Indexes {
-		declared.Indexes = append(declared.Indexes, worker.Index{Name: x.Name, Version: x.Version, Kind: string(x.Kind)})
+		declared.Indexes = append(
+			declared.Indexes,
+			worker.Index{Name: x.Name, Version: x.Version, Kind: string(x.Kind)},
+		)
 	}
 	return Program{Manifest: must.Get(json.Marshal(worker.Manifest{Types: []worker.Type{declared}})), Step: m.step}
 }
@@ -105,7 +111,10 @@ func (m *mirror) step(_ *Process, line, before []byte) []byte {
 	number := func(i int) int64 { return must.Get(strconv.ParseInt(string(fields[i]), 10, 64)) }
 	h := m.typ.Handlers[m.names[number(1)]]
 	out, err := h.Run(app.Input{
-		Actor: ident.Actor{Type: m.typ.Name, Key: KeyOf(line)}, Now: time.UnixMicro(number(2)), Position: ident.Position(number(3)),
+		Actor: ident.Actor{
+			Type: m.typ.Name,
+			Key:  KeyOf(line),
+		}, Now: time.UnixMicro(number(2)), Position: ident.Position(number(3)),
 		Body: fields[5], State: state,
 	})
 	if err != nil {
@@ -113,23 +122,47 @@ func (m *mirror) step(_ *Process, line, before []byte) []byte {
 		if _, refused := errors.AsType[*app.Refusal](err); refused {
 			verdict = "R"
 		}
-		return fmt.Appendf(nil, "%s\t%s", verdict, must.Get(json.Marshal(map[string]string{"text": err.Error(), "state": string(text)})))
+		return fmt.Appendf(
+			nil,
+			"%s\t%s",
+			verdict,
+			must.Get(json.Marshal(map[string]string{"text": err.Error(), "state": string(text)})),
+		)
 	}
-	return fmt.Appendf(nil, ".\t%s\t%s\t%s\t%s\t%s", m.whole(m.typ.State, must.Get(m.typ.View(out.State))), m.whole(h.Reply, out.Reply),
-		m.effects(out), m.indexed(state, "*"), m.indexed(out.State, "*"))
+	return fmt.Appendf(
+		nil,
+		".\t%s\t%s\t%s\t%s\t%s",
+		m.whole(m.typ.State, must.Get(m.typ.View(out.State))),
+		m.whole(h.Reply, out.Reply),
+		m.effects(out),
+		m.indexed(state, "*"),
+		m.indexed(out.State, "*"),
+	)
 }
 
 func (m *mirror) effects(out app.Output) []byte {
 	type object = map[string]any
 	list := []object{}
 	for _, s := range out.Sends {
-		list = append(list, object{"do": "send", "type": s.To.Type, "key": s.To.Key, "message": s.Message, "body": json.RawMessage(app.Unstamped(s.Body))})
+		list = append(
+			list,
+			object{
+				"do":      "send",
+				"type":    s.To.Type,
+				"key":     s.To.Key,
+				"message": s.Message,
+				"body":    json.RawMessage(app.Unstamped(s.Body)),
+			},
+		)
 	}
 	for _, t := range out.Timers {
 		if t.Message == "" {
 			list = append(list, object{"do": "cancel_timer", "name": t.Name})
 		} else {
-			list = append(list, object{"do": "timer", "name": t.Name, "due_us": t.DueMs * 1000, "message": t.Message, "body": json.RawMessage(app.Unstamped(t.Body))})
+			list = append(list, object{
+				"do": "timer", "name": t.Name, "due_us": t.DueMs * 1000,
+				"message": t.Message, "body": json.RawMessage(app.Unstamped(t.Body)),
+			})
 		}
 	}
 	return must.Get(json.Marshal(list))

@@ -1,4 +1,5 @@
-// Package inworker has workers that are goroutines, so that a pool can run in virtual time, and under faults that repeat.
+// Package inworker has workers that are goroutines, so that a pool can run in virtual time, and under faults that
+// repeat.
 package inworker
 
 import (

@@ -67,7 +67,11 @@ class Type:
 
 
 def draw_type(r: random.Random, depth: int) -> Type:
-    kind = r.choice(["leaf"] * (4 + 3 * depth) + ["optional", "list", "dict", "model", "dataclass"]) if depth < 3 else "leaf"
+    kind = (
+        r.choice(["leaf"] * (4 + 3 * depth) + ["optional", "list", "dict", "model", "dataclass"])
+        if depth < 3
+        else "leaf"
+    )
     if kind == "leaf":
         return Type(r.choice(list(LEAVES)))
     if kind in ("model", "dataclass"):
@@ -162,7 +166,9 @@ class Models:
             return kh.Dropped
         if t.elem:
             elem = self.of(t.elem)
-            return {"optional": lambda: elem | None, "list": lambda: list[elem], "dict": lambda: dict[str, elem]}[t.kind]()  # type: ignore
+            return {"optional": lambda: elem | None, "list": lambda: list[elem], "dict": lambda: dict[str, elem]}[
+                t.kind
+            ]()  # type: ignore
         if id(t) not in self.classes:
             name, fields = f"T{len(self.classes)}_{id(t)}", {f"f_{f.name}": self.field(f) for f in t.fields}
             if t.kind == "model":
@@ -207,13 +213,17 @@ class Unreadable(Exception):
 
 
 def read_as(writer: Type, reader: Type, value: Any) -> Any:
-    """The oracle. A field that the reader lacks is left out here: that it is not lost shows when its release is back."""
+    """The oracle. It leaves out a field that the reader lacks: whether that is lost shows when its release is back."""
     if value is None:
         if reader.kind not in ("optional", "json"):
             raise Unreadable
         return None
     if "optional" in (writer.kind, reader.kind):
-        return read_as(writer.inner if writer.kind == "optional" else writer, reader.inner if reader.kind == "optional" else reader, value)
+        return read_as(
+            writer.inner if writer.kind == "optional" else writer,
+            reader.inner if reader.kind == "optional" else reader,
+            value,
+        )
     if reader.kind in LEAVES:
         if (writer.kind, reader.kind) == ("int", "float") and float(value) == value:
             return float(value)
@@ -295,7 +305,13 @@ def spoil(r: random.Random, t: Type, value: dict[str, Any]) -> Iterator[tuple[st
     yield as_json({**value, "unknown": None}), None
     if f.type.kind not in ("optional", "json"):
         yield as_json({**value, f.name: None}), None
-    wrong = {"int": ["1", 1.5, 2**63, True], "float": ["1", 2**63 + 1], "bool": [1, "true"], "str": [1, "\ud800"], "time": [0]}
+    wrong = {
+        "int": ["1", 1.5, 2**63, True],
+        "float": ["1", 2**63 + 1],
+        "bool": [1, "true"],
+        "str": [1, "\ud800"],
+        "time": [0],
+    }
     for other in wrong.get(f.type.kind, []):
         yield as_json({**value, f.name: other}), None
 
@@ -307,14 +323,20 @@ def play(seed: int, tally: Counter[str]) -> None:
     old, new = Release(first), Release(second)
 
     def expect(got: str | None, want: str | None, where: str) -> None:
-        assert got == want, f"seed {seed}, {what}, {where}:\n  got  {got!s:.600}\n  want {want!s:.600}\n{first}\n{second}"
+        assert got == want, (
+            f"seed {seed}, {what}, {where}:\n  got  {got!s:.600}\n  want {want!s:.600}\n{first}\n{second}"
+        )
 
     def read(release: Release, key: str, place: str) -> str | None:
         return release.observe(lambda: w.send_json(release.actor, key, place, "{}"))
 
     def keep(release: Release, key: str) -> Any:
         value = draw_value(r, release.root)
-        expect(release.observe(lambda: w.send_json(release.actor, key, release.keep, as_json(value))), as_json(value), "the body")
+        expect(
+            release.observe(lambda: w.send_json(release.actor, key, release.keep, as_json(value))),
+            as_json(value),
+            "the body",
+        )
         for place in ("state", "item"):
             expect(read(release, key, place), as_json(value), f"its own {place}")
         return value
@@ -356,7 +378,11 @@ def play(seed: int, tally: Counter[str]) -> None:
             for place in ("state", "item"):
                 got = read(new, key, place)
                 if got is not None or what in SOUND:  # -0.0 is a zero, which a release that lacks its field passes over
-                    expect(got and got.replace("-0.0", "0.0"), as_json(value).replace("-0.0", "0.0"), f"the {place}, rolled forward")
+                    expect(
+                        got and got.replace("-0.0", "0.0"),
+                        as_json(value).replace("-0.0", "0.0"),
+                        f"the {place}, rolled forward",
+                    )
 
 
 if __name__ == "__main__":

@@ -22,15 +22,26 @@ func (s *Scenario) aimAtWorkers() { s.Workers, s.Rate = true, 40 }
 
 const workerMemory = 1 << 20
 
-// withShipmentsInWorkers returns the types with a stub for the shipments, which are at the given place, and a pool that has those.
-func withShipmentsInWorkers(ctx context.Context, cfg *node.Config, types []actor.Definition, at int) ([]actor.Definition, *worker.Pool, error) {
+// withShipmentsInWorkers returns the types with a stub for the shipments, which are at the given place, and a pool that
+// has those.
+func withShipmentsInWorkers(
+	ctx context.Context,
+	cfg *node.Config,
+	types []actor.Definition,
+	at int,
+) ([]actor.Definition, *worker.Pool, error) {
 	inGo, err := actor.Registry(types...)
 	if err != nil {
 		return nil, nil, err
 	}
-	faults := &workerFaults{sound: inworker.Mirror(inGo["shipment"]), rand: env.Seeded(cfg.Env.Rand.Uint64(), 0), hit: map[string]time.Time{}}
+	faults := &workerFaults{
+		sound: inworker.Mirror(inGo["shipment"]),
+		rand:  env.Seeded(cfg.Env.Rand.Uint64(), 0),
+		hit:   map[string]time.Time{},
+	}
 	pool, err := worker.Start(context.WithoutCancel(ctx), worker.Config{
-		Launch: faults.launch, Workers: 1 + faults.rand.IntN(2), Limit: 2 * time.Second, Memory: workerMemory, Log: cfg.Env.Log,
+		Launch: faults.launch, Workers: 1 + faults.rand.IntN(2),
+		Limit: 2 * time.Second, Memory: workerMemory, Log: cfg.Env.Log,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -67,7 +78,9 @@ func (f *workerFaults) launch(context.Context) (worker.Process, error) {
 }
 
 func (f *workerFaults) step(p *inworker.Process, line, before []byte) []byte {
-	p.Sleep(between(f.rand, 0, pick(f.rand, 0, 0, time.Millisecond, 10*time.Millisecond))) // so that requests meet in frames
+	p.Sleep(
+		between(f.rand, 0, pick(f.rand, 0, 0, time.Millisecond, 10*time.Millisecond)),
+	) // so that requests meet in frames
 	if f.rand.IntN(100) == 0 && f.mayHit(inworker.KeyOf(line)) {
 		switch f.rand.IntN(4) {
 		case 0:

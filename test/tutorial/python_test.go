@@ -34,8 +34,11 @@ func TestPythonTutorial(t *testing.T) {
 		for _, s := range b.steps() {
 			if command, background := strings.CutSuffix(s.command, " &"); background {
 				dev := sh.start(command)
-				eventually(t, func() error { return step{want: []string{"The cluster is ready at ..."}}.check(dev(), nil) })
-			} else if strings.HasPrefix(s.command, "keelhaul get ") { // we type faster than mail arrives, or the cluster restarts
+				eventually(
+					t,
+					func() error { return step{want: []string{"The cluster is ready at ..."}}.check(dev(), nil) },
+				)
+			} else if strings.HasPrefix(s.command, "keelhaul get ") { // we type faster than the cluster restarts
 				eventually(t, func() error { return s.check(sh.run(s.command)) })
 			} else {
 				must.Do(t, s.check(sh.run(s.command)))

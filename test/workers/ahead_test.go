@@ -31,7 +31,7 @@ type tally struct {
 
 // add is refused if N is a multiple of 5, and by the node if it is one of 7. It fails for a multiple of 11.
 type add struct {
-	N      int64 `json:"n"`
+	N int64 `json:"n"`
 }
 
 type added struct {
@@ -87,7 +87,8 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 			return spoil(line, sound(p, line, before))
 		}
 		pool := must.Get(worker.Start(t.Context(), worker.Config{
-			Launch: func(context.Context) (worker.Process, error) { return program.Start(), nil }, Limit: 2 * time.Second, Log: slog.Default(),
+			Launch: func(context.Context) (worker.Process, error) { return program.Start(), nil },
+			Limit:  2 * time.Second, Log: slog.Default(),
 		}))
 		defer pool.Close()
 		types, _, err := actor.OfWorker(pool.Hello().Manifest, pool)
@@ -103,7 +104,15 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 			key := actor.Key[tally](fmt.Sprint(a))
 			applied[key] = map[int64]added{}
 			for range 16 { // which all send some of the same ids, so that most batches have repeats
-				sender := must.Get(client.New(client.Config{URLs: []string{c.Nodes[0].URL}, Types: []actor.Definition{tallies}, Dial: c.Net.Host("10.0.1.1").Dial}))
+				sender := must.Get(
+					client.New(
+						client.Config{
+							URLs:  []string{c.Nodes[0].URL},
+							Types: []actor.Definition{tallies},
+							Dial:  c.Net.Host("10.0.1.1").Dial,
+						},
+					),
+				)
 				defer sender.Close()
 				senders.Go(func() {
 					for n := range int64(each) {
@@ -112,7 +121,8 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 						}
 						reply, err := client.Ask(t.Context(), sender, fmt.Sprint(n), key, add{N: n})
 						mu.Lock()
-						if first, seen := applied[key][n]; (err == nil) != (n%5 != 0 && n%7 != 0 && n%11 != 0) || seen && first != reply {
+						if first, seen := applied[key][n]; (err == nil) != (n%5 != 0 && n%7 != 0 && n%11 != 0) ||
+							seen && first != reply {
 							t.Errorf("%d to %s got %+v, %v; and at first %+v", n, key, reply, err, first)
 						} else if err == nil {
 							applied[key][n] = reply
@@ -125,7 +135,10 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 		senders.Wait()
 
 		for key, replies := range applied {
-			order := slices.SortedFunc(maps.Keys(replies), func(a, b int64) int { return int(replies[a].Position - replies[b].Position) })
+			order := slices.SortedFunc(
+				maps.Keys(replies),
+				func(a, b int64) int { return int(replies[a].Position - replies[b].Position) },
+			)
 			times := map[int64]int64{}
 			for turn, err := range client.History(t.Context(), c.Client, key, 1) {
 				c.Must(err)
@@ -134,8 +147,16 @@ func TestStepsThatAreRunAheadChangeNoAnswer(t *testing.T) {
 			var last added
 			for _, n := range order {
 				r := replies[n]
-				if r.Digest != folded(last.Digest, n) || r.Position <= last.Position || r.NowUs < last.NowUs || r.NowUs/1000 != times[r.Position] {
-					t.Fatalf("%s answered %d with %+v after %+v, and its history has the time %d", key, n, r, last, times[r.Position])
+				if r.Digest != folded(last.Digest, n) || r.Position <= last.Position || r.NowUs < last.NowUs ||
+					r.NowUs/1000 != times[r.Position] {
+					t.Fatalf(
+						"%s answered %d with %+v after %+v, and its history has the time %d",
+						key,
+						n,
+						r,
+						last,
+						times[r.Position],
+					)
 				}
 				last = r
 			}

@@ -115,7 +115,12 @@ func TestAWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
 	for box := range 4 {
 		senders.Go(func() {
 			for i := range each {
-				m.await(fmt.Sprintf("/v1/actors/box/%d/pack", box), fmt.Sprint(i), `{"goods": ["tea"]}`, fmt.Sprintf(`"reply":{"goods":%d}`, i+1))
+				m.await(
+					fmt.Sprintf("/v1/actors/box/%d/pack", box),
+					fmt.Sprint(i),
+					`{"goods": ["tea"]}`,
+					fmt.Sprintf(`"reply":{"goods":%d}`, i+1),
+				)
 				time.Sleep(20 * time.Millisecond)
 			}
 		})
@@ -166,7 +171,12 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	m := startMixed(t, 3)
 	pack := func(round int) {
 		for box := range 30 {
-			m.await(fmt.Sprintf("/v1/actors/box/%d/pack", box), fmt.Sprint(round), `{"goods": ["tea"]}`, fmt.Sprintf(`"reply":{"goods":%d}`, round))
+			m.await(
+				fmt.Sprintf("/v1/actors/box/%d/pack", box),
+				fmt.Sprint(round),
+				`{"goods": ["tea"]}`,
+				fmt.Sprintf(`"reply":{"goods":%d}`, round),
+			)
 		}
 	}
 	pack(1)
@@ -189,7 +199,7 @@ func TestAProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
 		{"import", boxes, "ImportError: a library is missing"},
 		{"union", boxes, `actor type "box": collection "either": value is a union`},
 		{"stub", boxes, `account's "charge": it has the field "CENTS", and its receiver has not`},
-		{"no pack", boxes, `Go's stub of "pack": the actor type "box" has no message "pack"`},
+		{"no pack", boxes, `the Go stub of "pack": the actor type "box" has no message "pack"`},
 		{"", "", `actor type "box" is declared InWorker, and no worker has it`},
 		{"", "true", "it ended before it had declared its actors (exit status 0)"},
 		{"", "echo nonsense >&4; sleep 60", "something else than Keelhaul's protocol"},

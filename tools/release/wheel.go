@@ -20,10 +20,12 @@ var wheelTags = map[platform][]string{
 	{"darwin", "arm64"}: {"macosx_12_0_arm64"},
 }
 
-// nodeWheel packs all that actors in Python need beside their library: keelhaul-node, and the operator's command, which is in bin.
+// nodeWheel packs all that actors in Python need beside their library: keelhaul-node, and the operator's command, which
+// is in bin.
 func (r *release) nodeWheel(p platform, env []string, bin string, licences ...file) error {
 	node := bin + "-node"
-	if _, err := run(r.source, env, "go", "build", "-trimpath", "-ldflags=-w", "-o", node, "./cmd/keelhaul-node"); err != nil {
+	_, err := run(r.source, env, "go", "build", "-trimpath", "-ldflags=-w", "-o", node, "./cmd/keelhaul-node")
+	if err != nil {
 		return err
 	}
 	name := "keelhaul_node-" + r.version
@@ -41,13 +43,35 @@ func (r *release) nodeWheel(p platform, env []string, bin string, licences ...fi
 	for _, licence := range licences {
 		files = append(files, text(info+"licenses/"+licence.Name, licence.data))
 	}
-	files = append(files,
-		text(info+"METADATA", fmt.Appendf(nil, "Metadata-Version: 2.1\nName: keelhaul-node\nVersion: %s\nSummary: The node that runs Keelhaul's actors in Python\n", r.version)),
-		text(info+"WHEEL", fmt.Appendf(nil, "Wheel-Version: 1.0\nRoot-Is-Purelib: false\nTag: py3-none-%s\n", strings.Join(tags, "\nTag: py3-none-"))))
+	files = append(
+		files,
+		text(
+			info+"METADATA",
+			fmt.Appendf(
+				nil,
+				"Metadata-Version: 2.1\nName: keelhaul-node\nVersion: %s\nSummary: Runs Keelhaul's actors in Python\n",
+				r.version,
+			),
+		),
+		text(
+			info+"WHEEL",
+			fmt.Appendf(
+				nil,
+				"Wheel-Version: 1.0\nRoot-Is-Purelib: false\nTag: py3-none-%s\n",
+				strings.Join(tags, "\nTag: py3-none-"),
+			),
+		),
+	)
 	var record []byte
 	for _, f := range files {
 		sum := sha256.Sum256(f.data)
-		record = fmt.Appendf(record, "%s,sha256=%s,%d\n", f.Name, base64.RawURLEncoding.EncodeToString(sum[:]), len(f.data))
+		record = fmt.Appendf(
+			record,
+			"%s,sha256=%s,%d\n",
+			f.Name,
+			base64.RawURLEncoding.EncodeToString(sum[:]),
+			len(f.data),
+		)
 	}
 	files = append(files, text(info+"RECORD", append(record, info+"RECORD,,\n"...)))
 	return r.writeZip(filepath.Join(r.out, name+"-py3-none-"+strings.Join(tags, ".")+".whl"), files)

@@ -116,7 +116,9 @@ def debit_waiting(t: kh.Turn[Account]) -> None:
         if cents > 0:
             a.settling_cents += cents
             a.debits += 1
-            t.call(payments, Debit(account=t.key, cents=cents), then=debited(Cents(cents=cents)), name=f"debit/{a.debits}")
+            t.call(
+                payments, Debit(account=t.key, cents=cents), then=debited(Cents(cents=cents)), name=f"debit/{a.debits}"
+            )
 
 
 @account.on_answer("debited")
@@ -343,7 +345,7 @@ def book(t: kh.Turn[Booking], m: Book) -> None:
 
 @booking.on("demurrage_day", internal=True)
 def demurrage_day(t: kh.Turn[Booking], m: DemurrageDay) -> None:
-    """Goes by the clock and not by counting, since a timer that could not fire for some days fires once for them all."""
+    """Goes by the clock, since a timer that could not fire for some days fires once for them all."""
     t.state.demurrage_cents = ((t.now - m.deadline) // DAY + 1) * DEMURRAGE_DAY_CENTS
 
 

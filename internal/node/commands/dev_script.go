@@ -65,7 +65,8 @@ func watchSources(ctx context.Context, folder, known string, changed func()) {
 	}
 }
 
-// sourcesIn lists the Python files below a folder, with their times. It passes over hidden folders and virtual environments.
+// sourcesIn lists the Python files below a folder, with their times. It passes over hidden folders and virtual
+// environments.
 func sourcesIn(folder string) string {
 	var list strings.Builder
 	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {

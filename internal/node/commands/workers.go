@@ -51,7 +51,10 @@ func (p Program) whole(manifest []byte, runner worker.Runner) (app.Registry, app
 	}
 	for _, t := range types {
 		if t.Stub {
-			return nil, nil, fmt.Errorf("actor type %q is declared InWorker, and no worker has it: give --worker the command of one that does", t.Name)
+			return nil, nil, fmt.Errorf(
+				"actor type %q is declared InWorker, and no worker has it: give --worker the command of one that does",
+				t.Name,
+			)
 		}
 	}
 	return types, services, err
@@ -93,13 +96,16 @@ func (p Program) Start(ctx context.Context, limits WorkerLimits, log *slog.Logge
 		r.Types, r.Services, err = p.whole(nil, nil)
 		return r, err
 	} else if limits.Count < 0 || limits.Count > maxWorkers || limits.Memory < 0 || limits.TurnTimeout < 0 {
-		return r, fmt.Errorf("--workers must be from 1 to %d, and neither --worker-memory nor --turn-timeout can be negative", maxWorkers)
+		return r, fmt.Errorf("--workers must be from 1 to %d, and no limit can be negative", maxWorkers)
 	}
 	forker := worker.NewForker(p.Worker)
 	pool, err := worker.Start(ctx, worker.Config{
 		Launch: worker.Command(p.Worker), Copy: forker.Launch, Log: log,
 		Memory: limits.Memory, Limit: cmp.Or(limits.TurnTimeout, 2*time.Second),
-		Workers: cmp.Or(limits.Count, min(runtime.GOMAXPROCS(0)/4, 8)), // a node's own work on a turn takes several times a worker's
+		Workers: cmp.Or(
+			limits.Count,
+			min(runtime.GOMAXPROCS(0)/4, 8),
+		), // a node's own work on a turn takes several times a worker's
 	})
 	if err != nil {
 		forker.Close()

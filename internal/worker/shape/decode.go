@@ -239,7 +239,9 @@ func (d *decoder) object(s *Shape, v reflect.Value) *Misfit {
 	m := d.members(func(name []byte) *Misfit {
 		i, known := s.named[string(name)]
 		if !known {
-			return misfit("is not declared: see /openapi.json, and upgrade all nodes before you send a new field").in(string(name))
+			return misfit(
+				"is not declared: see /openapi.json, and upgrade all nodes before you send a new field",
+			).in(string(name))
 		} else if m := d.value(s.fields[i].Shape, s.fields[i].room(v.Field(i))); m != nil {
 			return m.in(s.fields[i].name)
 		}

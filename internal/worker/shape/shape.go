@@ -278,7 +278,10 @@ func (p *parser) field(name string, schema jsontext.Value, required bool, path s
 	}
 	var k keywords
 	if json.Unmarshal(schema, &k) != nil || k.Default == nil {
-		return f, fmt.Errorf("%s may be left out, and has no default that is always the same: give it one, or require it", path)
+		return f, fmt.Errorf(
+			"%s may be left out, and has no default that is always the same: give it one, or require it",
+			path,
+		)
 	}
 	value, err := f.Decode(k.Default, Client)
 	if err == nil {

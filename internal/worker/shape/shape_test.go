@@ -55,7 +55,8 @@ func rewritten(s *Shape, text []byte, source Source) ([]byte, error) {
 
 var bodies = map[string]string{
 	`{"id":1}`: `{"id":1,"note":"","rate":2.5,"tags":[],"any":null,"by":{},"on":null}`,
-	"{ \"rate\":0,\"fax\":[1],\"\\u0069d\":-1,\"any\":{\n\"a\": 1e400},\"by\":{\"b\":true,\"a\":false},\"on\":\"2030-01-02\",\"tags\":[\"\\t\"]}": `{"id":-1,"note":"",` +
+	"{ \"rate\":0,\"fax\":[1],\"\\u0069d\":-1,\"any\":{\n\"a\": 1e400}," +
+		"\"by\":{\"b\":true,\"a\":false},\"on\":\"2030-01-02\",\"tags\":[\"\\t\"]}": `{"id":-1,"note":"",` +
 		`"rate":0.0,"tags":["\t"],"any":{"a":1e400},"by":{"a":false,"b":true},"on":"2030-01-02"}`,
 	`{}`:                                 `the field "id" is missing`,
 	`{"id":1,"NOTE":"a"}`:                `the field "NOTE" is not declared`,
@@ -104,7 +105,8 @@ func carry(text []byte, from, to string) ([]byte, error) {
 }
 
 func TestAnotherReleasesValueIsNeverGuessedAt(t *testing.T) {
-	const none, required = `{"type":"object","properties":{}}`, `{"type":"object","required":["f"],"properties":{"f":{"type":"integer"}}}`
+	const none = `{"type":"object","properties":{}}`
+	const required = `{"type":"object","required":["f"],"properties":{"f":{"type":"integer"}}}`
 	zero, five := withField(`{"type":"integer","default":0}`), withField(`{"type":"integer","default":5}`)
 	null := withField(`{"anyOf":[{"type":"integer"},{"type":"null"}],"default":null}`)
 	for _, c := range []struct{ what, text, from, to, want string }{
@@ -135,7 +137,8 @@ func FuzzDecode(f *testing.F) {
 		}
 		twice, err1 := rewritten(s, once, Worker)
 		stored, err2 := carry(once, order, order)
-		if err1 != nil || err2 != nil || !bytes.Equal(once, twice) || !bytes.Equal(once, stored) || bytes.ContainsAny(once, "\t\n") {
+		if err1 != nil || err2 != nil || !bytes.Equal(once, twice) || !bytes.Equal(once, stored) ||
+			bytes.ContainsAny(once, "\t\n") {
 			t.Errorf("%s became %s (%v) and %s (%v)", once, twice, err1, stored, err2)
 		}
 	})

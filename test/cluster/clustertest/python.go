@@ -17,7 +17,11 @@ func PythonActors(t testing.TB) (node string, env []string) {
 	module := must.Get(exec.Command("go", "env", "GOMOD").Output())
 	clients := filepath.Join(filepath.Dir(strings.TrimSpace(string(module))), "clients/python")
 	bin := filepath.Join(clients, ".venv/bin")
-	Need(t, "pydantic, which 'make client-tools' installs", exec.Command(filepath.Join(bin, "python3"), "-c", "import pydantic").Run())
+	Need(
+		t,
+		"pydantic, which 'make client-tools' installs",
+		exec.Command(filepath.Join(bin, "python3"), "-c", "import pydantic").Run(),
+	)
 	node = Build(t, "cmd/keelhaul-node")
 	return node, []string{
 		"PATH=" + strings.Join([]string{filepath.Dir(node), bin, os.Getenv("PATH")}, string(os.PathListSeparator)),

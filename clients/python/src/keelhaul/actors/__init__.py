@@ -18,7 +18,7 @@ def close(t: kh.Turn[Door], m: Close) -> None:
 kh.serve(door)
 
 A handler may run for a message that then has no turn, such as a duplicate, and more than once for one that has.
-So it must act on the world only through its turn, and must not wait. Whatever else it wants done is a call to a service.
+So it must act on the world only through its turn, and must not wait. For all else it calls a service.
 """
 
 from ._actor import Actor

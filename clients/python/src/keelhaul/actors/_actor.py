@@ -131,7 +131,7 @@ class Actor(Generic[S]):
         def register(upgrade: Callable[[Old], S]) -> Callable[[Old], S]:
             if version != len(self._earlier) + 1:
                 raise DeclarationError(
-                    f"{self.name!r} needs migrate({len(self._earlier) + 1}) next: give one for each earlier version, in order"
+                    f"{self.name!r} needs migrate({len(self._earlier) + 1}) next: give one for each version, in order"
                 )
             (old,), _ = _signature(upgrade, "old: OldState")
             self._earlier.append((Codec(old, f"the state of {self.name!r} at version {version}"), upgrade))
@@ -155,7 +155,13 @@ def _signature(function: Callable[..., Any], form: str) -> tuple[list[Any], Any]
     return [hints[p] for p in parameters], hints["return"]
 
 
-_KINDS: list[tuple[type, str]] = [(bool, "boolean"), (str, "text"), (int, "integer"), (float, "number"), (datetime, "time")]
+_KINDS: list[tuple[type, str]] = [
+    (bool, "boolean"),
+    (str, "text"),
+    (int, "integer"),
+    (float, "number"),
+    (datetime, "time"),
+]
 
 
 def _kind_of(annotation: Any) -> str | None:
@@ -167,7 +173,9 @@ def _kind_of(annotation: Any) -> str | None:
     elif isinstance(annotation, type) and issubclass(annotation, Enum):
         cases = [type(member.value) for member in annotation]
     else:
-        return next((kind for cls, kind in _KINDS if isinstance(annotation, type) and issubclass(annotation, cls)), None)
+        return next(
+            (kind for cls, kind in _KINDS if isinstance(annotation, type) and issubclass(annotation, cls)), None
+        )
     kinds = {_kind_of(case) for case in cases}
     return kinds.pop() if len(kinds) == 1 else None
 

@@ -101,7 +101,7 @@ def _problems(root: Any) -> Iterator[str]:
         elif part.get("validation_alias") != part.get("serialization_alias"):
             yield f"{path} is read and written under different names: give it one alias"
         elif factory is not None and not isinstance(factory, type):
-            yield f"{path} has a default that a function makes: give it a value, or a class such as list for its factory"
+            yield f"{path} has a default that a function makes: give it a value, or a factory such as list"
         elif part.get("on_error", "raise") != "raise":
             yield f"{path} passes over what it cannot read"
         elif kind == "dict" and not _is_text(part.get("keys_schema", {"type": "any"}), definitions):

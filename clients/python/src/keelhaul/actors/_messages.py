@@ -93,8 +93,8 @@ class Service(Generic[Q, R]):
     ) -> Callable[[Callable[[str, Q], R | Awaitable[R]]], Callable[[str, Q], R | Awaitable[R]]]:
         """Decorates the function that makes one attempt, in place of any before it. It may be async.
 
-        It is given a key, which it must pass on so that the service acts only once, and the request. It returns the reply,
-        or raises ``Refuse``. After any other exception the call is tried again, under the same key.
+        It is given a key, which it must pass on so that the service acts only once, and the request. It returns the
+        reply, or raises ``Refuse``. After any other exception the call is tried again, under the same key.
         Each node makes up to ``concurrency`` attempts at once, and cancels one after ``timeout``.
         """
         if concurrency < 1 or timeout <= timedelta(0):

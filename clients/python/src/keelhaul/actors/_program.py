@@ -49,7 +49,8 @@ class Program:
             "types": [_describe(actor) for actor in self.actors],
             "services": [_describe_service(service) for service in self.services],
             "stubs": [
-                {"type": s.actor, "name": s.name, "message": s._body.schema} | ({"reply": s._reply.schema} if s._reply else {})
+                {"type": s.actor, "name": s.name, "message": s._body.schema}
+                | ({"reply": s._reply.schema} if s._reply else {})
                 for s in stubs
             ],
         }
@@ -66,7 +67,9 @@ class Program:
             digest.update(file.read_bytes() if file.is_file() else b"")
         return int.from_bytes(digest.digest()[:8], "big")
 
-    def take_steps(self, frame: bytes, noted: MutableSequence[int] | memoryview, ask: Callable[[bytes], bytes]) -> bytes:
+    def take_steps(
+        self, frame: bytes, noted: MutableSequence[int] | memoryview, ask: Callable[[bytes], bytes]
+    ) -> bytes:
         """Answers the first few steps of a frame. It keeps the number of the one that it is taking in ``noted``."""
         answers: list[bytes] = []
         left: _Left | None = None
@@ -162,7 +165,7 @@ class Program:
         return self.failure(error)
 
     def failure(self, error: BaseException) -> bytes:
-        """Its text is one line, for the sender. The log gets the exception's class and its stack, which quote no value."""
+        """The sender gets one line. The log gets the exception's class and its stack, which quote no value."""
         if self.keeps_failures:
             self.last_failure = error
         log = type(error).__name__
@@ -183,7 +186,8 @@ class _BadRequest(Exception):
     pass
 
 
-# What a step leaves to the next: the state's JSON and its version, and perhaps the state itself with its values in indexes.
+# What a step leaves to the next: the state's JSON and its version, and perhaps the state itself with its values in
+# indexes.
 _Left = tuple[bytes, bytes, Any, bytes]
 _PRESENT = b"-1"
 _OURS = Path(__file__).parent

@@ -113,8 +113,8 @@ class Turn(Generic[S]):
 
         Give a ``name``, such as "invoice/812", to a call that must not happen twice: one name is one call for the
         actor's life, or with ``globally`` one key for all actors. A ``deadline`` or a number of ``attempts`` ends it
-        unanswered. The wait between attempts doubles from ``first_wait`` to ``longest_wait``, by default 0.2 s and 10 s.
-        ``independent`` says that no earlier call's answer bears on this one, which matters after an erasure and a restore.
+        unanswered. Between attempts the wait doubles from ``first_wait`` to ``longest_wait``: 0.2 s to 10 s.
+        ``independent`` says that no earlier call's answer bears on this one, which matters after a restore.
         """
         options = {
             "do": "call",
@@ -132,12 +132,14 @@ class Turn(Generic[S]):
 
     def cancel_call(self, service: Service[Any, Any], name: str, *, globally: bool = False) -> None:
         """Withdraws the pending call of that name. An attempt that is under way runs to its end."""
-        self._effects.append(to_json({"do": "cancel_call", "name": service.name, "call_name": name, "global": globally}))
+        self._effects.append(
+            to_json({"do": "cancel_call", "name": service.name, "call_name": name, "global": globally})
+        )
 
     def set_timer(
         self, name: str, when: datetime | timedelta, message: Message[M], body: M, *, every: timedelta | None = None
     ) -> None:
-        """Has one of the actor's own messages delivered to it, at a time or after one, in place of any timer of that name.
+        """Has one of the actor's own messages delivered to it, at or after a time. It replaces one of that name.
 
         With ``every`` it is due again at each interval, until it is cancelled or replaced.
         """

@@ -54,8 +54,8 @@ class World:
     """A set of actors, and a clock that stands at midnight UTC on 1 January 2000 until it is moved.
 
     It runs ``keelhaul-node``, which must be on the PATH, so values are stored and judged as on a cluster. Handlers and
-    providers run in this process, where mocks and breakpoints work. Each method returns when all that it has set off has
-    happened. Use it in a ``with``, or close it.
+    providers run in this process, where mocks and breakpoints work. Each method returns when all that it has set off
+    has happened. Use it in a ``with``, or close it.
     """
 
     def __init__(self, *parts: Actor[Any] | Service[Any, Any]) -> None:
@@ -83,7 +83,7 @@ class World:
             self._node.kill()
 
     def deploy(self, *parts: Actor[Any] | Service[Any, Any]) -> None:
-        """Replaces the code and keeps the data, as a release does. Raises DeclarationError if a cluster would refuse it."""
+        """Replaces the code and keeps the data, as a release does. Raises DeclarationError if it is refused."""
         program = Program(parts)
         program.keeps_failures = True
         hello, before, self._program = to_json(program.hello(())), self._program, program
@@ -150,7 +150,7 @@ class World:
         self._do("deliver", type=actor.name, key=key)
 
     def allow_parking(self) -> None:
-        """Has mail or a timer that fails be parked, as on a node, where it would raise TurnFailed. A deploy retries it."""
+        """Has mail or a timer that fails be parked, as on a node, and not raise TurnFailed. A deploy retries it."""
         self._do("allow_parking")
 
     def parked(self) -> list[Parked]:
