@@ -5,6 +5,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,7 +16,7 @@ import (
 
 func main() {
 	if len(os.Args) != 2 || os.Args[1] != "world" { // which only the libraries run
-		keelhaul.Main()
+		keelhaul.App{Setup: needWorker}.Main()
 	}
 	err := actortest.ServeWorker(struct {
 		io.Reader
@@ -25,4 +26,12 @@ func main() {
 		fmt.Fprintln(os.Stderr, "keelhaul-node:", err)
 		os.Exit(1)
 	}
+}
+
+// needWorker keeps a node from hosting shards whose actors it knows nothing of.
+func needWorker(n *keelhaul.Node) error {
+	if n.Worker == "" {
+		return errors.New(`this program has no actors of its own: give it --worker "python3 app.py", or run "dev app.py"`)
+	}
+	return nil
 }
