@@ -316,6 +316,9 @@ func (p *Pool) dispatch() {
 		p.solo = slices.Delete(p.solo, 0, 1)
 	}
 	for p.stopped.Err() == nil && p.count((*member).sound)+p.starting < p.cfg.Workers+spares {
+		if p.startErr != nil && p.starting > 0 { // one at a time is enough to find out whether it is mended
+			break
+		}
 		p.starting++
 		p.running.Go(p.startOne)
 	}

@@ -181,9 +181,11 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	}
 	pack(1)
 	must.Do(t, os.WriteFile(m.flaw, []byte("import"), 0o600))
+	m.Nodes[0].Pause() // or it would fork another before its template is killed
 	for _, pid := range offspringOf(m.Nodes[0].PID()) {
-		_ = syscall.Kill(pid, syscall.SIGKILL) // the node may have been first
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended with its parent
 	}
+	m.Nodes[0].Resume()
 	m.await("/readyz", "", "", "its worker .* ended before it had declared its actors")
 	pack(2)
 	must.Do(t, os.Remove(m.flaw))
