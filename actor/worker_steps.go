@@ -20,7 +20,7 @@ import (
 // Foresees implements [app.Remote].
 func (w *workerProgram) Foresees(a ident.Actor, message string) bool {
 	h := w.types[a.Type].handlers[message]
-	return h != nil && !h.reads.Load() && !w.runner.Apart(a)
+	return h != nil && !h.reads.Load()
 }
 
 // Apart does too.

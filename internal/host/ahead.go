@@ -98,7 +98,8 @@ func (t *trip) wants(a *activation) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	j := a.mailbox.first
-	return a.typ.Remote == t.remote && j != nil && j.step == nil && t.bytes < aheadBytes && t.foresees(a, j)
+	return a.typ.Remote == t.remote && j != nil && j.step == nil && t.bytes < aheadBytes && t.foresees(a, j) &&
+		!t.remote.Apart(a.actor)
 }
 
 // foresees is false for a timer or a sequel, whose message is read only in its turn.

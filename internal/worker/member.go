@@ -29,7 +29,7 @@ type duty uint8
 const (
 	idle    duty = iota
 	sharing      // it has a frame of any requests
-	solo         // it has the one step of an actor that is kept apart
+	solo         // it has only steps of an actor that is kept apart
 	stalled      // it was sharing, and has been relieved of all but the step that holds it up
 	ending       // it has been killed
 )
@@ -43,7 +43,7 @@ type member struct {
 	duty    duty
 	used    time.Time
 	bloated bool
-	// load is its frame, and alone says that this has a suspect's step and no other.
+	// load is its frame, and alone says that this has a suspect's steps and no others.
 	load  []share
 	alone bool
 	// step is where the last look found it, and stuck for how long it has been there.
@@ -212,7 +212,7 @@ func (p *Pool) requeue(requests []*request) {
 	var shared []*request
 	for _, r := range requests {
 		if p.isApart(r.Actors[0]) {
-			r.keep(1)
+			r.keepOwn()
 			r.since, p.solo = time.Now(), slices.Insert(p.solo, 0, r)
 		} else {
 			shared = append(shared, r)
@@ -244,6 +244,8 @@ func (p *Pool) look(m *member) {
 		m.kill(verdict)
 	case m.stuck >= stallAfter && m.duty == sharing:
 		p.relieve(m)
+	case m.stuck >= stallAfter && m.duty == solo && step > 1: // which was only run ahead, and holds up the first
+		m.kill(nil)
 	}
 	m.alarm.Reset(lookEvery)
 	p.dispatch()

@@ -48,8 +48,8 @@ type Config struct {
 // Pool gives steps to workers, and keeps one actor's trouble from all the others.
 //
 // A frame takes all the requests that wait, and never waits to fill. So frames grow with the load, and an idle
-// worker adds no delay. An actor that has held up or ended a worker is kept apart for a while: each of its steps
-// has a frame of its own, and those never take the last worker.
+// worker adds no delay. An actor that has held up or ended a worker is kept apart for a while: its steps
+// have frames of their own, and those never take the last worker.
 //
 // A step has no effect until its caller uses the answer. So it may be taken any number of times, and after any
 // trouble the pool only has to decide who waits, and who fails.
@@ -92,6 +92,13 @@ func (r *request) finish(answers [][]byte, err error) {
 func (r *request) keep(n int) {
 	_, rest := cutLines(r.Lines, n)
 	r.Lines, r.Actors = r.Lines[:len(r.Lines)-len(rest)], r.Actors[:n]
+}
+
+// keepOwn drops the steps of all actors but the first.
+func (r *request) keepOwn() {
+	if n := slices.IndexFunc(r.Actors, func(a ident.Actor) bool { return a != r.Actors[0] }); n > 0 {
+		r.keep(n)
+	}
 }
 
 // Start returns once all its workers are ready, and agree on their manifest.
@@ -235,7 +242,7 @@ func (p *Pool) Run(given Request) ([][]byte, error) {
 	r := &request{Request: given, done: make(chan struct{})}
 	p.mu.Lock()
 	if p.isApart(r.Actors[0]) {
-		r.keep(1)
+		r.keepOwn()
 		r.since, p.solo = time.Now(), append(p.solo, r)
 	} else {
 		p.shared = append(p.shared, r)

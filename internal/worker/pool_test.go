@@ -200,6 +200,20 @@ func TestAStepThatWasRunAheadHoldsNobodyUp(t *testing.T) {
 	}
 }
 
+// A sound step can look slow on a starved machine, and a busy actor must not then fall to a step a trip.
+func TestAnActorThatIsKeptApartStillRunsItsOwnStepsAhead(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		must.Get(r.run("slow"))
+		slow, began := actorOf("slow"), time.Now()
+		for lines, want := range map[string]int{"a\nb\nc\n": 2, "a\nhang\nc\n": 1} {
+			answers, err := r.Run(worker.Request{Lines: []byte(lines), Actors: []ident.Actor{slow, slow, actorOf("c")}})
+			if err != nil || len(answers) != want || time.Since(began) > mostDelay {
+				t.Errorf("%q got %q, %v after %v", lines, answers, err, time.Since(began))
+			}
+		}
+	})
+}
+
 func TestTroubleThatIsRepeatedNeverTakesTheLastWorker(t *testing.T) {
 	play(t, func(t *testing.T, r *rig) {
 		r.beside(func() {

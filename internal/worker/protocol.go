@@ -129,7 +129,7 @@ type Runner interface {
 	// Run returns the answers to the first few steps: at least one, unless it fails.
 	// The error is an [*app.Raised], or wraps [app.ErrNoWorker].
 	Run(Request) ([][]byte, error)
-	// Apart reports whether an actor has lately held up or ended a worker. Its steps must then come one by one.
+	// Apart reports whether an actor has lately held up or ended a worker. No other's then go with its own.
 	Apart(ident.Actor) bool
 	// Call makes one attempt at a call.
 	Call(ctx context.Context, request []byte) ([]byte, error)

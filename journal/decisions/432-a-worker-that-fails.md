@@ -12,6 +12,7 @@ A worker writes each step's number to a shared file, and the node reads that eve
 - After an exit, only the step that was running is repeated alone. The prototype repeated every step alone.
 - Time is counted in looks, so a pause of the node fails nobody.
 - A slow step keeps its actor apart for ten times as long as it took, and not for ten minutes. On a starved machine a sound step can look slow.
+- An actor that is kept apart still runs its own steps ahead. At first it did not, and one run of three on a hot actor fell from 26,000 a second to 6,100, the rate without chains. I took a false stall for the cause, and did not confirm that.
 - A node stops hosting only when it has no worker left. Otherwise new files on every machine, and one exit on each, would stop the cluster.
 
 ## The wrong guess
