@@ -37,6 +37,7 @@ const (
 // member is one of a pool's workers. [Pool.mu] guards it.
 type member struct {
 	*child
+	number int // from 1, in the order of enlisting
 	frames chan [][]byte
 	alarm  *time.Timer
 
@@ -107,7 +108,8 @@ func (m *member) takeBack(but *share) (requests []*request) {
 }
 
 func (p *Pool) enlist(c *child) {
-	m := &member{child: c, frames: make(chan [][]byte, 1), used: time.Now()}
+	p.enlisted++
+	m := &member{child: c, number: p.enlisted, frames: make(chan [][]byte, 1), used: time.Now()}
 	m.alarm = time.AfterFunc(time.Hour, func() { p.look(m) })
 	m.alarm.Stop()
 	p.members = append(p.members, m)
@@ -311,7 +313,7 @@ func (p *Pool) bury(m *member) {
 		s.request = nil
 	}
 	p.requeue(slices.DeleteFunc(m.takeBack(nil), func(r *request) bool {
-		if step == 0 {
+		if step == 0 && m.number > r.after { // all the earlier ones may have been killed at one stroke
 			r.losses++
 		}
 		if r.losses == maxLosses {

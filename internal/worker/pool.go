@@ -69,6 +69,7 @@ type Pool struct {
 	members      []*member
 	shared, solo []*request
 	starting     int
+	enlisted     int   // so far
 	startErr     error // of the last start, if it failed
 	apart        map[ident.Actor]time.Time
 }
@@ -77,7 +78,8 @@ type Pool struct {
 type request struct {
 	Request
 	since   time.Time
-	losses  int // of workers that had it, and that no step is blamed for
+	after   int // so many workers had been enlisted when it came
+	losses  int // of later workers that had it, and that no step is blamed for
 	answers [][]byte
 	err     error
 	done    chan struct{}
@@ -241,6 +243,7 @@ func (p *Pool) Call(ctx context.Context, request []byte) ([]byte, error) {
 func (p *Pool) Run(given Request) ([][]byte, error) {
 	r := &request{Request: given, done: make(chan struct{})}
 	p.mu.Lock()
+	r.after = p.enlisted
 	if p.isApart(r.Actors[0]) {
 		r.keepOwn()
 		r.since, p.solo = time.Now(), append(p.solo, r)
