@@ -1,10 +1,12 @@
 """The library's behaviour, on a World."""
 
+import collections
 import dataclasses
+import enum
 import itertools
 import math
 import uuid
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timedelta, timezone, tzinfo
 from typing import Annotated, Any
 from unittest import TestCase
 
@@ -12,6 +14,7 @@ import pydantic
 from pydantic import BaseModel, Field
 
 from keelhaul import actors as kh
+from keelhaul.actors._codec import Codec
 
 HOUR = timedelta(hours=1)
 
@@ -136,6 +139,63 @@ class Turns(WorldTest):
         w = self.world()
         self.assertRaisesRegex(kh.Refusal, "a key is 1 to 256 bytes", w.send, pass_on, "a", Note())
         self.assertRaisesRegex(kh.TurnFailed, 'has no message "stray"', w.send, pass_on, "a", Note(text="x"))
+
+
+class Summer(tzinfo):
+    """Has every hour twice, as a real zone has one each autumn."""
+
+    def utcoffset(self, time: datetime | None) -> timedelta:
+        return HOUR if time and time.fold else 2 * HOUR
+
+    def dst(self, time: datetime | None) -> None: ...
+
+    def tzname(self, time: datetime | None) -> None: ...
+
+
+@dataclasses.dataclass
+class Slot:
+    at: datetime
+
+
+class Rota(BaseModel):
+    slots: dict[str, list[Slot]] = {}
+    counts: list[dict[str, dict[str, int]] | None] = []
+    extra: Any = None
+
+
+class Values(TestCase):
+    def round_trip(self, value: Rota) -> tuple[Rota, Rota]:
+        """Returns what a turn that follows in the same frame starts from, and what one does that follows later."""
+        rota = kh.Actor("rota", Rota)
+
+        @rota.on("set")
+        def assign(t: kh.Turn[Rota], m: Nothing) -> None:
+            t.state = value
+
+        with kh.World(rota) as w:
+            w.send(assign, "a", Nothing())
+            return rota._state.dump(value)[1], w.read(rota, "a")
+
+    def test_a_dict_has_one_order_however_busy_its_actor_is(self) -> None:
+        counts = {"z": {"\U0001f600": 1, "\uffff": 2, "B": 3, "a": 4}, "a": {}}
+        soon, later = self.round_trip(Rota(counts=[None, counts], extra={"z": 0.1, "a": 10**30}))
+        self.assertEqual(repr(soon), repr(later))
+        self.assertEqual((list(later.counts[1] or ()), list(later.extra)), (["a", "z"], ["z", "a"]))
+
+    def test_a_time_is_saved_in_the_hour_that_its_zone_repeats(self) -> None:
+        times = [datetime(2030, 10, 27, 2, 30, tzinfo=Summer(), fold=fold) for fold in (0, 1)]
+        value = Rota(slots={"night": [Slot(at) for at in times]})
+        _, later = self.round_trip(value)
+        self.assertEqual([slot.at.timestamp() for slot in later.slots["night"]], [at.timestamp() for at in times])
+        value.extra = (1, 2)
+        self.assertRaises(kh.TurnFailed, self.round_trip, value)
+
+    def test_a_default_set_is_declared_alike_by_every_process(self) -> None:
+        letters = enum.Enum("letters", {letter: letter for letter in "abcdefghijkl"})  # type: ignore[misc]
+        inner = pydantic.create_model("Inner", names=(set[str], ...))
+        state = pydantic.create_model("State", a=(set[letters], set(letters)), b=(inner, inner(names=set("abcdefgh"))))
+        defaults = [field["default"] for field in Codec(state, "it").schema["properties"].values()]
+        self.assertEqual(defaults, [list("abcdefghijkl"), {"names": list("abcdefgh")}])
 
 
 class Exchanges(WorldTest):
@@ -359,6 +419,10 @@ class Declarations(TestCase):
             (Computed, Computed(), "Computed has a computed field"),
             (pydantic.SecretStr, ..., "would be saved as asterisks"),
             (dict[int, int], {}, "State.f has keys that are not strings"),
+            (collections.OrderedDict[str, int], ..., "that JSON does not keep"),
+            (collections.defaultdict[str, int], ..., "that JSON does not keep"),
+            (collections.deque[int], ..., "that JSON does not keep"),
+            (list[dict[str, int]], 5, "a default that does not fit"),
             (int, Field(0, exclude=True), "State.f is excluded"),
             (int, Field(0, validation_alias="g"), "under different names"),
             (uuid.UUID, Field(default_factory=uuid.uuid4), "a default that a function makes"),

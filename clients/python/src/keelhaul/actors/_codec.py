@@ -6,14 +6,18 @@ describes all of a value, and that what is written would be read back as it is.
 
 from __future__ import annotations
 
+import dataclasses
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
+from datetime import datetime
 from typing import Annotated, Any, Generic, TypeVar
 
-from pydantic import PydanticUserError, TypeAdapter, ValidationError, WithJsonSchema
+from pydantic import BaseModel, PydanticUserError, TypeAdapter, ValidationError, WithJsonSchema
 from pydantic.json_schema import GenerateJsonSchema, NoDefault
-from pydantic_core import PydanticSerializationError, core_schema
+from pydantic_core import PydanticSerializationError, core_schema, from_json, to_json
 
 from ._errors import DeclarationError
+from ._order import sort_defaults, sorter
 
 T = TypeVar("T")
 
@@ -35,6 +39,8 @@ class Codec(Generic[T]):
             raise DeclarationError(f"{what} cannot be stored: {error.message}") from None
         for problem in _problems(adapter.core_schema):
             raise DeclarationError(f"{what} cannot be stored: {problem}")
+        sort_defaults(self.schema)
+        self._sort = sorter(self.schema, self.schema.get("$defs", {}), sets=False)
         self._validate, self._serialize = adapter.validator.validate_json, adapter.serializer.to_json
 
     def load(self, text: bytes) -> T:
@@ -48,17 +54,35 @@ class Codec(Generic[T]):
         """
         try:
             text = self._serialize(value, by_alias=True, warnings="error")
+            if self._sort:  # The next turn may start from the copy, and must see what the node would have sent.
+                text = to_json(self._sort(from_json(text)))
             copy: T = self._validate(text, by_alias=True, by_name=False)
         except PydanticSerializationError as error:
             raise Unsaveable(f"{self.what} holds something else than its types declare") from error
         except ValidationError as error:
             raise Unsaveable(f"{self.what} could not be read back: {explain(error)}") from error
-        if copy != value:
+        if copy != value and not _same(copy, value):
             raise Unsaveable(
                 f"{self.what} would not be read back as it is: look for an instance of a subclass, a NaN, "
                 "something that is not JSON in a field of type Any, or a validator that changes its value"
             )
         return text, copy
+
+
+def _same(copy: Any, value: Any) -> bool:
+    """Is ``==``, except that a time in an hour that its zone repeats or skips is to Python equal to no other zone's."""
+    if isinstance(copy, datetime) and isinstance(value, datetime):
+        return copy == value or copy.isoformat() == value.isoformat()
+    if type(copy) is type(value):
+        if isinstance(copy, (list, tuple)):
+            return len(copy) == len(value) and all(map(_same, copy, value))
+        if isinstance(copy, dict):
+            return copy.keys() == value.keys() and all(_same(copy[key], value[key]) for key in copy)
+        if isinstance(copy, BaseModel):
+            return all(_same(getattr(copy, name), getattr(value, name)) for name in type(copy).model_fields)
+        if dataclasses.is_dataclass(copy):
+            return all(_same(getattr(copy, f.name), getattr(value, f.name)) for f in dataclasses.fields(copy))
+    return bool(copy == value)
 
 
 def explain(error: ValidationError) -> str:
@@ -92,6 +116,8 @@ def _problems(root: Any) -> Iterator[str]:
             yield f"{path} has private attributes, which would be lost after each turn"
         elif kind == "dataclass" and cls is not None and cls.__eq__ is object.__eq__:
             yield f"{path} is a dataclass with eq=False, so nothing could show that it is saved whole"
+        elif kind in ("deque", "ordered-dict") or cls in (deque, OrderedDict, defaultdict):
+            yield f"{path} has an order, a limit or a factory that JSON does not keep: use a list or a dict"
         elif part.get("computed_fields"):
             yield f"{path} has a computed field: make it a plain property"
         elif part.get("serialization_exclude") or part.get("serialization_exclude_if"):
@@ -104,7 +130,7 @@ def _problems(root: Any) -> Iterator[str]:
             yield f"{path} has a default that a function makes: give it a value, or a factory such as list"
         elif part.get("on_error", "raise") != "raise":
             yield f"{path} passes over what it cannot read"
-        elif kind == "dict" and not _is_text(part.get("keys_schema", {"type": "any"}), definitions):
+        elif kind in ("dict", "counter") and not _is_text(part.get("keys_schema", {"type": "any"}), definitions):
             yield f"{path} has keys that are not strings, as those of JSON are"
 
 
@@ -119,7 +145,7 @@ def _is_text(schema: Any, definitions: dict[str, Any]) -> bool:
 # The keys under which one of pydantic's schemas has others.
 _INNER = (
     "schema", "items_schema", "keys_schema", "values_schema", "choices", "definitions", "steps",
-    "lax_schema", "strict_schema", "json_schema",
+    "lax_schema", "strict_schema", "json_schema", "python_schema",
 )  # fmt: skip
 
 
