@@ -91,6 +91,10 @@ func TestGoAndPythonReachEachOther(t *testing.T) {
 	m := startMixed(t, 3)
 	m.await("/v1/actors/clerk/ada/order", "1", `{"box": "b"}`, `"position":1`)
 	m.await("/v1/actors/clerk/ada", "", "", `"packed":\[2,2\]`)
+	m.await("/v1/actors/clerk/bob/count", "1", `{"goods": ["tea", "rice", "salt"]}`, `"position":1`)
+	m.await("/v1/actors/clerk/bob", "", "", `"packed":\[3\]`)
+	m.await("/v1/actors/clerk/bob/count", "2", `{}`, `"position":3`)
+	m.await("/v1/actors/clerk/bob", "", "", `"packed":\[3,0\]`)
 	for range 2 {
 		m.await("/v1/actors/box/b/bill", "1", `{"cents": 900}`, `"position"`)
 	}

@@ -43,6 +43,17 @@ func (m Order) Apply(t *actor.Turn[Clerk]) error {
 	return nil
 }
 
+// Count has it call the worker's provider.
+type Count Pack
+
+const counting actor.Service[Pack, Packed] = "counting"
+
+// Apply calls.
+func (m Count) Apply(t *actor.Turn[Clerk]) error {
+	actor.Call(t, counting, Pack(m), Heard{})
+	return nil
+}
+
 // Heard is the sequel.
 type Heard struct{}
 
@@ -56,7 +67,7 @@ func main() {
 	keelhaul.App{
 		Types: []actor.Definition{
 			freight.Accounts,
-			actor.Define("clerk", actor.On[Order]("order"), actor.OnAnswer[Heard]("heard")),
+			actor.Define("clerk", actor.On[Order]("order"), actor.On[Count]("count"), actor.OnAnswer[Heard]("heard")),
 			actor.Define("box", actor.OnQuestion[Pack]("pack")).InWorker(),
 		},
 		Setup: func(n *keelhaul.Node) error {

@@ -54,6 +54,7 @@ charge = kh.Message("account", "charge", Charge)
 credit_check = kh.Question("account", "credit_check", Cents, Cents)
 payments = kh.Service("payments", Debit, Cents)  # Go provides it
 doubling = kh.Service("doubling", Cents, Cents)
+counting = kh.Service("counting", Pack, Packed)  # Go calls it
 leaked: list[bytes] = []
 
 if flaw == "stub":
@@ -66,6 +67,11 @@ if flaw == "union":
 async def double(key: str, request: Cents) -> Cents:
     await asyncio.sleep(0)
     return Cents(cents=2 * request.cents)
+
+
+@counting.provide()
+def count(key: str, request: Pack) -> Packed:
+    return Packed(goods=len(request.goods))
 
 
 @box.index("goods")
@@ -116,4 +122,4 @@ def trouble(t: kh.Turn[Box], m: Trouble) -> int:
     return os.getpid()
 
 
-kh.serve(box, doubling)
+kh.serve(box, doubling, counting)
