@@ -45,4 +45,4 @@ In a node's profile, `handleInWorker` has 24% of the processor. About half of th
 - Workers have log lines and `/readyz`, and no metrics.
 - Conversions of messages, webhooks' options and shorter retention have no form in Python.
 - The simulator's worker has messages, replies, mail, timers and indexes. Collections, calls and migrations in workers are tested on a world and on real nodes, and chaos has the calls.
-- Nothing has run on macOS, or on another Python than 3.11.
+- Nothing has run on macOS, and only the library's tests on another Python than 3.11.

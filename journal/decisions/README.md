@@ -391,3 +391,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [430](430-actors-in-python.md) Actors in Python: workers that keep nothing, and lanes that run ahead.
 - [431](431-two-decoders.md) Two decoders for one value.
 - [432](432-a-worker-that-fails.md) A worker that fails, and forks.
+- [458](458-a-trial-of-actors-in-python.md) A trial of actors in Python.

@@ -1,0 +1,41 @@
+# A trial of actors in Python
+
+## The problem
+
+[Actors in Python](430-actors-in-python.md) had been tried only by their author. They were tried again from the manual, with other models, for a lost or misread value, a double effect, or a traceback at a client.
+
+## What was found
+
+About 40 types were put through a turn and read back by the next, with odd bodies for each. [The generated models](431-two-decoders.md) could see none of these, since they compare by equality, within one process.
+
+| Finding | Choice |
+| --- | --- |
+| The node sorts a `dict`. But a step that follows in the same frame began from Python's copy, in the order of insertion. So a handler saw one order on a busy actor, and another on an idle one or in a test | The library sorts as the node does, in types that have a dictionary. To keep the order of insertion would take a stored type other than Go's map |
+| An `OrderedDict` came back sorted, and a `deque` without its limit. Both passed the check, which reads the copy before the node has it, or by `==` | They stop the program at its start, and so does `defaultdict` |
+| A default set of enums, or a set within a default model, had another order in each process. Workers then declare different types, which a node refuses | Defaults are sorted |
+| A time in the hour that its zone repeats failed its turn, at every retry. To Python it equals no time of another zone | A copy that is unequal is compared again part by part, and times by their text |
+
+Three differences stay, and the manual now has them:
+
+- To pydantic every field is set, so `exclude_unset` leaves nothing out. A stored message does not say which fields its sender gave.
+- A zero that Go's `omitempty` leaves out takes Python's default. That is what the tag means to the codec too, when an `int` becomes a pointer.
+- A time keeps its offset, and loses its zone.
+
+## What held
+
+Three nodes on four busy cores took fees from 32 senders, on uneven keys. Each fee had a decimal, a float of random bits, a 64-bit integer, a time, control characters and any JSON. It made an item and mail, and three in ten a timer, a question and a call too.
+One in eleven was refused after all that, and one in five sent again. One node's program had started a thread.
+
+Every 3 to 6 s a node was killed, or some or all of its workers were killed or paused. Other messages exited, hung, leaked, overflowed the stack and raised tracebacks.
+Meanwhile a release that added a field rolled out, back and out again. Then one with a migration did, and was rolled back once on its first node.
+
+RUNS
+
+`dev` came back from a refused release and from a syntax error with its data. Go called a provider in Python, which is now a test. Import, export and backup worked.
+The library's tests pass on Python 3.10 with pydantic 2.12.0, and on Python 3.14.
+
+## What is left
+
+- A node exits, and says why, if a worker is killed while the node is starting.
+- The worker for providers is started from the files. If those have new types, a node that has no such worker fails its attempts until it is restarted.
+- An attribute that a dataclass does not declare is not saved. Only mypy says so.
