@@ -29,13 +29,20 @@ One in eleven was refused after all that, and one in five sent again. One node's
 Every 3 to 6 s a node was killed, or some or all of its workers were killed or paused. Other messages exited, hung, leaked, overflowed the stack and raised tracebacks.
 Meanwhile a release that added a field rolled out, back and out again. Then one with a migration did, and was rolled back once on its first node.
 
-RUNS
+| Run | Faults and restarts | Answers of 200 | Calls | Wrong replies, totals or keys |
+| --- | --- | --- | --- | --- |
+| 3 minutes, before the fixes | 26 | 57,057 | 12,205 | 0 |
+| 5 minutes | 47 | 145,280 | 30,953 | 0 |
+| 2 minutes | 21 | 71,051 | 15,135 | 0 |
+
+No traceback reached a client. In the last two runs the handler also asserted that its `dict` was sorted. That failed 157 times in the second, all on one node, which had started while a rebase had the library without the fix. The third had a copy of the library, and no such failure.
 
 `dev` came back from a refused release and from a syntax error with its data. Go called a provider in Python, which is now a test. Import, export and backup worked.
 The library's tests pass on Python 3.10 with pydantic 2.12.0, and on Python 3.14.
 
 ## What is left
 
+- Speed was not measured again. The fall on a hot actor in [432](432-a-worker-that-fails.md) is unexplained still, and what it costs to sort dictionaries is unknown.
 - A node exits, and says why, if a worker is killed while the node is starting.
 - The worker for providers is started from the files. If those have new types, a node that has no such worker fails its attempts until it is restarted.
 - An attribute that a dataclass does not declare is not saved. Only mypy says so.
