@@ -18,13 +18,13 @@ import (
 
 func (c *cli) callsRelease() *cobra.Command {
 	var (
-		yes   bool
-		hold  string
-		files []string
+		yes           bool
+		hold, service string
+		files         []string
 	)
 	cmd := &cobra.Command{
-		Use:   "release (--keys FILE | --yes)",
-		Short: "Let calls leave again, after a restore or a recovery",
+		Use:   "release (--keys FILE | --yes | --service NAME)",
+		Short: "Let calls leave again, after a restore, a recovery or \"calls hold\"",
 		Long: `Release ends the hold, for the calls that wait and for all later ones. It is your
 word that all lost messages have been sent again. A repeat that has no name, or whose
 key the service has forgotten, may then be carried out a second time: so answer or skip
@@ -36,13 +36,18 @@ With --yes alone it releases unchecked, and a payment may stay unaccounted for.
 Unless it knows every key, some later calls are parked until "calls settle".
 
 With --hold it releases only the hold that "calls list" showed under that id, and
-fails if another restore or recovery has followed.`,
+fails if another restore or recovery has followed.
+
+With --service it ends the hold that "calls hold" has put on that service, and no other.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hold == "" && cmd.Flags().Changed("hold") { // as from an unset variable
 				return usagef("--hold is empty; give the id that `keelhaul calls list` has shown")
 			}
 			ctx := cmd.Context()
+			if service != "" {
+				return releaseService(ctx, c, service)
+			}
 			seen, err := c.currentHold(ctx) // first, so that nothing is checked under an earlier one
 			settled := false
 			if err == nil && seen != "" {
@@ -65,6 +70,9 @@ fails if another restore or recovery has followed.`,
 	cmd.Flags().StringArrayVar(&files, "keys", nil, "a `file` of the keys that a service has had since the backup; may be repeated")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask, and without --keys do not check the services' keys")
 	cmd.Flags().StringVar(&hold, "hold", "", "release only the hold that has this `id`")
+	cmd.Flags().StringVar(&service, "service", "", "end the hold on the service of this `name`")
+	cmd.MarkFlagsMutuallyExclusive("service", "hold")
+	cmd.MarkFlagsMutuallyExclusive("service", "keys")
 	return cmd
 }
 

@@ -39,8 +39,8 @@ var (
 	verbatim = []string{"id", "prefix", "key-prefix", "after", "cursor", "eq", "gt", "gte", "lt", "lte", "reply", "refuse",
 		"key-field", "id-field", "ignore", "rename", "as", "node-arg", "machines", "variant"}
 	// Without one of these a command acts elsewhere, on more, or under another id.
-	neverEmpty = []string{"id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
-	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part"}
+	neverEmpty = []string{"id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output", "service"}
+	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part", "service"}
 )
 
 // cli is what all commands share: the global flags and the standard streams.

@@ -157,6 +157,9 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 	if cluster.CallsUnsettled != "" {
 		row(w, "Calls:", "released, but those that may repeat a lost one are parked; see `keelhaul calls settle --help`")
 	}
+	for _, hold := range cluster.HeldServices {
+		row(w, "Calls:", "to "+printable(hold.Service)+" are held by an operator")
+	}
 	if cluster.Shards.Stalled > 0 {
 		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")
 	}

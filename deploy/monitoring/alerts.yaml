@@ -181,6 +181,15 @@ groups:
           description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsheld
 
+      - alert: KeelhaulServiceHeld
+        expr: max by (job, service) (keelhaul_host_service_held) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: An operator has held a service's calls, and has not released them.
+          description: Run `keelhaul calls release --service NAME` once the wrong calls are skipped.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulserviceheld
+
       - alert: KeelhaulCertificateExpiring
         expr: max by (job) (keelhaul_node_certificate_expiring) > 0
         for: 15m

@@ -198,6 +198,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_host_service_held{service="payments",job="ill",instance="n1"}', values: "1x40"}
+      - {series: 'keelhaul_host_service_held{service="payments",job="well",instance="n1"}', values: "1x20 0x20"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulServiceHeld"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_node_certificate_expiring{job="ill",instance="n1"}', values: "1x40"}
       - {series: 'keelhaul_node_certificate_expiring{job="ill",instance="n2"}', values: "0x40"}
       - {series: 'keelhaul_node_certificate_expiring{job="well",instance="n1"}', values: "1x5 0x35"}

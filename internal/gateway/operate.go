@@ -13,6 +13,9 @@ type Operator interface {
 	ChangeNode(context.Context, api.NodeChange) error
 	Recover(context.Context, api.Recover) (api.Recovery, error)
 	ReleaseCalls(context.Context, api.ReleaseCalls) error
+	// HoldService holds one or, if the order has a date, ends the hold that began then.
+	// It returns the date of the hold that is in force afterwards.
+	HoldService(context.Context, api.ServiceHold) (sinceMs int64, _ error)
 }
 
 const maxOrderBytes = 4 << 10

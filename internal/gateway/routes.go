@@ -83,6 +83,7 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/calls/keys":        get("calls_keys", g.callKeys),
 			"/v1/calls/answer":      post("calls_answer", g.endCall(true)),
 			"/v1/calls/skip":        post("calls_skip", g.endCall(false)),
+			"/v1/calls/hold":        post("calls_hold", holdService(g.Operator)),
 			"/v1/calls/release":     post("calls_release", g.releaseCalls),
 			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
 			"/v1/values":            get("values", g.census).to(readers),

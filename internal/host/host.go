@@ -73,6 +73,10 @@ type Config struct {
 	ClusterVersion func() uint32
 	// CallHold says whether a shard's calls may leave. By default they always may.
 	CallHold func(replication.Descriptor) journal.CallHold
+	// ServiceHolds, unless nil, gives the holds that an operator has put on single services.
+	ServiceHolds func() api.ServiceHolds
+	// AwaitCallRate waits until a service's rate allows an attempt, unless ctx ends first. If it is nil, rates are ignored.
+	AwaitCallRate func(ctx context.Context, service string, perSecond int) bool
 	// Deliver gets a batch of one kind of mail to its receivers' hosts. It never blocks.
 	Deliver func([]*Delivery)
 	// Peers reaches [Host.Answer] on any node. By default there is only this one.

@@ -64,6 +64,17 @@ func newMetrics(h *Host) metrics {
 		}
 		return 0
 	})
+	for name := range h.Services {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keelhaul_host_service_held", Help: "1 while an operator holds a service's calls, on a node that hosts.",
+			ConstLabels: prometheus.Labels{"service": name},
+		}, func() float64 {
+			if h.ServiceHolds == nil || len(*h.shards.Load()) == 0 {
+				return 0
+			}
+			return float64(min(h.ServiceHolds().Since(name), 1))
+		})
+	}
 	m := metrics{
 		lateness: new(timerLateness),
 		steps:    newSendSteps(h.Env.Metrics),

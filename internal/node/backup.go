@@ -52,7 +52,8 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 	}
 	return api.Held{
 		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(),
-			AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated()},
+			AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
+			ServiceHolds:   t.ServiceHolds},
 		Table: t.Version,
 		Cuts:  b.cuts.Hold(h.Epoch),
 	}, nil

@@ -147,6 +147,8 @@ func begin(cfg Config) (*life, error) {
 		Recovered:      l.recovered,
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
+		ServiceHolds:   serviceHolds(l.directory),
+		AwaitCallRate:  newCallRates(l).Await,
 		TokenFloor:     l.directory.TokenFloor,
 		SameDigests:    l.gate.SameDigests,
 		RoomFor:        l.roomFor,
@@ -177,7 +179,7 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
-		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
+		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: operator{l.directory, cfg.Services}, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
 		Histories:  l.histories,
 		TokenFloor: l.directory.TokenFloor,

@@ -59,6 +59,7 @@ const (
 	KindReplay
 	KindVouch
 	KindHistories // the only calls that pass between histories
+	KindCallRate  // from cluster version 13
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

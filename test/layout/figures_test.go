@@ -43,6 +43,9 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 var features = []string{
 	"actor/worker", "actortest/worker", "cmd/keelhaul-node/", "internal/base/app/step.go", "internal/host/ahead.go",
 	"internal/node/commands/dev_script.go", "internal/node/commands/workers.go", "internal/values/outline.go", "internal/worker/", "tools/release/wheel.go",
+	"internal/host/callrate/", "internal/host/service_holds.go", "internal/base/api/service_holds.go",
+	"internal/cluster/directory/service_holds.go", "internal/gateway/service_holds.go", "internal/node/services.go",
+	"cmd/keelhaul/calls_hold.go",
 }
 
 // census is what one pass over the Go files has counted.

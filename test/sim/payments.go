@@ -57,7 +57,7 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 		return err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Env.Net.Dial(ctx, addr) }}
-	if cfg.Services, err = actor.Services(append(providers, payments.Provider("http://"+providerIP, transport))...); err != nil {
+	if cfg.Services, err = actor.Services(append(providers, payments.Paced("http://"+providerIP, transport, s.PaymentRate))...); err != nil {
 		return err
 	}
 	if fatal.Arm(&cfg, die); s.Unreported {

@@ -42,6 +42,9 @@ type Scenario struct {
 	DiskBytes int64
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
 	RareCallers bool
+	// HoldsPayments has an operator hold and release the payments during the faults. PaymentRate is their limit, or 0.
+	HoldsPayments bool
+	PaymentRate   int
 }
 
 // Round is one or more faults, which hit a cluster that is whole.

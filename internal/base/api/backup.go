@@ -49,6 +49,9 @@ type Origin struct {
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
 	// AllBreaksDated is that of the [Cluster]. Backups from before cluster version 13 lack it.
 	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
+	// ServiceHolds are an operator's, from cluster version 13. They outlast a restore. An older command may
+	// drop them, unlike the rest: a restore holds all calls, and lists those whose deadlines have passed.
+	ServiceHolds ServiceHolds `json:"service_holds,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -86,7 +89,8 @@ type Restore struct {
 	// HoldDatesMs is that of the [Origin]. With it, deadlines still allow for those holds.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
 	// AllBreaksDated is that of the [Origin].
-	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
+	AllBreaksDated bool         `json:"all_breaks_dated,omitempty"`
+	ServiceHolds   ServiceHolds `json:"service_holds,omitempty"` // likewise
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.

@@ -37,6 +37,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, FoundedAt: s.Descent.FoundedAt, TokenFloor: uint64(s.Descent.TokenFloor),
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
+			ServiceHolds: encodeServiceHolds(s.ServiceHolds),
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -55,6 +56,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
+			ServiceHolds: decodeServiceHolds(s.ServiceHolds),
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

@@ -78,6 +78,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
 		charter.BackupDated = r.AllBreaksDated && r.ClusterVersion >= placement.DatedBackupsVersion
+		charter.ServiceHolds = r.ServiceHolds
 		if mayHaveHeldUndated(r) {
 			charter.HoldDates = []int64{0}
 		}

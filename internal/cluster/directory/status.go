@@ -41,7 +41,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.CallsUnsettled = t.Unsettled()
-	status.AllBreaksDated = t.AllBreaksDated()
+	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()
 	status.GivenUp = givenUp(t)
 	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })

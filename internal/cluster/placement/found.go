@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -64,6 +65,8 @@ type Charter struct {
 	HoldDates   []int64 // as of the backup
 	BackupDated bool
 
+	ServiceHolds api.ServiceHolds // as of the backup
+
 	History            ident.History
 	DisksNeverRestored bool
 }
@@ -108,6 +111,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		BackupDated:    c.BackupDated,
 		CallsReleased:  c.firstRelease(),
 		Ancestor:       c.Ancestor,
+		ServiceHolds:   c.ServiceHolds,
 
 		DisksNeverRestored: c.DisksNeverRestored,
 		Descent:            Descent{TokenFloor: c.TokenFloor},

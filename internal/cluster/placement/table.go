@@ -20,6 +20,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -76,6 +77,8 @@ type Settings struct {
 	CallsUnsettled bool
 	// CallHoldsMs has the dates at which holds began and ended, in turn. It ends with the beginning of the last.
 	CallHoldsMs []int64
+	// ServiceHolds are those that an operator has made, each of one service.
+	ServiceHolds api.ServiceHolds
 
 	// Changing is the member that was last admitted or retired, until a quorum is known
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.

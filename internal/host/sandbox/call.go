@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -166,6 +167,8 @@ type Failure struct {
 	Killed bool
 	// Late says that the call had returned by the time of the crash.
 	Late bool
+	// RetryAfter is the least wait that a provider has asked for.
+	RetryAfter time.Duration
 }
 
 // Kind tells the failures that the runtime treats differently.
@@ -277,5 +280,6 @@ func failureOf(err error, role Role) *Failure {
 	} else if role == Provider && errors.Is(err, app.ErrNotSent) {
 		f.Kind = NotSent
 	}
+	f.RetryAfter = app.RetryAfterOf(err)
 	return f
 }

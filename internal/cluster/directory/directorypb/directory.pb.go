@@ -142,6 +142,7 @@ type Settings struct {
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	ServiceHolds       []*ServiceHolds        `protobuf:"bytes,440,rep,name=service_holds,json=serviceHolds,proto3" json:"service_holds,omitempty"` // by name; from cluster version 13
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Settings) GetLeaptTo() uint64 {
 		return x.LeaptTo
 	}
 	return 0
+}
+
+func (x *Settings) GetServiceHolds() []*ServiceHolds {
+	if x != nil {
+		return x.ServiceHolds
+	}
+	return nil
 }
 
 type Schemas struct {
@@ -744,6 +752,111 @@ func (x *Promise) GetUnreadable() uint32 {
 	return 0
 }
 
+type ServiceHolds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	DatesMs       []int64                `protobuf:"varint,2,rep,packed,name=dates_ms,json=datesMs,proto3" json:"dates_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHolds) Reset() {
+	*x = ServiceHolds{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHolds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHolds) ProtoMessage() {}
+
+func (x *ServiceHolds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHolds.ProtoReflect.Descriptor instead.
+func (*ServiceHolds) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ServiceHolds) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceHolds) GetDatesMs() []int64 {
+	if x != nil {
+		return x.DatesMs
+	}
+	return nil
+}
+
+// ServiceHold holds a service, or with since_ms ends the hold that began then.
+type ServiceHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	SinceMs       int64                  `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHold) Reset() {
+	*x = ServiceHold{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHold) ProtoMessage() {}
+
+func (x *ServiceHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHold.ProtoReflect.Descriptor instead.
+func (*ServiceHold) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ServiceHold) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceHold) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -760,7 +873,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +885,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +898,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -853,7 +966,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +978,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +991,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reports) GetReports() []*Report {
@@ -914,6 +1027,7 @@ type Request struct {
 	//	*Request_FinishUnheld
 	//	*Request_ReleaseCalls
 	//	*Request_SettleCalls
+	//	*Request_ServiceHold
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -929,7 +1043,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1055,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1068,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1153,6 +1267,15 @@ func (x *Request) GetSettleCalls() uint64 {
 	return 0
 }
 
+func (x *Request) GetServiceHold() *ServiceHold {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ServiceHold); ok {
+			return x.ServiceHold
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetLeapFrom() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_LeapFrom); ok {
@@ -1294,6 +1417,10 @@ type Request_SettleCalls struct {
 	SettleCalls uint64 `protobuf:"fixed64,410,opt,name=settle_calls,json=settleCalls,proto3,oneof"` // likewise, and says that the services' books are settled; from cluster version 13
 }
 
+type Request_ServiceHold struct {
+	ServiceHold *ServiceHold `protobuf:"bytes,440,opt,name=service_hold,json=serviceHold,proto3,oneof"` // from cluster version 13
+}
+
 type Request_LeapFrom struct {
 	LeapFrom uint64 `protobuf:"varint,175,opt,name=leap_from,json=leapFrom,proto3,oneof"` // the caller was vouched for when its table had this version
 }
@@ -1340,6 +1467,8 @@ func (*Request_ReleaseCalls) isRequest_Kind() {}
 
 func (*Request_SettleCalls) isRequest_Kind() {}
 
+func (*Request_ServiceHold) isRequest_Kind() {}
+
 func (*Request_LeapFrom) isRequest_Kind() {}
 
 // Greeting is a recovery.Meetings. On a disk it has only met.
@@ -1353,7 +1482,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1494,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1507,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Greeting) GetOwn() *History {
@@ -1407,7 +1536,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1548,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1561,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *History) GetId() uint64 {
@@ -1475,7 +1604,7 @@ type SetAsideStore struct {
 
 func (x *SetAsideStore) Reset() {
 	*x = SetAsideStore{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1616,7 @@ func (x *SetAsideStore) String() string {
 func (*SetAsideStore) ProtoMessage() {}
 
 func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1629,7 @@ func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideStore.ProtoReflect.Descriptor instead.
 func (*SetAsideStore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetAsideStore) GetPath() string {
@@ -1533,7 +1662,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1674,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1687,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -1579,7 +1708,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1720,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1733,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1639,7 +1768,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1780,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1793,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1692,7 +1821,7 @@ type SchemasSwap struct {
 
 func (x *SchemasSwap) Reset() {
 	*x = SchemasSwap{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1833,7 @@ func (x *SchemasSwap) String() string {
 func (*SchemasSwap) ProtoMessage() {}
 
 func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1846,7 @@ func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemasSwap.ProtoReflect.Descriptor instead.
 func (*SchemasSwap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SchemasSwap) GetWas() []byte {
@@ -1744,7 +1873,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1885,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1898,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StateChange) GetName() string {
@@ -1808,7 +1937,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1949,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1962,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetCode() string {
@@ -1957,7 +2086,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2098,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2111,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -2088,7 +2217,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2229,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2242,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Usage) GetBusyNs() int64 {
@@ -2150,7 +2279,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2291,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2304,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sweep) GetStart() uint32 {
@@ -2218,7 +2347,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2359,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2372,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -2290,7 +2419,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2431,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2444,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -2427,7 +2556,7 @@ type Bridge struct {
 
 func (x *Bridge) Reset() {
 	*x = Bridge{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2568,7 @@ func (x *Bridge) String() string {
 func (*Bridge) ProtoMessage() {}
 
 func (x *Bridge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2581,7 @@ func (x *Bridge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bridge.ProtoReflect.Descriptor instead.
 func (*Bridge) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bridge) GetRange() *Range {
@@ -2486,7 +2615,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2627,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2640,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2538,7 +2667,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2679,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2692,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2590,7 +2719,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2731,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2744,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2644,7 +2773,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x8d\x06\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xd5\x06\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2671,7 +2800,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fbackup_dated\x18\xed\x02 \x01(\bR\vbackupDated\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
-	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
+	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\x12F\n" +
+	"\rservice_holds\x18\xb8\x03 \x03(\v2 .keelhaul.directory.ServiceHoldsR\fserviceHolds\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
@@ -2716,7 +2846,13 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x05 \x01(\rR\n" +
-	"unreadable\"\xce\x01\n" +
+	"unreadable\"C\n" +
+	"\fServiceHolds\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
+	"\bdates_ms\x18\x02 \x03(\x03R\adatesMs\"B\n" +
+	"\vServiceHold\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -2729,7 +2865,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xd4\b\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x9b\t\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2752,7 +2888,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
 	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12%\n" +
 	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
-	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12\x1e\n" +
+	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12E\n" +
+	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -2884,7 +3021,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),        // 0: keelhaul.directory.Update
 	(*Settings)(nil),      // 1: keelhaul.directory.Settings
@@ -2892,69 +3029,73 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Member)(nil),        // 3: keelhaul.directory.Member
 	(*Shard)(nil),         // 4: keelhaul.directory.Shard
 	(*Promise)(nil),       // 5: keelhaul.directory.Promise
-	(*Report)(nil),        // 6: keelhaul.directory.Report
-	(*Reports)(nil),       // 7: keelhaul.directory.Reports
-	(*Request)(nil),       // 8: keelhaul.directory.Request
-	(*Greeting)(nil),      // 9: keelhaul.directory.Greeting
-	(*History)(nil),       // 10: keelhaul.directory.History
-	(*SetAsideStore)(nil), // 11: keelhaul.directory.SetAsideStore
-	(*Entries)(nil),       // 12: keelhaul.directory.Entries
-	(*Entry)(nil),         // 13: keelhaul.directory.Entry
-	(*Cursor)(nil),        // 14: keelhaul.directory.Cursor
-	(*SchemasSwap)(nil),   // 15: keelhaul.directory.SchemasSwap
-	(*StateChange)(nil),   // 16: keelhaul.directory.StateChange
-	(*Answer)(nil),        // 17: keelhaul.directory.Answer
-	(*Counters)(nil),      // 18: keelhaul.directory.Counters
-	(*Usage)(nil),         // 19: keelhaul.directory.Usage
-	(*Sweep)(nil),         // 20: keelhaul.directory.Sweep
-	(*Tally)(nil),         // 21: keelhaul.directory.Tally
-	(*Holding)(nil),       // 22: keelhaul.directory.Holding
-	(*Bridge)(nil),        // 23: keelhaul.directory.Bridge
-	(*ParentLog)(nil),     // 24: keelhaul.directory.ParentLog
-	(*Mark)(nil),          // 25: keelhaul.directory.Mark
-	(*Range)(nil),         // 26: keelhaul.directory.Range
+	(*ServiceHolds)(nil),  // 6: keelhaul.directory.ServiceHolds
+	(*ServiceHold)(nil),   // 7: keelhaul.directory.ServiceHold
+	(*Report)(nil),        // 8: keelhaul.directory.Report
+	(*Reports)(nil),       // 9: keelhaul.directory.Reports
+	(*Request)(nil),       // 10: keelhaul.directory.Request
+	(*Greeting)(nil),      // 11: keelhaul.directory.Greeting
+	(*History)(nil),       // 12: keelhaul.directory.History
+	(*SetAsideStore)(nil), // 13: keelhaul.directory.SetAsideStore
+	(*Entries)(nil),       // 14: keelhaul.directory.Entries
+	(*Entry)(nil),         // 15: keelhaul.directory.Entry
+	(*Cursor)(nil),        // 16: keelhaul.directory.Cursor
+	(*SchemasSwap)(nil),   // 17: keelhaul.directory.SchemasSwap
+	(*StateChange)(nil),   // 18: keelhaul.directory.StateChange
+	(*Answer)(nil),        // 19: keelhaul.directory.Answer
+	(*Counters)(nil),      // 20: keelhaul.directory.Counters
+	(*Usage)(nil),         // 21: keelhaul.directory.Usage
+	(*Sweep)(nil),         // 22: keelhaul.directory.Sweep
+	(*Tally)(nil),         // 23: keelhaul.directory.Tally
+	(*Holding)(nil),       // 24: keelhaul.directory.Holding
+	(*Bridge)(nil),        // 25: keelhaul.directory.Bridge
+	(*ParentLog)(nil),     // 26: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 27: keelhaul.directory.Mark
+	(*Range)(nil),         // 28: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
 	2,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
 	3,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
 	4,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	5,  // 4: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
-	6,  // 5: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
-	7,  // 6: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	12, // 7: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	9,  // 8: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
-	3,  // 9: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	6,  // 10: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	16, // 11: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 12: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	15, // 13: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
-	14, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	10, // 15: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
-	10, // 16: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
-	13, // 17: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	9,  // 18: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
-	0,  // 19: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	22, // 20: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	18, // 21: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	11, // 22: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
-	14, // 23: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	19, // 24: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
-	21, // 25: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	20, // 26: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
-	6,  // 27: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	26, // 28: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	25, // 29: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	24, // 30: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	23, // 31: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
-	26, // 32: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
-	25, // 33: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
-	25, // 34: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 4: keelhaul.directory.Settings.service_holds:type_name -> keelhaul.directory.ServiceHolds
+	5,  // 5: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
+	8,  // 6: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	9,  // 7: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	14, // 8: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	11, // 9: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
+	3,  // 10: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	8,  // 11: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	18, // 12: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 13: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	17, // 14: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
+	7,  // 15: keelhaul.directory.Request.service_hold:type_name -> keelhaul.directory.ServiceHold
+	16, // 16: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	12, // 17: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
+	12, // 18: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
+	15, // 19: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	11, // 20: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
+	0,  // 21: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	24, // 22: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	20, // 23: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	13, // 24: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
+	16, // 25: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	21, // 26: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
+	23, // 27: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	22, // 28: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	8,  // 29: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	28, // 30: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	27, // 31: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	26, // 32: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	25, // 33: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
+	28, // 34: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
+	27, // 35: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
+	27, // 36: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2962,7 +3103,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
@@ -2984,6 +3125,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_FinishUnheld)(nil),
 		(*Request_ReleaseCalls)(nil),
 		(*Request_SettleCalls)(nil),
+		(*Request_ServiceHold)(nil),
 		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}
@@ -2992,7 +3134,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
