@@ -77,6 +77,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.initCommand(),
 		c.statusCommand(),
 		c.doctorCommand(),
+		topCommand(c),
 		c.sendCommand(),
 		c.sendAllCommand(),
 		c.importCommand(),

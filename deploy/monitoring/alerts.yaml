@@ -158,8 +158,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Handlers keep panicking, overrunning or failing.
-          description: Search the logs for "a handler failed".
+          description: Run `keelhaul top`, and search the logs for "a handler failed".
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulhandlersfailing
+
+      - alert: KeelhaulMailRefused
+        expr: sum by (job, type, message) (increase(keelhaul_handler_refused_mail_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Actors have refused mail, and its senders are not told.
+          description: "`keelhaul parked list --refused` has the reasons."
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmailrefused
+
+      - alert: KeelhaulRefusalsJumped
+        expr: |
+          sum by (job, type, message) (rate(keelhaul_handler_outcomes_total{outcome="refused"}[5m]))
+          / sum by (job, type, message) (rate(keelhaul_handler_outcomes_total[5m]))
+          > 0.01 + 2 * sum by (job, type, message) (rate(keelhaul_handler_outcomes_total{outcome="refused"}[6h] offset 1h))
+          / sum by (job, type, message) (rate(keelhaul_handler_outcomes_total[6h] offset 1h))
+          and sum by (job, type, message) (increase(keelhaul_handler_outcomes_total{outcome="refused"}[5m])) >= 10
+          and on (job) min by (job) (keelhaul_node_build_age_seconds) < 3600
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Since a deploy, a handler refuses over twice its former share of messages.
+          description: A refusal is final. Run `keelhaul top`, and go back if the release is wrong.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulrefusalsjumped
 
       - alert: KeelhaulCallsFailing
         expr: |

@@ -178,6 +178,31 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_handler_refused_mail_total{type="a",message="m",job="ill",instance="n1"}', values: "0x20 1x20"}
+      - {series: 'keelhaul_handler_refused_mail_total{type="a",message="m",job="well",instance="n1"}', values: "3x40"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulMailRefused"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="ill",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="ill",instance="n1"}', values: "0+1x110 130+20x9"}
+      - {series: 'keelhaul_node_build_age_seconds{job="ill",instance="n1"}', values: "90000+60x110 0+60x9"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="always",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="always",instance="n1"}', values: "0+20x120"}
+      - {series: 'keelhaul_node_build_age_seconds{job="always",instance="n1"}', values: "90000+60x110 0+60x9"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="undeployed",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="undeployed",instance="n1"}', values: "0+1x110 130+20x9"}
+      - {series: 'keelhaul_node_build_age_seconds{job="undeployed",instance="n1"}', values: "90000+60x120"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 120m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulRefusalsJumped"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_host_call_attempts_total{service="payments",outcome="failed",job="ill",instance="n1"}', values: "0+9x40"}
       - {series: 'keelhaul_host_call_attempts_total{service="payments",outcome="replied",job="ill",instance="n1"}', values: "0+1x40"}
       - {series: 'keelhaul_host_call_attempts_total{service="payments",outcome="failed",job="well",instance="n1"}', values: "0+1x40"}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 )
 
 const (
@@ -47,6 +48,8 @@ type forecast struct {
 	timerPacing chan struct{}
 	// passes let one run for each processor begin with neither a place nor a turn in that queue.
 	passes chan struct{}
+
+	outcomes *outcomes.Handler
 
 	tried     chan struct{} // closed when a run has ended
 	markTried func()
@@ -202,6 +205,7 @@ func (r run) end(bytes int) {
 	}
 	now := time.Since(f.born)
 	took := now - r.began
+	f.outcomes.Ran(took)
 	f.noteCost(r.began, now)
 	if took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
 		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))

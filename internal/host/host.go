@@ -36,6 +36,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -88,8 +89,9 @@ type Config struct {
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
-	RoomFor func(ident.Shard) Room
-	Tracer  *tracing.Tracer // nil if there is none
+	RoomFor  func(ident.Shard) Room
+	Tracer   *tracing.Tracer // nil if there is none
+	Outcomes *outcomes.Table // likewise
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 
@@ -217,6 +219,7 @@ func New(c Config) *Host {
 		for message, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 			h.forecasts[handler].name = typ.Name + "/" + message
+			h.forecasts[handler].outcomes = c.Outcomes.Of(typ.Name, message)
 		}
 	}
 	forCalls := newCallBudget(c.Memory.Limit(), len(c.Services))

@@ -228,6 +228,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	} else if err != nil {
 		return err
 	}
+	j.run.countOutcome(j, t.Record)
 	if t.Output.Erases {
 		sh.failures.forget(a.actor)
 	}
@@ -253,6 +254,7 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 func (a *activation) failed(j *job, err error) error {
 	sh := a.shard
 	sh.metrics.failures.Inc()
+	sh.Outcomes.Of(a.actor.Type, j.message).Failed()
 	failure := asFailure(err)
 	if failure.Kind == sandbox.Crashed {
 		j.crash = failure.Stack

@@ -25,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 	"github.com/keelhaul/keelhaul/internal/ops/vitals"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -152,14 +153,17 @@ func begin(cfg Config) (*life, error) {
 		TokenFloor:     l.directory.TokenFloor,
 		SameDigests:    l.gate.SameDigests,
 		RoomFor:        l.roomFor,
-		Queue:          l.queue,
-		Memory:         waiting,
-		Workspace:      memory.share(workspaceShare),
-		Reads:          memory.reads(),
-		MemoryBudget:   memory.cache(idleShare),
-		TurnTimeout:    cfg.TurnTimeout,
-		ParkAfter:      cfg.ParkAfter,
-		Eager:          cfg.Eager,
+		Outcomes: outcomes.Open(outcomes.Config{
+			Env: e, Types: cfg.Types, Build: cfg.Executable, File: e.FS.PathJoin(cfg.Data, "outcomes"),
+		}),
+		Queue:        l.queue,
+		Memory:       waiting,
+		Workspace:    memory.share(workspaceShare),
+		Reads:        memory.reads(),
+		MemoryBudget: memory.cache(idleShare),
+		TurnTimeout:  cfg.TurnTimeout,
+		ParkAfter:    cfg.ParkAfter,
+		Eager:        cfg.Eager,
 	})
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
@@ -224,6 +228,7 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.spreadHangs(living) })
 	l.chores.Go(func() { l.watchReach(living) })
 	l.chores.Go(func() { l.checkIndexes(living) })
+	l.chores.Go(func() { l.host.Outcomes.Keep(living) })
 	moved := make(chan error, 1)
 	go func() {
 		moved <- l.awaitMove(living)

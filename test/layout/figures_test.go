@@ -45,7 +45,8 @@ var features = []string{
 	"internal/node/commands/dev_script.go", "internal/node/commands/workers.go", "internal/values/outline.go", "internal/worker/", "tools/release/wheel.go",
 	"internal/host/callrate/", "internal/host/service_holds.go", "internal/base/api/service_holds.go",
 	"internal/cluster/directory/service_holds.go", "internal/gateway/service_holds.go", "internal/node/services.go",
-	"cmd/keelhaul/calls_hold.go",
+	"cmd/keelhaul/calls_hold.go", "cmd/keelhaul/top.go", "internal/ops/outcomes/", "internal/ops/vitals/handlers.go",
+	"internal/base/api/handlers.go", "internal/host/outcomes.go",
 }
 
 // census is what one pass over the Go files has counted.

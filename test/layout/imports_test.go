@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/cluster/membership"},
 	{"internal/cluster/placement"},
 	{"internal/transport"},
-	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing"},
+	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing", "internal/ops/outcomes"},
 	{"internal/transport/keys", "internal/admission"},
 	{"internal/values/gate"},
 	{"internal/gateway/members"},

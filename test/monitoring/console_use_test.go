@@ -63,6 +63,12 @@ func TestConsoleInUse(t *testing.T) {
 			b.eval("(real => { window.orders = 0; window.fetch = (path, how) => (orders += how.method === 'POST', real(path, how)) })(fetch)")
 			b.eval("(e => { e.click(); e.click() })(document.querySelector('.retry'))")
 			holds(b, "orders === 1")
+			b.click(".brand")
+			b.sees("main", "Failing and refusing handlers", "note/file")
+		},
+		"the slowest handlers are named": func(b browser) {
+			note(b, "timed", "first", "")
+			b.sees("main", "Mean ms", "note/write")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

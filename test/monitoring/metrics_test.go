@@ -119,7 +119,9 @@ func TestMetricsOfARealNode(t *testing.T) {
 		}
 		few, many := pry(0, 1), pry(1, 30)
 		t.Logf("%d series", many)
-		if few != many || many > 400 {
+		text := scrape(t, c.Nodes[0])
+		ofHandlers, handlers := strings.Count(text, "\nkeelhaul_handler_"), strings.Count(text, "\nkeelhaul_handler_refused_mail_total")
+		if few != many || many-ofHandlers > 400 || ofHandlers > 11*handlers {
 			t.Errorf("%d series became %d", few, many)
 		}
 	})

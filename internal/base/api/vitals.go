@@ -19,6 +19,8 @@ type Vitals struct {
 	Shards   []ShardVitals      `json:"shards"` // in order of Start
 	Load     Load               `json:"load"`   // of all reports together
 	Findings []Finding          `json:"findings"`
+	// Handlers has those that have run, of all reports together, by name.
+	Handlers []Handler `json:"handlers,omitempty"`
 }
 
 // Report is what a node says of itself.

@@ -232,7 +232,9 @@ func (d *diagnosis) work() {
 			"Mend any other finding first. Otherwise an actor is sent more than it can take in time: spread its work over more keys, or make its handler faster.")
 	}
 	d.about("handlers", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Failures > 0 }),
-		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
+		"Handlers panic, overrun or fail on %s.",
+		failingMost(d.Handlers)+`Search that node's log for "a handler failed".`)
+	d.found = append(d.found, refusals(d.Vitals)...)
 	d.calls()
 }
 
