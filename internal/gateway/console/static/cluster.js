@@ -39,6 +39,8 @@ function live(title, draw) {
   return {
     element: panel(title, aside, body),
     update(timeline) {
+      // A list of links holds still under the pointer or the focus, or a click would open another row's.
+      if (body.querySelector('a') && body.matches(':hover, :focus-within')) return refill(aside, 'held still');
       const [beside, ...content] = draw(timeline);
       refill(aside, beside);
       refill(body, content);
