@@ -85,6 +85,8 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/calls/skip":        post("calls_skip", g.endCall(false)),
 			"/v1/calls/hold":        post("calls_hold", holdService(g.Operator)),
 			"/v1/calls/release":     post("calls_release", g.releaseCalls),
+			"/v1/turns":             get("turns", redoRoutes{g}.search).to(readers),
+			"/v1/redo":              post("redo", redoRoutes{g}.redo),
 			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
 			"/v1/values":            get("values", g.census).to(readers),
 			"/v1/values/old":        get("values_old", g.leftovers).to(readers),

@@ -181,6 +181,7 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 		Position: position, Token: ident.Token(r.Token), Node: r.Node, TimeMs: r.TimeMs,
 		Message: r.Message, Body: app.Unstamped(r.Body), Outcome: shownOutcomes[r.Outcome], Reason: r.Reason,
 		ID: r.Id, SentBy: r.SentBy, From: r.From, Timer: r.Timer, Exchange: r.Exchange, Erased: r.Erased, Erases: r.Erases,
+		Build: showBuild(r.Build), RedoOf: ident.Position(r.RedoOf),
 	}
 	switch {
 	case r.Service != "":

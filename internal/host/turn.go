@@ -88,6 +88,11 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
 		t.Producer = j.send.Producer
 	}
+	if redo := j.redo(); redo != nil {
+		if refused := redo.complete(j, t, err); refused != nil {
+			return refused
+		}
+	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
 	} else if err := a.objection(j, &t.Output, err); err != nil {
@@ -144,7 +149,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.workspace.settle(&j.work, &a.working, given+swelling)
 	}
 	in := app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
+		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.hasStoredBody(), State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
 	j.setTime(&in, now)

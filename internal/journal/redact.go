@@ -106,7 +106,7 @@ func (e *erasures) cover(actor ident.Actor, position uint64) (bool, error) {
 
 // redactRecord takes out of a turn what its actor was told, and what it said.
 func redactRecord(r *pb.Record) {
-	r.Body, r.Reason, r.Root, r.Way, r.Erased = nil, "", nil, 0, true
+	r.Body, r.StoredBody, r.Reason, r.Root, r.Way, r.Erased = nil, nil, "", nil, 0, true
 	if r.Result != nil {
 		r.Result.Data = nil
 	}

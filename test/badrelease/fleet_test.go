@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -34,7 +35,10 @@ type scan struct {
 	Takes time.Duration
 }
 
-type charge struct{ Cents int }
+// charge hides its amount from JSON, so a redo that went by the history's body would charge nothing.
+type charge struct {
+	Cents int `json:"-"`
+}
 
 // The bad build has these handlers in their place.
 type (
@@ -87,12 +91,15 @@ type fleet struct {
 	sent int
 }
 
-func inFleet(t *testing.T, story func(*fleet)) {
+func inFleet(t *testing.T, story func(*fleet)) { inFleetWith(t, journal.Version, `"shards": 3`, story) }
+
+func inFleetWith(t *testing.T, clusterVersion uint32, settings string, story func(*fleet)) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		for range 3 {
-			c.Add().Config.Executable = good << 32
+			n := c.Add()
+			n.Config.Executable, n.Config.ClusterVersion = good<<32, clusterVersion
 		}
-		c.Found(3, `"shards": 3`)
+		c.Found(3, settings)
 		story(&fleet{Cluster: c, t: t})
 	})
 }

@@ -46,7 +46,9 @@ var features = []string{
 	"internal/host/callrate/", "internal/host/service_holds.go", "internal/base/api/service_holds.go",
 	"internal/cluster/directory/service_holds.go", "internal/gateway/service_holds.go", "internal/node/services.go",
 	"cmd/keelhaul/calls_hold.go", "cmd/keelhaul/top.go", "internal/ops/outcomes/", "internal/ops/vitals/handlers.go",
-	"internal/base/api/handlers.go", "internal/host/outcomes.go",
+	"internal/base/api/handlers.go", "internal/host/outcomes.go", "internal/base/api/turns.go", "internal/journal/redo.go",
+	"internal/host/redo.go", "internal/gateway/router/redo.go", "internal/gateway/redo.go", "cmd/keelhaul/redo.go",
+	"cmd/keelhaul/turns.go",
 }
 
 // census is what one pass over the Go files has counted.

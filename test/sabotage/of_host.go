@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "schema: stored messages are read strictly",
 		file: "internal/host",
-		find: "Stored: j.kind != sendJob", put: "Stored: j.kind != sendJob && !BROKEN",
+		find: "Stored: j.hasStoredBody()", put: "Stored: j.hasStoredBody() && !BROKEN",
 		pkg: "test/roundtrip", test: "TestRenamedFieldParksAPendingTimer",
 		unseen: soundValues,
 	},

@@ -43,6 +43,9 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
 	types = append(types, chains.Tallies)
 	providers := []actor.Provider{rogue.Provider()}
+	if s.Redoes {
+		types = append(types, barriers)
+	}
 	if s.Pressure {
 		types, providers = append(types, pressure.Types...), append(providers, s.pressure.Provider(cfg.Name, dead))
 	}

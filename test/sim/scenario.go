@@ -42,6 +42,8 @@ type Scenario struct {
 	DiskBytes int64
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
 	RareCallers bool
+	// Redoes has an operator redo refused turns during the faults.
+	Redoes bool
 	// HoldsPayments has an operator hold and release the payments during the faults. PaymentRate is their limit, or 0.
 	HoldsPayments bool
 	PaymentRate   int

@@ -155,6 +155,9 @@ func (s *simulation) play() error {
 	if s.HoldsPayments {
 		loading.Go(func() { s.fail(s.holdPayments(ctx)) })
 	}
+	if s.Redoes {
+		loading.Go(func() { s.fail(s.redoRefusals(ctx)) })
+	}
 	if s.Every > 0 {
 		s.hostile = s.newHostileLoad(nodes)
 		books.Go(func() { s.fail(s.hostile.Exercise(ctx)) })

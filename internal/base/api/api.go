@@ -235,6 +235,10 @@ type Turn struct {
 	// Erased says that the body, the reason and the result's data are gone. Erases marks the turn that did that, to itself and all before it.
 	Erased bool `json:"erased,omitempty"`
 	Erases bool `json:"erases,omitempty"`
+	// Build is the start of the digest of the executable that took the turn. Turns from before cluster version 13 have none.
+	Build string `json:"build,omitempty"`
+	// RedoOf is the position of the refused turn whose message an operator has had applied by this one.
+	RedoOf ident.Position `json:"redo_of,omitempty"`
 }
 
 // Resumed is what a sequel was given.

@@ -1957,18 +1957,22 @@ type Record struct {
 	SentBy  string                 `protobuf:"bytes,255,opt,name=sent_by,json=sentBy,proto3" json:"sent_by,omitempty"` // with id: the name of the client's token
 	From    string                 `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
 	// For mail other than an answer: what a scan needs to know it again, and to find the piece before it.
-	Number        uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
-	Root          []byte  `protobuf:"bytes,106,opt,name=root,proto3" json:"root,omitempty"`
-	Way           uint64  `protobuf:"fixed64,107,opt,name=way,proto3" json:"way,omitempty"`
-	Previous      uint64  `protobuf:"varint,108,opt,name=previous,proto3" json:"previous,omitempty"` // the position of the last such mail from that sender
-	Between       uint64  `protobuf:"varint,109,opt,name=between,proto3" json:"between,omitempty"`   // how many numbers lie between that one's and this one's
-	Timer         string  `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
-	Trace         string  `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
-	Exchange      string  `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
-	Result        *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
-	Service       string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
-	Erased        bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
-	Erases        bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
+	Number   uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
+	Root     []byte  `protobuf:"bytes,106,opt,name=root,proto3" json:"root,omitempty"`
+	Way      uint64  `protobuf:"fixed64,107,opt,name=way,proto3" json:"way,omitempty"`
+	Previous uint64  `protobuf:"varint,108,opt,name=previous,proto3" json:"previous,omitempty"` // the position of the last such mail from that sender
+	Between  uint64  `protobuf:"varint,109,opt,name=between,proto3" json:"between,omitempty"`   // how many numbers lie between that one's and this one's
+	Timer    string  `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
+	Trace    string  `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
+	Exchange string  `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
+	Result   *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
+	Service  string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
+	Erased   bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
+	Erases   bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
+	// From cluster version 13.
+	Build         uint32 `protobuf:"fixed32,440,opt,name=build,proto3" json:"build,omitempty"`                           // the start of the digest of the host's executable
+	StoredBody    []byte `protobuf:"bytes,441,opt,name=stored_body,json=storedBody,proto3" json:"stored_body,omitempty"` // of refused mail: the body as it came, which its JSON may not give back
+	RedoOf        uint64 `protobuf:"varint,442,opt,name=redo_of,json=redoOf,proto3" json:"redo_of,omitempty"`            // the position of the refused turn whose message this one has applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2159,27 @@ func (x *Record) GetErases() bool {
 		return x.Erases
 	}
 	return false
+}
+
+func (x *Record) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Record) GetStoredBody() []byte {
+	if x != nil {
+		return x.StoredBody
+	}
+	return nil
+}
+
+func (x *Record) GetRedoOf() uint64 {
+	if x != nil {
+		return x.RedoOf
+	}
+	return 0
 }
 
 // Result is how a question or a call ended.
@@ -4567,7 +4592,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xbd\x04\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x90\x05\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -4591,7 +4616,11 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06result\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x18\n" +
 	"\aservice\x18\x0e \x01(\tR\aservice\x12\x16\n" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\x12\x17\n" +
-	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\"4\n" +
+	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\x12\x15\n" +
+	"\x05build\x18\xb8\x03 \x01(\aR\x05build\x12 \n" +
+	"\vstored_body\x18\xb9\x03 \x01(\fR\n" +
+	"storedBody\x12\x18\n" +
+	"\aredo_of\x18\xba\x03 \x01(\x04R\x06redoOf\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xea\x02\n" +

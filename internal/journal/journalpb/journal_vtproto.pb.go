@@ -1581,6 +1581,30 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RedoOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedoOf))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.StoredBody) > 0 {
+		i -= len(m.StoredBody)
+		copy(dAtA[i:], m.StoredBody)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredBody)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Build != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Build))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc5
+	}
 	if len(m.SentBy) > 0 {
 		i -= len(m.SentBy)
 		copy(dAtA[i:], m.SentBy)
@@ -4406,6 +4430,16 @@ func (m *Record) SizeVT() (n int) {
 	l = len(m.SentBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Build != 0 {
+		n += 6
+	}
+	l = len(m.StoredBody)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RedoOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RedoOf))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9718,6 +9752,69 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SentBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 440:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
+			}
+			m.Build = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Build = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 441:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBody", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredBody = append(m.StoredBody[:0], dAtA[iNdEx:postIndex]...)
+			if m.StoredBody == nil {
+				m.StoredBody = []byte{}
+			}
+			iNdEx = postIndex
+		case 442:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedoOf", wireType)
+			}
+			m.RedoOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedoOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
