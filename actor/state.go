@@ -53,6 +53,9 @@ func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S]
 	if err = cmp.Or(clientjson.CheckState(t), err); err != nil {
 		return version[S]{}, err
 	}
+	if upgrade == nil {
+		codec.Carry()
+	}
 	return version[S]{t, codec, codec.Swell(), values.MarshalersOf(t, true), upgrade}, nil
 }
 

@@ -37,7 +37,7 @@ type scan struct {
 
 // charge hides its amount from JSON, so a redo that went by the history's body would charge nothing.
 type charge struct {
-	Cents int `json:"-"`
+	Cents int `json:"-" store:"cents"`
 }
 
 // The bad build has these handlers in their place.
@@ -106,10 +106,14 @@ func inFleetWith(t *testing.T, clusterVersion uint32, settings string, story fun
 
 // deploy restarts each node in turn.
 func (f *fleet) deploy(build uint32) {
-	definitions := types
 	if build == bad {
-		definitions = badTypes
+		f.deployTypes(build, badTypes)
+	} else {
+		f.deployTypes(build, types)
 	}
+}
+
+func (f *fleet) deployTypes(build uint32, definitions []actor.Definition) {
 	registry, err := actor.Registry(definitions...)
 	f.Must(err)
 	for _, n := range f.Nodes {

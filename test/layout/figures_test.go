@@ -48,7 +48,7 @@ var features = []string{
 	"cmd/keelhaul/calls_hold.go", "cmd/keelhaul/top.go", "internal/ops/outcomes/", "internal/ops/vitals/handlers.go",
 	"internal/base/api/handlers.go", "internal/host/outcomes.go", "internal/base/api/turns.go", "internal/journal/redo.go",
 	"internal/host/redo.go", "internal/gateway/router/redo.go", "internal/gateway/redo.go", "cmd/keelhaul/redo.go",
-	"cmd/keelhaul/turns.go",
+	"cmd/keelhaul/turns.go", "internal/values/carry.go", "internal/values/gate/rollback.go",
 }
 
 // census is what one pass over the Go files has counted.

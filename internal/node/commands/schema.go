@@ -128,6 +128,7 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 	if err := verdict.Err(fmt.Sprintf("schema forget --file %s", f)); err != nil {
 		return err
 	}
+	writeRollback(w, record, release)
 	lacking := record.Missing(release)
 	for _, name := range lacking {
 		fmt.Fprintln(w, "New:", name)
@@ -143,6 +144,12 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 		fmt.Fprintln(w, "This release is admitted.")
 	}
 	return err
+}
+
+func writeRollback(w io.Writer, record gate.Record, release gate.Release) {
+	for _, p := range record.Rollback(release) {
+		fmt.Fprintln(w, "Would stop a rollback to", p)
+	}
 }
 
 func writeWarnings(w io.Writer, verdict gate.Verdict) {
