@@ -108,6 +108,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.recoverCommand(),
 		c.vouchCommand(),
 		c.setCommand(),
+		usageCommand(c),
 		c.diskCommand(),
 		c.keysCommand(),
 		c.tokenCommand(),

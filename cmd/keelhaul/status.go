@@ -148,6 +148,9 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 		row(w, "Version:", cluster.Version)
 		row(w, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", shards.Total, shards.Unavailable, shards.UnderReplicated))
 	}
+	if cluster.RetentionMs != 0 {
+		row(w, "Retention:", showDays(cluster.RetentionMs))
+	}
 	if cluster.DisksNeverRestored {
 		row(w, "Disks:", "never restored")
 	}

@@ -13,6 +13,7 @@ type Operator interface {
 	ChangeNode(context.Context, api.NodeChange) error
 	Recover(context.Context, api.Recover) (api.Recovery, error)
 	ReleaseCalls(context.Context, api.ReleaseCalls) error
+	SetRetention(ctx context.Context, ms int64) error
 	// HoldService holds one or, if the order has a date, ends the hold that began then.
 	// It returns the date of the hold that is in force afterwards.
 	HoldService(context.Context, api.ServiceHold) (sinceMs int64, _ error)

@@ -88,6 +88,7 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/turns":             get("turns", redoRoutes{g}.search).to(readers),
 			"/v1/redo":              post("redo", redoRoutes{g}.redo),
 			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
+			"/v1/usage":             get("usage", countUsage(g.Stored)).to(readers),
 			"/v1/values":            get("values", g.census).to(readers),
 			"/v1/values/old":        get("values_old", g.leftovers).to(readers),
 			"/healthz":              get("healthz", healthz).to(anyone),

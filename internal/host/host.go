@@ -62,7 +62,9 @@ type Config struct {
 	DB         disk.Reader
 	// TokenFloor, unless nil, is the least token of a new fence.
 	TokenFloor func() ident.Token
-	Retention  func() time.Duration
+	Retention  func() time.Duration // as the cluster was founded
+	// RetentionNow, unless nil, is the retention as an operator has set it, and the least that it has ever been.
+	RetentionNow func() (now, least time.Duration)
 	// Time gives the time of day, and one no later that has surely been reached. Timers fire
 	// by the second. By default both are Env.Now.
 	Time func() (now, reached time.Time)
@@ -185,6 +187,9 @@ func New(c Config) *Host {
 			return reached
 		}
 	}
+	if c.RetentionNow == nil {
+		c.RetentionNow = func() (now, least time.Duration) { return c.Retention(), c.Retention() }
+	}
 	if c.Lineage == nil {
 		c.Lineage = func() ident.Cluster { return 0 }
 	}
@@ -270,7 +275,11 @@ func (h *Host) Lead(log journal.Log) {
 			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(desc) },
 			Checker: h.IndexChecker,
-			Spend:   func(bytes int) bool { return h.RoomFor(desc.Shard).spend(bytes, true) },
+			RetentionNow: func() time.Duration {
+				now, _ := h.RetentionNow()
+				return now
+			},
+			Spend: func(bytes int) bool { return h.RoomFor(desc.Shard).spend(bytes, true) },
 		})
 		if err != nil {
 			return

@@ -138,7 +138,8 @@ func (s *Appender) proposeFirst() {
 	age := s.age()
 	s.proposedAge.Store(int64(age))
 	e := &b.entry
-	eras := s.proposedEras().advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
+	s.stampSpells(e, age)
+	eras := s.proposedEras().advance(s.oldestEraAt(age), s.eraAt(age))
 	s.eras.Store(&eras)
 	s.serial++
 	e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch

@@ -147,6 +147,7 @@ func (a *appender) finish() {
 
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	applyWaivers(v.Meta, e)
+	applySpells(v.Meta, e)
 	noteMarkedErasures(v.Meta, e)
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)

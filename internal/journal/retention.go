@@ -90,22 +90,15 @@ func (s *tenure) age() time.Duration {
 	return s.bornAge + time.Since(s.born).Truncate(time.Millisecond)
 }
 
-func (s *tenure) eraLength() time.Duration { return max(s.Retention/erasKept, time.Millisecond) }
+func (s *tenure) eraLength() time.Duration { return eraLengthOf(s.retention()) }
 
 // slack allows for the time between a turn and its acknowledgement.
 func (s *tenure) slack() time.Duration { return s.eraLength() / 8 }
 
 // eraAt counts from 1, or from restoredEra since a restore.
 func (s *tenure) eraAt(age time.Duration) uint32 {
-	if s.restored == nil {
-		return uint32(max(age, 0)/s.eraLength()) + 1
-	}
-	since := age - time.Duration(s.restored.AgeMs)*time.Millisecond
-	passed := since / s.eraLength()
-	if since%s.eraLength() < 0 {
-		passed-- // division rounds towards zero
-	}
-	return uint32(max(restoredEra+passed, 1))
+	c := s.calendar.Load()
+	return c.spells.eraAt(c.first, age)
 }
 
 // eras are those that a shard may have rows of.

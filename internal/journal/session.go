@@ -35,8 +35,10 @@ type Config struct {
 	DB        disk.Reader // where the log is applied
 	Node      string      // this node's name, for history
 	Retention time.Duration
-	Keeping   map[string]app.Keeping // by type
-	Queue     *admission.Queue       // paces erasures
+	// RetentionNow, unless nil, is what an operator has made of that, which the cluster was founded with.
+	RetentionNow func() time.Duration
+	Keeping      map[string]app.Keeping // by type
+	Queue        *admission.Queue       // paces erasures
 	// Spend, unless nil, reports whether the shard's disks have room for so many bytes of background work just now.
 	Spend func(bytes int) bool
 	// Fail is told when the disk cannot be read.

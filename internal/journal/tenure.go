@@ -19,6 +19,7 @@ type tenure struct {
 	born     time.Time
 	bornAge  time.Duration
 	restored *pb.Restored // nil unless the cluster began as a backup
+	calendar atomic.Pointer[calendar]
 	ctx      context.Context
 	end      context.CancelCauseFunc
 
@@ -33,6 +34,7 @@ func newTenure(c Config, desc replication.Descriptor, meta *pb.Meta) *tenure {
 		born: time.Now(), bornAge: time.Duration(meta.AgeMs) * time.Millisecond,
 	}
 	t.meta.Store(meta)
+	t.calendar.Store(newCalendar(c.Retention, meta))
 	t.eras.Store(&eras{meta.OldestEra, meta.Era})
 	t.ctx, t.end = context.WithCancelCause(c.Log.Context())
 	return t

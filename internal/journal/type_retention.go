@@ -35,7 +35,7 @@ func (s *Maintenance) dueBodyExpiry() *bodyExpiry {
 	for _, actorType := range slices.Sorted(maps.Keys(s.Keeping)) {
 		kept, era := s.Keeping[actorType].Bodies, max(meta.OldestEra, redactedEra(meta, actorType).GetEra()+1)
 		// The disk has all the turns of an era once a later one is committed.
-		if kept > 0 && kept < s.Retention && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
+		if kept > 0 && (kept < s.Retention || len(meta.Spells) > 0) && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
 			e := &bodyExpiry{s, actorType, era, []disk.Span{span(historyRing.at(era), s.desc.Range), span(kindRefused, s.desc.Range)}}
 			receipts := s.receiptKinds()
 			for _, k := range receipts {

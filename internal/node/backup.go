@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,9 +52,9 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 		b.cuts.Want(holder, h.Epoch)
 	}
 	return api.Held{
-		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(),
+		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: cmp.Or(t.RetentionSet, t.Retention).Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(),
 			AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
-			ServiceHolds:   t.ServiceHolds},
+			ServiceHolds:   t.ServiceHolds, LeastRetentionMs: t.LeastRetention.Milliseconds()},
 		Table: t.Version,
 		Cuts:  b.cuts.Hold(h.Epoch),
 	}, nil

@@ -142,6 +142,7 @@ func begin(cfg Config) (*life, error) {
 		TimerTime:      l.members.TimerTime,
 		Lineage:        func() ident.Cluster { return l.directory.Table().Lineage() },
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
+		RetentionNow:   func() (now, least time.Duration) { return l.directory.Table().Retentions() },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(batch []*host.Delivery) { l.router.Deliver(batch) },
 		Peers:          l.askHost,
@@ -204,10 +205,11 @@ func begin(cfg Config) (*life, error) {
 	return l, nil
 }
 
-// retention is zero until the node has a table.
+// retention is the least that the cluster has had, and so all that an id is sure of. It is zero until the node has a table.
 func (l *life) retention() time.Duration {
 	if table := l.directory.Table(); table != nil {
-		return table.Retention
+		_, least := table.Retentions()
+		return least
 	}
 	return 0
 }

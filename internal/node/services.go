@@ -28,6 +28,10 @@ func (o operator) HoldService(ctx context.Context, order api.ServiceHold) (since
 	return directory.ChangeServiceHold(ctx, o.Directory, order)
 }
 
+func (o operator) SetRetention(ctx context.Context, ms int64) error {
+	return directory.SetRetention(ctx, o.Directory, ms)
+}
+
 func serviceHolds(d *directory.Directory) func() api.ServiceHolds {
 	return func() api.ServiceHolds { return d.Table().ServiceHolds }
 }

@@ -49,6 +49,9 @@ var features = []string{
 	"internal/base/api/handlers.go", "internal/host/outcomes.go", "internal/base/api/turns.go", "internal/journal/redo.go",
 	"internal/host/redo.go", "internal/gateway/router/redo.go", "internal/gateway/redo.go", "cmd/keelhaul/redo.go",
 	"cmd/keelhaul/turns.go", "internal/values/carry.go", "internal/values/gate/rollback.go",
+	"internal/journal/spells.go", "internal/cluster/directory/retention.go", "internal/base/api/usage.go",
+	"internal/journal/usage.go", "internal/host/usage.go", "internal/gateway/router/usage.go", "internal/gateway/usage.go",
+	"cmd/keelhaul/usage.go",
 }
 
 // census is what one pass over the Go files has counted.

@@ -47,6 +47,8 @@ type Scenario struct {
 	// HoldsPayments has an operator hold and release the payments during the faults. PaymentRate is their limit, or 0.
 	HoldsPayments bool
 	PaymentRate   int
+	// ChangesRetention has an operator do that during the faults.
+	ChangesRetention bool
 }
 
 // Round is one or more faults, which hit a cluster that is whole.

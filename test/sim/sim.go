@@ -152,6 +152,9 @@ func (s *simulation) play() error {
 	books.Go(func() { s.fail(s.runOrders(ctx)) })
 	books.Go(func() { s.fail(s.runChains(ctx)) })
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
+	if s.ChangesRetention {
+		loading.Go(func() { s.changeRetention(ctx) })
+	}
 	if s.HoldsPayments {
 		loading.Go(func() { s.fail(s.holdPayments(ctx)) })
 	}

@@ -52,6 +52,8 @@ type Origin struct {
 	// ServiceHolds are an operator's, from cluster version 13. They outlast a restore. An older command may
 	// drop them, unlike the rest: a restore holds all calls, and lists those whose deadlines have passed.
 	ServiceHolds ServiceHolds `json:"service_holds,omitempty"`
+	// LeastRetentionMs is the least that RetentionMs has been, if that was ever changed.
+	LeastRetentionMs int64 `json:"least_retention_ms,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -89,8 +91,9 @@ type Restore struct {
 	// HoldDatesMs is that of the [Origin]. With it, deadlines still allow for those holds.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
 	// AllBreaksDated is that of the [Origin].
-	AllBreaksDated bool         `json:"all_breaks_dated,omitempty"`
-	ServiceHolds   ServiceHolds `json:"service_holds,omitempty"` // likewise
+	AllBreaksDated   bool         `json:"all_breaks_dated,omitempty"`
+	ServiceHolds     ServiceHolds `json:"service_holds,omitempty"`      // likewise
+	LeastRetentionMs int64        `json:"least_retention_ms,omitempty"` // likewise
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.

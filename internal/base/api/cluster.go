@@ -35,6 +35,8 @@ type Cluster struct {
 	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
 	// DisksNeverRestored is as in [Init].
 	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
+	// RetentionMs is how long history is kept.
+	RetentionMs int64 `json:"retention_ms,omitempty"`
 	// HeldServices are those whose calls an operator has held.
 	HeldServices []ServiceHold `json:"held_services,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.

@@ -37,7 +37,8 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, FoundedAt: s.Descent.FoundedAt, TokenFloor: uint64(s.Descent.TokenFloor),
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
-			ServiceHolds: encodeServiceHolds(s.ServiceHolds),
+			ServiceHolds:   encodeServiceHolds(s.ServiceHolds),
+			RetentionSetMs: s.RetentionSet.Milliseconds(), LeastRetentionMs: s.LeastRetention.Milliseconds(),
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -56,7 +57,9 @@ func decodeRows(u *pb.Update) placement.Rows {
 			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
-			ServiceHolds: decodeServiceHolds(s.ServiceHolds),
+			ServiceHolds:   decodeServiceHolds(s.ServiceHolds),
+			RetentionSet:   time.Duration(s.RetentionSetMs) * time.Millisecond,
+			LeastRetention: time.Duration(s.LeastRetentionMs) * time.Millisecond,
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

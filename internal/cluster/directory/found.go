@@ -79,6 +79,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
 		charter.BackupDated = r.AllBreaksDated && r.ClusterVersion >= placement.DatedBackupsVersion
 		charter.ServiceHolds = r.ServiceHolds
+		charter.LeastRetention = time.Duration(max(r.LeastRetentionMs, 0)) * time.Millisecond
 		if mayHaveHeldUndated(r) {
 			charter.HoldDates = []int64{0}
 		}

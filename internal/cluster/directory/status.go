@@ -42,6 +42,8 @@ func (d *Directory) Status() api.Cluster {
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.CallsUnsettled = t.Unsettled()
 	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()
+	retention, _ := t.Retentions()
+	status.RetentionMs = retention.Milliseconds()
 	status.GivenUp = givenUp(t)
 	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })

@@ -65,7 +65,8 @@ type Charter struct {
 	HoldDates   []int64 // as of the backup
 	BackupDated bool
 
-	ServiceHolds api.ServiceHolds // as of the backup
+	ServiceHolds   api.ServiceHolds // as of the backup
+	LeastRetention time.Duration    // likewise
 
 	History            ident.History
 	DisksNeverRestored bool
@@ -104,6 +105,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		ClusterVersion: clusterVersion,
 		Replicas:       cmp.Or(c.Replicas, DefaultReplicas),
 		Retention:      cmp.Or(c.Retention, DefaultRetention),
+		LeastRetention: min(c.LeastRetention, cmp.Or(c.Retention, DefaultRetention)),
 		Pieces:         shards,
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,

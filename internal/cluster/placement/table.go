@@ -46,7 +46,9 @@ type Settings struct {
 	History        ident.History // new at every founding, restore and forced recovery
 	ClusterVersion uint32        // the newest formats that every member speaks
 	Replicas       int           // wanted for each shard: 1, 3 or 5
-	Retention      time.Duration // of history, and of the ids that expire
+	Retention      time.Duration // of history, and of the ids that expire, as it was founded
+	// RetentionSet is what an operator has made of that, and LeastRetention the least that it has been. See [Settings.Retentions].
+	RetentionSet, LeastRetention time.Duration
 
 	// Shards split until there are at least Pieces of them. As the cluster grows,
 	// Pieces doubles so as to give each member PiecesPerNode shards or, if that is
@@ -90,6 +92,11 @@ type Settings struct {
 	Descent Descent // of History
 
 	Stamp uint64 // the table version that last changed this row
+}
+
+// Retentions returns the retention, and the least that this cluster has had, or one that it was restored from.
+func (s Settings) Retentions() (now, least time.Duration) {
+	return cmp.Or(s.RetentionSet, s.Retention), cmp.Or(s.LeastRetention, s.Retention)
 }
 
 // Lineage is shared by a cluster and all that are restored from it.

@@ -142,7 +142,9 @@ type Settings struct {
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
-	ServiceHolds       []*ServiceHolds        `protobuf:"bytes,440,rep,name=service_holds,json=serviceHolds,proto3" json:"service_holds,omitempty"` // by name; from cluster version 13
+	ServiceHolds       []*ServiceHolds        `protobuf:"bytes,440,rep,name=service_holds,json=serviceHolds,proto3" json:"service_holds,omitempty"`                // by name; from cluster version 13
+	RetentionSetMs     int64                  `protobuf:"varint,441,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`       // likewise
+	LeastRetentionMs   int64                  `protobuf:"varint,442,opt,name=least_retention_ms,json=leastRetentionMs,proto3" json:"least_retention_ms,omitempty"` // likewise
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -350,6 +352,20 @@ func (x *Settings) GetServiceHolds() []*ServiceHolds {
 		return x.ServiceHolds
 	}
 	return nil
+}
+
+func (x *Settings) GetRetentionSetMs() int64 {
+	if x != nil {
+		return x.RetentionSetMs
+	}
+	return 0
+}
+
+func (x *Settings) GetLeastRetentionMs() int64 {
+	if x != nil {
+		return x.LeastRetentionMs
+	}
+	return 0
 }
 
 type Schemas struct {
@@ -1028,6 +1044,7 @@ type Request struct {
 	//	*Request_ReleaseCalls
 	//	*Request_SettleCalls
 	//	*Request_ServiceHold
+	//	*Request_RetentionMs
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -1276,6 +1293,15 @@ func (x *Request) GetServiceHold() *ServiceHold {
 	return nil
 }
 
+func (x *Request) GetRetentionMs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_RetentionMs); ok {
+			return x.RetentionMs
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetLeapFrom() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_LeapFrom); ok {
@@ -1421,6 +1447,10 @@ type Request_ServiceHold struct {
 	ServiceHold *ServiceHold `protobuf:"bytes,440,opt,name=service_hold,json=serviceHold,proto3,oneof"` // from cluster version 13
 }
 
+type Request_RetentionMs struct {
+	RetentionMs int64 `protobuf:"varint,441,opt,name=retention_ms,json=retentionMs,proto3,oneof"` // likewise
+}
+
 type Request_LeapFrom struct {
 	LeapFrom uint64 `protobuf:"varint,175,opt,name=leap_from,json=leapFrom,proto3,oneof"` // the caller was vouched for when its table had this version
 }
@@ -1468,6 +1498,8 @@ func (*Request_ReleaseCalls) isRequest_Kind() {}
 func (*Request_SettleCalls) isRequest_Kind() {}
 
 func (*Request_ServiceHold) isRequest_Kind() {}
+
+func (*Request_RetentionMs) isRequest_Kind() {}
 
 func (*Request_LeapFrom) isRequest_Kind() {}
 
@@ -2773,7 +2805,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xd5\x06\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xaf\a\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2801,7 +2833,9 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
 	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\x12F\n" +
-	"\rservice_holds\x18\xb8\x03 \x03(\v2 .keelhaul.directory.ServiceHoldsR\fserviceHolds\"7\n" +
+	"\rservice_holds\x18\xb8\x03 \x03(\v2 .keelhaul.directory.ServiceHoldsR\fserviceHolds\x12)\n" +
+	"\x10retention_set_ms\x18\xb9\x03 \x01(\x03R\x0eretentionSetMs\x12-\n" +
+	"\x12least_retention_ms\x18\xba\x03 \x01(\x03R\x10leastRetentionMs\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
@@ -2865,7 +2899,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x9b\t\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc1\t\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2889,7 +2923,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12%\n" +
 	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
 	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12E\n" +
-	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12\x1e\n" +
+	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12$\n" +
+	"\fretention_ms\x18\xb9\x03 \x01(\x03H\x00R\vretentionMs\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -3126,6 +3161,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_ReleaseCalls)(nil),
 		(*Request_SettleCalls)(nil),
 		(*Request_ServiceHold)(nil),
+		(*Request_RetentionMs)(nil),
 		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}

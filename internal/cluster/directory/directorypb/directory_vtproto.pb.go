@@ -148,6 +148,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeastRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastRetentionMs))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RetentionSetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionSetMs))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.ServiceHolds) > 0 {
 		for iNdEx := len(m.ServiceHolds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ServiceHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1444,6 +1458,20 @@ func (m *Request_ServiceHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_RetentionMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_RetentionMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionMs))
+	i--
+	dAtA[i] = 0x1b
+	i--
+	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
 func (m *Greeting) MarshalVT() (dAtA []byte, err error) {
@@ -2830,6 +2858,12 @@ func (m *Settings) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RetentionSetMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSetMs))
+	}
+	if m.LeastRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastRetentionMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3329,6 +3363,15 @@ func (m *Request_ServiceHold) SizeVT() (n int) {
 		l = m.ServiceHold.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Request_RetentionMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionMs))
 	return n
 }
 func (m *Greeting) SizeVT() (n int) {
@@ -4667,6 +4710,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 441:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSetMs", wireType)
+			}
+			m.RetentionSetMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSetMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 442:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastRetentionMs", wireType)
+			}
+			m.LeastRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7021,6 +7102,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Request_ServiceHold{ServiceHold: v}
 			}
 			iNdEx = postIndex
+		case 441:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Request_RetentionMs{RetentionMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
