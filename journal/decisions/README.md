@@ -392,3 +392,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [431](431-two-decoders.md) Two decoders for one value.
 - [432](432-a-worker-that-fails.md) A worker that fails, and forks.
 - [458](458-a-trial-of-actors-in-python.md) A trial of actors in Python.
+- [440](440-holding-and-pacing-a-service.md) Holding and pacing one service.
+- [441](441-seeing-a-bad-release.md) Seeing a bad release.
+- [442](442-redoing-refused-turns.md) Redoing refused turns.
+- [443](443-a-field-that-is-carried.md) A field that is carried.
+- [444](444-changing-the-retention.md) Changing the retention, and counting the disk.
