@@ -32,3 +32,15 @@ Refused mail is a warning for an hour, through restarts. A program that refuses 
 
 Lists of links hold still under the pointer or the focus. Searches are in the address, sorted, and forgive a pasted type or space. Buttons keep the focus.
 Still missing is a link from a fee to the account that it charged, since a turn does not record what it sent.
+
+## What all of 440 to 444 cost the main job
+
+Three nodes and `keelhaul bench --rate 20000` on four shared cores, 7 s each, in turn, with every answer checked. The limit was 2%.
+
+| µs of CPU an event | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Without | 138.9 | 146.1 | 139.4 |
+| With, and with the profiler on by mistake | 141.3 | 145.6 | 148.0 |
+
+Those runs are too noisy to show 2%: the medians differ by 4%, and the first row by 5%. In the last run's profile, none of 1,653 samples lay in the new
+functions. That leaves out what a turn's six more bytes cost to copy, in a row of 215. A quiet machine was not free, so that run is still owed.
