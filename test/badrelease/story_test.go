@@ -30,6 +30,7 @@ type books struct {
 	events      int
 	owed, taken map[string]int // by account
 	answers     map[string]int // by key
+	highest     map[string]int // unless nil, the most that a debit has brought each account's taken to
 }
 
 func (b *books) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -43,8 +44,23 @@ func (b *books) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if _, seen := b.answers[key]; !seen {
 		b.answers[key] = debit.Cents
 		b.taken[debit.Account] += debit.Cents
+		if b.highest != nil && debit.Cents > 0 {
+			b.highest[debit.Account] = max(b.highest[debit.Account], b.taken[debit.Account])
+		}
 	}
 	fmt.Fprint(w, b.answers[key])
+}
+
+// excess fails if one of these amounts is more than its account owes.
+func (b *books) excess(cents map[string]int) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for account, n := range cents {
+		if n > b.owed[account] {
+			return fmt.Errorf("%s has %d, and owes %d", account, n, b.owed[account])
+		}
+	}
+	return nil
 }
 
 const shipments, accounts = 50, 8
@@ -153,7 +169,7 @@ func TestManualsRecipeMendsABadRelease(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must.Get(os.ReadFile("../../docs/bad-release.md")), -1) {
 		steps = append(steps, string(block[1]))
 	}
-	see, hold, skip, redo, correct, release := steps[0], steps[1], steps[2], steps[3], steps[4], steps[5]
+	see, hold, redo, correct, skip, release := steps[0], steps[1], steps[2], steps[3], steps[4], steps[5]
 	do := func(step string) {
 		out, err := o.run(step)
 		must.Do(t, err)
@@ -168,7 +184,6 @@ func TestManualsRecipeMendsABadRelease(t *testing.T) {
 	must.Do(t, err)
 	o.env = append(o.env, "BAD="+strings.TrimSpace(build))
 	o.deploy("fixed")
-	do(skip)
 
 	c.Nodes[1].Kill()
 	for range 2 { // the second changes nothing
@@ -183,6 +198,15 @@ func TestManualsRecipeMendsABadRelease(t *testing.T) {
 		eventually(t, func() error { return c.Nodes[0].Get(t.Context(), "/readyz?caught_up=true", nil) })
 		c.Nodes[1].Kill()
 	}
+	eventually(t, func() error { // the credits have arrived
+		out, err := o.run("keelhaul export account 2>/dev/null | jq -s 'map({(.key): .state.Charged}) | add'")
+		var charged map[string]int
+		return errors.Join(err, json.Unmarshal([]byte(out), &charged), b.excess(charged))
+	})
+	do(skip)
+	b.mu.Lock()
+	b.highest = map[string]int{}
+	b.mu.Unlock()
 	do(release)
 	stop()
 	senders.Wait()
@@ -195,6 +219,9 @@ func TestManualsRecipeMendsABadRelease(t *testing.T) {
 		}
 		return nil
 	})
+	if err := b.excess(b.highest); err != nil {
+		t.Errorf("a wrong debit left after the release: %v", err)
+	}
 	o.sees("keelhaul export shipment | jq -s 'map(.state.Events) | add'", fmt.Sprintf(`(?m)^%d$`, b.events))
 	o.sees("keelhaul redo shipment --build $BAD --dry-run", `redone before +\w{8} +carrier_event`)
 	o.sees("keelhaul usage", `shipment +\d\d +\d{3,} +\d{3,}`)
