@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,21 +19,29 @@ func callsHold(c *cli) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "hold --service NAME",
 		Short: "Keep one service's calls from leaving, until they are released",
-		Long: `Once this has succeeded, no node that runs begins an attempt at the service. Attempts
-that are under way go on. Actors keep taking turns; their calls wait on the disk, and
-their deadlines stop. The hold outlasts restarts, deploys and backups.
+		Long: `Once this has succeeded, no node begins an attempt at the service, except those that it
+names as not reached. Attempts that are under way go on.
+
+Actors keep taking turns; their calls wait on the disk, and their deadlines stop.
+The hold outlasts restarts, deploys and backups.
 
 End the wrong calls with "calls skip", and then run "calls release --service NAME".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			order := hold
+			var held api.HeldService
 			err := c.insist(cmd.Context(), func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/calls/hold", order, &hold)
+				return c.call(cmd.Context(), http.MethodPost, "/v1/calls/hold", hold, &held)
 			})
 			if err != nil {
 				return err
 			}
-			return c.print(hold, func(w io.Writer) { writeServiceHold(w, hold) })
+			return c.print(held, func(w io.Writer) {
+				writeServiceHold(w, held.ServiceHold)
+				if len(held.Unreached) > 0 {
+					fmt.Fprintf(w, "Not reached: %s. A node that is only paused or cut off may yet make calls, unless you stop it.\n",
+						printable(strings.Join(held.Unreached, ", ")))
+				}
+			})
 		},
 	}
 	cmd.Flags().StringVar(&hold.Service, "service", "", "the `name` of the service")

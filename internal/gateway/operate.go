@@ -16,7 +16,7 @@ type Operator interface {
 	SetRetention(ctx context.Context, ms int64) error
 	// HoldService holds one or, if the order has a date, ends the hold that began then.
 	// It returns the date of the hold that is in force afterwards.
-	HoldService(context.Context, api.ServiceHold) (sinceMs int64, _ error)
+	HoldService(context.Context, api.ServiceHold) (api.HeldService, error)
 }
 
 const maxOrderBytes = 4 << 10

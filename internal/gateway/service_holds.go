@@ -16,12 +16,12 @@ func holdService(operator Operator) func(*exchange) error {
 		} else if order.Service == "" || order.SinceMs != 0 {
 			return invalid("%s takes %s", x.r.URL.Path, form)
 		}
-		return respondWith(x, func(ctx context.Context) (_ api.ServiceHold, err error) {
-			order.SinceMs, err = operator.HoldService(ctx, order)
-			if err == nil && order.SinceMs == 0 {
+		return respondWith(x, func(ctx context.Context) (api.HeldService, error) {
+			held, err := operator.HoldService(ctx, order)
+			if err == nil && held.SinceMs == 0 {
 				err = api.Errorf(api.CodeConflict, "the service was held, and somebody has released it again")
 			}
-			return order, err
+			return held, err
 		})
 	}
 }

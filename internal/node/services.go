@@ -20,10 +20,10 @@ type operator struct {
 }
 
 // HoldService takes no misspelt name for a service's.
-func (o operator) HoldService(ctx context.Context, order api.ServiceHold) (sinceMs int64, _ error) {
+func (o operator) HoldService(ctx context.Context, order api.ServiceHold) (held api.HeldService, _ error) {
 	if t := o.Table(); t != nil && o.services[order.Service] == nil && t.ServiceHolds[order.Service] == nil {
 		const why = "this node's program has no service %.70q, only %q"
-		return 0, api.Errorf(api.CodeNotFound, why, order.Service, slices.Sorted(maps.Keys(o.services)))
+		return held, api.Errorf(api.CodeNotFound, why, order.Service, slices.Sorted(maps.Keys(o.services)))
 	}
 	return directory.ChangeServiceHold(ctx, o.Directory, order)
 }

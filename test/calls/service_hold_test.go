@@ -129,7 +129,10 @@ func TestNodeThatMissedTheHoldMakesNoCall(t *testing.T) {
 	inShop(t, func(s *shop) {
 		s.Nodes[2].Kill()
 		time.Sleep(10 * time.Second)
-		s.holdService("bank")
+		answer := s.want(http.StatusOK, "/v1/calls/hold", "", api.ServiceHold{Service: "bank"})
+		if want := `"unreached":["` + s.Nodes[2].Config.Name + `"]`; !strings.Contains(answer, want) {
+			s.t.Errorf("the answer is %s, and lacks %s", answer, want)
+		}
 		s.order("1", order{Cents: 1, ByStranger: true, Also: strangers(30)})
 		s.Nodes[2].Start()
 		s.wantNoAttempts(time.Minute)

@@ -18,11 +18,18 @@ const (
 // So their count is odd while it is held. A ServiceHolds is never changed in place.
 type ServiceHolds map[string][]int64
 
-// ServiceHold is the body of POST /v1/calls/hold, and its answer.
+// ServiceHold is the body of POST /v1/calls/hold.
 // With SinceMs it is that of POST /v1/calls/release, which can thus never release a later hold.
 type ServiceHold struct {
 	Service string `json:"service"`
 	SinceMs int64  `json:"since_ms,omitempty"`
+}
+
+// HeldService answers POST /v1/calls/hold.
+type HeldService struct {
+	ServiceHold
+	// Unreached names the members that seemed down, and so were not told. One that was only paused or cut off may yet call.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 // Since is the date from which a service has been held, or 0 if it is not.

@@ -15,30 +15,33 @@ import (
 // ChangeServiceHold holds a service or, if the order has a date, ends the hold that began then. It may be repeated.
 // It returns once every member that runs has saved the change, with the date of the hold that is then in force.
 // Its errors are [*api.Error].
-func ChangeServiceHold(ctx context.Context, d *Directory, order api.ServiceHold) (sinceMs int64, _ error) {
+func ChangeServiceHold(ctx context.Context, d *Directory, order api.ServiceHold) (held api.HeldService, _ error) {
 	t, err := d.enrolled()
 	if err != nil {
-		return 0, err
+		return held, err
 	} else if t.ClusterVersion < api.ServiceHoldsVersion {
-		return 0, api.Errorf(api.CodeConflict, "a service can be held from cluster version %d on, "+
+		return held, api.Errorf(api.CodeConflict, "a service can be held from cluster version %d on, "+
 			"so upgrade every node and drop --cluster-version", api.ServiceHoldsVersion)
 	}
 	change := &pb.ServiceHold{Service: order.Service, SinceMs: order.SinceMs}
 	if err := d.order(ctx, t, &pb.Request{Kind: &pb.Request_ServiceHold{ServiceHold: change}}); err != nil {
-		return 0, err
+		return held, err
 	}
 	t = d.Table()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
 	defer cancel()
 	for lacking := memberIDs(t.Members); ; {
 		view := d.members.View()
+		down := slices.DeleteFunc(slices.Clone(lacking), view.Alive)
+		held.Unreached = append(held.Unreached, names(t, down)...)
 		lacking = slices.DeleteFunc(lacking, func(n ident.Node) bool { return !view.Alive(n) })
 		lacking = d.yetToSave(ctx, lacking, t.Version)
 		if len(lacking) == 0 {
-			return t.ServiceHolds.Since(order.Service), nil
+			held.ServiceHold = api.ServiceHold{Service: order.Service, SinceMs: t.ServiceHolds.Since(order.Service)}
+			return held, nil
 		} else if !pause(ctx, settlePoll, nil, nil) {
 			const why = "the change is recorded, but %s may not know of it yet; run this again"
-			return 0, api.Errorf(api.CodeUnavailable, why, nameList(t, lacking))
+			return held, api.Errorf(api.CodeUnavailable, why, nameList(t, lacking))
 		}
 	}
 }
