@@ -19,8 +19,8 @@ deadlines stop under either hold, and time under both counts once.
 - A release names its hold by its date, so one that is delayed or repeated never ends a later hold.
 - The command returns when every member that gossip shows alive has saved the table. A node that is cut off learns with
   its next table. Nothing proves that it does so before it hosts again. `TestNodeThatMissedTheHoldMakesNoCall` and eight
-  simulated runs under faults saw no call leave. Waiting for dead members too would make the command fail when it is most needed.
-- A backup carries the holds. `api.OriginVersion` was not raised for that, so an older command's backup drops them.
+  simulated runs under faults saw no call leave, but real processes did: see 455. Waiting for dead members too would make the command fail when it is most needed.
+- A backup carries the holds. An older command's dropped them, until [a trial](455-trying-the-repair-of-a-bad-release.md) had it refused.
 
 ## The rate
 
