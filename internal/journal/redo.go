@@ -117,9 +117,15 @@ func (s *Browser) SearchTurns(ctx context.Context, actorType string, from Cursor
 
 func (t *turnSearch) page(it *disk.Iterator, erased *erasures, from Cursor, rest ident.Range, newest uint32) (Cursor, error) {
 	oldest := newest - min(erasBack, newest-1)
+	// A seek passes every deleted row up to the next live one, which may be a whole expired era. So none is made twice.
+	emptyUpTo := make([][]byte, newest-oldest+1)
 	for slice := rest.Start; slice < rest.End; slice++ {
 		for era := oldest; era <= newest; era++ {
-			place, rows := slices.Concat(CursorAt(slice), be32(era)), sliceSpan(historyRing.at(era), slice)
+			rows := sliceSpan(historyRing.at(era), slice)
+			if bytes.Compare(rows.End, emptyUpTo[era-oldest]) <= 0 {
+				continue
+			}
+			place := slices.Concat(CursorAt(slice), be32(era))
 			start := append(slices.Clip(rows.Start), 1) // past the feed's rows, whose address is empty
 			if within, ok := bytes.CutPrefix(from, place); ok && len(within) > 0 {
 				start = slices.Concat(rows.Start, within)
@@ -129,7 +135,8 @@ func (t *turnSearch) page(it *disk.Iterator, erased *erasures, from Cursor, rest
 				return place, nil
 			}
 			t.steps++
-			for ok := it.SeekGE(start); ok && rows.Contains(it.Key()); ok = it.Next() {
+			ok := it.SeekGE(start)
+			for ; ok && rows.Contains(it.Key()); ok = it.Next() {
 				if t.full() {
 					return slices.Concat(place, it.Key()[sliceKeyLen:]), nil
 				} else if err := t.look(it, erased); err != nil {
@@ -138,6 +145,10 @@ func (t *turnSearch) page(it *disk.Iterator, erased *erasures, from Cursor, rest
 			}
 			if err := it.Error(); err != nil { // a seek would clear it
 				return nil, err
+			} else if ok {
+				emptyUpTo[era-oldest] = bytes.Clone(it.Key())
+			} else {
+				emptyUpTo[era-oldest] = historySpan(rest).End
 			}
 		}
 	}
