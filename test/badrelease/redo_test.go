@@ -181,3 +181,21 @@ func TestTurnsRecordNoBuildBeforeTheVersionHasRisen(t *testing.T) {
 		f.wantRedo(api.FoundTurn{Type: "crate", Key: "c1", Turn: turn}, http.StatusConflict)
 	})
 }
+
+// A seek may pass all the deleted rows of an era, so a search must not make one for each empty slice.
+func TestSearchOfASmallHistoryTakesOnePageForEachShard(t *testing.T) {
+	inFleetWith(t, journal.Version, `"shards": 3, "retention_ms": 70000`, func(f *fleet) {
+		for range 10 {
+			f.scan(10, scan{Code: "GATE"})
+			time.Sleep(10 * time.Second)
+		}
+		pages, turns := 0, 0
+		for after := ""; pages == 0 || after != ""; pages++ {
+			page := get[api.FoundTurns](f, "/v1/turns?"+api.TurnSearch{Type: "crate"}.Query(after).Encode())
+			turns, after = turns+len(page.Turns), page.Next
+		}
+		if pages > 3 || turns < 60 || turns == 100 {
+			t.Errorf("%d pages have %d turns", pages, turns)
+		}
+	})
+}
