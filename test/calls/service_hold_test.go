@@ -83,6 +83,20 @@ func TestDeadlineStopsWhileItsServiceIsHeld(t *testing.T) {
 	})
 }
 
+// No attempt is due that could notice the deadline.
+func TestDeadlineThatAHoldHasPutOffEndsAWaitingCall(t *testing.T) {
+	inShop(t, func(s *shop) {
+		s.be(busy)
+		s.order("1", order{Cents: 1, Deadline: new(10 * time.Second)})
+		hold := s.holdService("bank")
+		time.Sleep(15 * time.Second)
+		s.releaseService(hold)
+		s.wantEndings()
+		time.Sleep(10 * time.Second)
+		s.wantEndings("deadline")
+	})
+}
+
 func TestServiceHoldOutlastsLostTurnsAndTheirRelease(t *testing.T) {
 	afterEachLoss(t, func(s *shop, mark loss) {
 		hold := s.holdService("bank")

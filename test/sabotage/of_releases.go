@@ -12,7 +12,7 @@ var _ = guard([]safeguard{
 		name: "releases: a deadline is looked at again after a service's hold",
 		file: "internal/host",
 		find: "sh.calls.held.pass(sh, call.Service, due)", put: "if !BROKEN { sh.calls.held.pass(sh, call.Service, due) }",
-		pkg: "test/calls", test: "TestDeadlineStopsWhileItsServiceIsHeld",
+		pkg: "test/calls", test: "TestDeadlineThatAHoldHasPutOffEndsAWaitingCall",
 		unseen: "only a test of its own holds a service",
 	},
 	{
