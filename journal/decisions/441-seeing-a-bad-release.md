@@ -43,4 +43,4 @@ Three nodes and `keelhaul bench --rate 20000` on four shared cores, 7 s each, in
 | With, and with the profiler on by mistake | 141.3 | 145.6 | 148.0 |
 
 Those runs are too noisy to show 2%: the medians differ by 4%, and the first row by 5%. In the last run's profile, none of 1,653 samples lay in the new
-functions. That leaves out what a turn's six more bytes cost to copy, in a row of 215. A quiet machine was not free, so that run is still owed.
+functions. That leaves out what a turn's six more bytes cost to copy, in a row of 215. [455](455-trying-the-repair-of-a-bad-release.md) has runs on 32 cores.

@@ -397,3 +397,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [442](442-redoing-refused-turns.md) Redoing refused turns.
 - [443](443-a-field-that-is-carried.md) A field that is carried.
 - [444](444-changing-the-retention.md) Changing the retention, and counting the disk.
+- [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
