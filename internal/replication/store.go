@@ -52,6 +52,8 @@ type Config struct {
 	// Unprepared, unless nil, reports whether a shard that has a sound leader should stay there for now, and not be
 	// handed back to this node. It delays no election. It must not block.
 	Unprepared func(ident.Shard) bool
+	// Archived, unless nil, gives the last entry of a shard that the archive does not need. It must not block.
+	Archived func(ident.Shard) uint64
 	// Observer is nil except in simulations.
 	Observer Observer
 	// Queue paces catching up, snapshots and checksums.

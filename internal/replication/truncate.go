@@ -132,6 +132,7 @@ func (g *group) truncate(cheap int) {
 		}
 		index = max(index, min(applied, g.spareOfCopies(), g.entries.truncated()+mostDropped))
 	}
+	index = min(index, g.keptForArchive())
 	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
 	if g.entries.bytesUpTo(index) < min(truncateAt, cheap/4+1) && !(purge && index >= g.applied.Purge) {
 		return

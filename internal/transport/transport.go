@@ -60,6 +60,8 @@ const (
 	KindVouch
 	KindHistories // the only calls that pass between histories
 	KindCallRate  // from cluster version 13
+
+	KindArchive Kind = 30
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

@@ -55,6 +55,8 @@ type Report struct {
 
 	Sweep    SweepReport `json:"sweep,omitzero"`
 	Expiries Expiries    `json:"expiries,omitzero"`
+	// Archive is set while the cluster is being archived.
+	Archive *ArchiveReport `json:"archive,omitempty"`
 
 	// Unreadable is what it hosts and its build cannot read. Suspects says that by the record of schemas
 	// there may be such values, and Surveying that it is still looking for them.

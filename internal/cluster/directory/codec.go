@@ -39,6 +39,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
 			ServiceHolds:   encodeServiceHolds(s.ServiceHolds),
 			RetentionSetMs: s.RetentionSet.Milliseconds(), LeastRetentionMs: s.LeastRetention.Milliseconds(),
+			Archive: encodeArchiving(s.Archive),
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -60,6 +61,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			ServiceHolds:   decodeServiceHolds(s.ServiceHolds),
 			RetentionSet:   time.Duration(s.RetentionSetMs) * time.Millisecond,
 			LeastRetention: time.Duration(s.LeastRetentionMs) * time.Millisecond,
+			Archive:        decodeArchiving(s.Archive),
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

@@ -336,6 +336,8 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return setDisksNeverRestored(t, r.DisksNeverRestored)
 		})
+	case *pb.Request_Archive:
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setArchiving(t, r.Archive) })
 	case *pb.Request_ReleaseCalls:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls, false) })
 	case *pb.Request_SettleCalls:

@@ -91,6 +91,8 @@ type Settings struct {
 
 	Descent Descent // of History
 
+	Archive api.Archiving // zero unless the shards' logs are being archived
+
 	Stamp uint64 // the table version that last changed this row
 }
 
