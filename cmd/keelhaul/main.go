@@ -104,6 +104,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.schemaCommand(),
 		c.nodeCommand(),
 		c.backupCommand(),
+		c.archiveCommand(),
 		c.restoreCommand(),
 		c.recoverCommand(),
 		c.vouchCommand(),

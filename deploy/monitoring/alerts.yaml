@@ -221,3 +221,12 @@ groups:
           summary: A node's api.crt is about to expire, and then no client can connect.
           description: Renew it. `keelhaul doctor` names the nodes and the date.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcertificateexpiring
+
+      - alert: KeelhaulArchiveBehind
+        expr: min by (job) (keelhaul_archive_cut_age_seconds - (keelhaul_archive_cut_interval_seconds > 0)) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive has no recent cut, so a restore would lose more than it should.
+          description: '`keelhaul doctor` says what holds it up.'
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaularchivebehind

@@ -239,3 +239,18 @@ tests:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{job="ill",alertname="KeelhaulCertificateExpiring"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_archive_cut_age_seconds{job="ill",instance="n1"}', values: "1+60x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="n1"}', values: "1x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="ill",instance="joining"}', values: "0x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="joining"}', values: "0x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="well",instance="n1"}', values: "290x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="n1"}', values: "300x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="well",instance="cut-off"}', values: "1+60x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="cut-off"}', values: "300x40"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulArchiveBehind"}', value: 1}]

@@ -79,6 +79,7 @@ type Config struct {
 	Browser    Browser
 	Monitor    Monitor
 	Backups    Backups
+	Archive    Archive
 	// Retention is the cluster's, or zero until the node knows it. If nil, no id expires.
 	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
@@ -88,6 +89,8 @@ type Config struct {
 	SegmentBytes int64
 	// And ParkAfter, with which messages get parked between one fault and the next.
 	ParkAfter time.Duration
+	// And OpenStore, which stands in for [objects.Open].
+	OpenStore func(place string) (objects.Store, error)
 }
 
 // maxConnections is the API's share of the file descriptors, or of the memory.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/archive/shipping"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
@@ -57,6 +58,7 @@ type life struct {
 	monitor    *vitals.Monitor
 	tracer     *tracing.Tracer // nil unless there is a collector
 	backups    *backups
+	archive    *shipping.Agent
 	api        *gateway.Gateway
 
 	wired  atomic.Bool    // gossip may call into the other parts
@@ -166,12 +168,14 @@ func begin(cfg Config) (*life, error) {
 		ParkAfter:    cfg.ParkAfter,
 		Eager:        cfg.Eager,
 	})
+	l.archive = newArchiveAgent(l)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
 		Excused:   func(peer ident.Node, silence time.Duration) bool { return l.witness.Excuses(peer, silence) },
 		Listed:    l.listed,
 		Roster:    l.roster,
+		Archived:  l.archive.Archived,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts, Checker: l.host.IndexChecker},
 		Unprepared: l.host.IndexChecker.Unprepared, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
@@ -192,6 +196,7 @@ func begin(cfg Config) (*life, error) {
 		Stored:     l.router,
 		Hosting:    l.router.Hosting,
 		Speaks:     l.router.Speaks,
+		Archive:    archiving{l.archive, l.answering},
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
 		Retention: l.retention,
@@ -321,6 +326,7 @@ func (l *life) end() error {
 		l.router.Close()
 		l.directory.Close()
 		l.store.Close()
+		l.archive.Close()
 		l.host.Close()
 		l.quarantine.Close()
 		l.monitor.Close()
@@ -357,6 +363,7 @@ func (l *life) lead(lead *replication.Lead) {
 			}
 		})
 	}
+	both.Go(func() { l.archive.Lead(lead) })
 	l.directory.Lead(lead)
 }
 

@@ -52,6 +52,10 @@ var features = []string{
 	"internal/journal/spells.go", "internal/cluster/directory/retention.go", "internal/base/api/usage.go",
 	"internal/journal/usage.go", "internal/host/usage.go", "internal/gateway/router/usage.go", "internal/gateway/usage.go",
 	"cmd/keelhaul/usage.go",
+	"internal/archive/", "internal/base/api/archive.go", "internal/cluster/directory/archive.go",
+	"internal/gateway/archive.go", "internal/journal/archive.go", "internal/node/archive.go",
+	"internal/ops/backup/extract.go", "internal/ops/vitals/archive.go", "internal/replication/archive.go",
+	"cmd/keelhaul/archive.go", "cmd/keelhaul/archive_cut.go",
 }
 
 // census is what one pass over the Go files has counted.

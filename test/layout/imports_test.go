@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/worker"},
 	{"internal/gateway"},
 	{"internal/gateway/router", "internal/ops/vitals"},
-	{"internal/host"},
+	{"internal/host", "internal/archive"},
 	{"internal/journal", "internal/host/quarantine"},
 	{"internal/cluster/directory", "internal/cluster/witness"},
 	{"internal/replication", "internal/cluster/recovery"},
