@@ -23,7 +23,7 @@ import (
 func Extract(ctx context.Context, from *archive.Archive, cut *archive.Record,
 	to objects.Store) (*backup.Manifest, error) {
 	e := env.System(slog.New(slog.DiscardHandler))
-	e.FS, e.Map, e.Waited, e.Idled = vfs.NewMem(), nil, nil, nil
+	e.FS, e.Map = vfs.NewMem(), nil
 	return backup.Extract(ctx, from, cut, backup.Scratch{Env: e, Dir: "/scratch", Memory: 32 << 20}, to,
 		backup.Options{})
 }
