@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
@@ -41,13 +41,40 @@ func loadAWSSettings(ctx context.Context) (awsSettings, error) {
 		return awsSettings{}, fmt.Errorf("%w: %w", errNoCredentials, err)
 	}
 	settings := awsSettings{
-		endpoint:    cmp.Or(aws.ToString(s3.NewFromConfig(loaded).Options().BaseEndpoint), "https://s3.amazonaws.com"),
+		endpoint:    cmp.Or(endpointForS3(ctx, loaded), aws.ToString(loaded.BaseEndpoint), "https://s3.amazonaws.com"),
 		credentials: credentials.New(awsCredentials{loaded.Credentials}),
 	}
 	if loaded.Region != anyRegion {
 		settings.region = loaded.Region
 	}
 	return settings, nil
+}
+
+// endpointSource is the environment or a profile. Neither's methods can fail.
+type endpointSource interface {
+	GetIgnoreConfiguredEndpoints(context.Context) (ignore, found bool, err error)
+	GetServiceBaseEndpoint(ctx context.Context, service string) (endpoint string, found bool, err error)
+}
+
+// endpointForS3 is the one that is set for S3 alone, if it outranks that for all services. Amazon's
+// client for S3 would say the same, but linking it adds megabytes to every node's memory.
+func endpointForS3(ctx context.Context, loaded aws.Config) string {
+	if os.Getenv("AWS_ENDPOINT_URL") != "" && os.Getenv("AWS_ENDPOINT_URL_S3") == "" {
+		return ""
+	}
+	var endpoint string
+	var decided bool // the first source that says whether to ignore endpoints has the last word
+	for _, source := range loaded.ConfigSources {
+		if source, ok := source.(endpointSource); ok {
+			ignore, found, _ := source.GetIgnoreConfiguredEndpoints(ctx)
+			if ignore && !decided {
+				return ""
+			}
+			own, _, _ := source.GetServiceBaseEndpoint(ctx, "S3")
+			endpoint, decided = cmp.Or(endpoint, own), decided || found
+		}
+	}
+	return endpoint
 }
 
 // awsCredentials gives minio-go the credentials that Amazon's library caches and renews.
