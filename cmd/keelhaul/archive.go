@@ -63,12 +63,13 @@ left out keeps the value that a running archive has.`,
 			}
 		}
 		var started api.Archiving
+		began := time.Now()
 		if err := c.insist(cmd.Context(), func(time.Time) error {
 			return c.call(cmd.Context(), http.MethodPost, "/v1/archive/start", request, &started)
 		}); err != nil {
 			return err
 		}
-		outcome := c.awaitFirstCut(cmd.Context(), wait)
+		outcome := c.awaitFirstCut(cmd.Context(), began, wait)
 		return c.print(started, func(w io.Writer) {
 			fmt.Fprintf(w, "Archiving to %s: %s.\n%s\n", started.Place, describeSchedule(started.ArchiveSchedule),
 				outcome)
@@ -77,8 +78,9 @@ left out keeps the value that a running archive has.`,
 	return cmd
 }
 
-// awaitFirstCut asks the nodes, since this machine may have no access to the place.
-func (c *cli) awaitFirstCut(ctx context.Context, wait time.Duration) (outcome string) {
+// awaitFirstCut waits for one from after a time, since a place that is used again has older ones.
+// It asks the nodes, since this machine may have no access to the place.
+func (c *cli) awaitFirstCut(ctx context.Context, after time.Time, wait time.Duration) (outcome string) {
 	var trouble string
 	for giveUp := time.Now().Add(wait); time.Now().Before(giveUp) && wake.After(ctx, askAgainAfter); {
 		var v api.Vitals
@@ -88,7 +90,7 @@ func (c *cli) awaitFirstCut(ctx context.Context, wait time.Duration) (outcome st
 		for _, r := range v.Reports {
 			switch {
 			case r == nil || r.Archive == nil:
-			case r.Archive.HasCut && time.Duration(r.Archive.CutAgeMs)*time.Millisecond < wait+r.Archive.CutEvery():
+			case r.Archive.HasCut && time.Duration(r.Archive.CutAgeMs)*time.Millisecond < time.Since(after):
 				return "It has a cut that can be restored. Run `keelhaul archive prune` daily."
 			case r.Archive.Trouble != "":
 				trouble = ": " + r.Archive.Trouble
