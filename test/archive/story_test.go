@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -117,19 +118,26 @@ func (s *story) rows(cut *archive.Record) membucket.Rows {
 	return to.Rows()
 }
 
-// wantWhole lets the cluster come to rest, and checks that its next cut has the rows of a backup.
+// wantWhole lets the cluster come to rest, and checks that its next cut has the rows and settings of a backup.
 func (s *story) wantWhole() *archive.Record {
 	s.t.Helper()
 	time.Sleep(5 * time.Second)
 	cut := s.cut()
 	var to membucket.Bucket
-	_, err := backup.Take(s.t.Context(), &backup.Cluster{URLs: []string{s.Nodes[0].URL}, HTTP: s.HTTP}, &to,
+	taken, err := backup.Take(s.t.Context(), &backup.Cluster{URLs: []string{s.Nodes[0].URL}, HTTP: s.HTTP}, &to,
 		backup.Options{})
 	s.Must(err)
 	if len(to.Rows()) < s.sent {
 		s.t.Fatalf("the backup has only %d rows", len(to.Rows()))
 	}
-	s.Must(s.rows(cut).Equal(to.Rows()))
+	var rebuilt membucket.Bucket
+	m, err := membucket.Extract(s.t.Context(), s.archive, cut, &rebuilt)
+	s.Must(err)
+	s.Must(rebuilt.Rows().Equal(to.Rows()))
+	if m.Format != taken.Format || !reflect.DeepEqual(m.Origin, taken.Origin) {
+		s.t.Fatalf("the cut has format %d and %+v, and the backup %d and %+v", m.Format, m.Origin, taken.Format,
+			taken.Origin)
+	}
 	return cut
 }
 
