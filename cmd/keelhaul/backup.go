@@ -24,7 +24,12 @@ func (c *cli) backupCommand() *cobra.Command {
 		Short: "Copy a running cluster to a folder or to S3",
 		Long: `Backup copies every actor, with its history, ids, timers and mail, while the
 cluster works on. The copy has all that was acknowledged before the command began.
-It reads from every node's own URL, and needs an admin's token.
+It reads from every node's own URL, and needs an admin's token, s3:GetObject and
+s3:PutObject, and 100 MiB of memory for each of --parallel. All rows pass through
+it, and the nodes' disks free no space meanwhile.
+
+It outlasts a node's death and three minutes of throttling, but may fail if a shard
+is unavailable for a minute. Then take it again.
 
 ` + placeHelp,
 		Example: "  keelhaul backup s3://backups/parcelwise/$(date +%F)",
