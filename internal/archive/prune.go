@@ -26,6 +26,17 @@ func (a *Archive) latestNote(ctx context.Context) (name string, firstCut uint64,
 	return prunedDir + name, firstCut, nil
 }
 
+// Explain replaces a failure to read a cut, if the cause is that the cut has been pruned since it was chosen.
+func (a *Archive) Explain(ctx context.Context, cut *Record, failure error) error {
+	if !errors.Is(failure, ErrDamaged) {
+		return failure
+	}
+	if _, firstCut, err := a.latestNote(ctx); err != nil || firstCut <= cut.Number {
+		return failure
+	}
+	return fmt.Errorf("%w at %s any more: it was pruned while it was being read", ErrNoCut, Stamp(cut.Cut.Until))
+}
+
 // OldestData is a time from before which the place has nothing, given any of its records.
 func (a *Archive) OldestData(ctx context.Context, r *Record) (oldest time.Time, err error) {
 	name, _, err := a.latestNote(ctx)

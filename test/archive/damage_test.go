@@ -85,3 +85,16 @@ func TestRecordsThatDoNotFitTogetherAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestACutThatIsPrunedWhileItIsReadIsNotCalledDamaged(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start(`"keep_ms": 60000`, `"base_every_ms": 20000`)
+		chosen := s.cut()
+		s.charge(2 * time.Minute)
+		must.Get(s.archive.Prune(s.t.Context(), time.Now()))
+		_, err := membucket.Extract(s.t.Context(), s.archive, chosen, new(membucket.Bucket))
+		if !errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
+			s.t.Errorf("it ended with %v", err)
+		}
+	})
+}

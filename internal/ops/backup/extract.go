@@ -49,7 +49,7 @@ func Extract(ctx context.Context, a *archive.Archive, cut *archive.Record, scrat
 		Begin:    func(step string, total int, unit string) func(int, int) { return o.begin(step, total, unit).add },
 	})
 	if err != nil {
-		return nil, errors.Join(err, d.Err())
+		return nil, errors.Join(a.Explain(ctx, cut, err), d.Err())
 	}
 
 	m := &Manifest{Format: formatOf(origin), Began: cut.Cut.From, Origin: origin, Shards: make([]Shard, len(shards))}
