@@ -29,7 +29,7 @@ At 20,000 events a second on three nodes of one core each, by one profile of eac
 
 In a longer run the archive was started on 180 MiB of rows, and 840,000 events followed, which took 176 MiB: 220 bytes each. The last cut had 3.2 million rows. It was extracted in 6.4 s on four cores, with 17 s of CPU, and its files were those of a backup, byte for byte.
 The programs of users grow from 59 to 77 MB, since nodes now link the libraries of S3. An idle node has 45 MB resident where it had 39, with or without an archive.
-In one run on busy cores, `TestEverythingAtOnce/256MiB` then failed with a peak of 265 MiB. It was not run without the archive's code, so the share of those 6 MB in that is open. Amazon's whole S3 client is linked only to read the endpoint's setting, and is the first thing to drop.
+In one run on busy cores, `TestEverythingAtOnce/256MiB` then failed with a peak of 265 MiB. It was not run without the archive's code, so the share of those 6 MB in that is open. Amazon's whole S3 client is linked only to read the endpoint's setting, and is the first thing to drop. [461](461-trying-the-archive.md) has what came of that.
 
 ## What the tests found, and wrong guesses
 

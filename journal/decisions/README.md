@@ -399,3 +399,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [444](444-changing-the-retention.md) Changing the retention, and counting the disk.
 - [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
 - [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
+- [461](461-trying-the-archive.md) Trying the archive.
