@@ -40,9 +40,25 @@ No traceback reached a client. In the last two runs the handler also asserted th
 `dev` came back from a refused release and from a syntax error with its data. Go called a provider in Python, which is now a test. Import, export and backup worked.
 The library's tests pass on Python 3.10 with pydantic 2.12.0, and on Python 3.14.
 
+## On 12 quiet cores
+
+`SERVER_CPUS=0-11 LOAD_CPUS=16-23 SECS=3 bench/peers/run.sh keelhaul client:uniform client:hot`, three rounds in turn. No answer was wrong.
+
+| | Thousands a second | µs of CPU an event |
+| --- | --- | --- |
+| Go before workers (`f10b3746`), uniform keys | 117, 221, 221 | 92, 50, 50 |
+| Go with them (`ca6d2825`) | 168, 207, 209 | 62, 54, 54 |
+| Python, uniform keys | 81, 79, 78 | 94, 95, 98 |
+| Python, one hot actor | 23, 23, 20 | 83, 77, 85 |
+
+Python has 38% of Go's rate in the later rounds, and the aim was half. Its p99 was 0.4 s, and Go's 0.1. The hot actor did not fall to 6,000.
+
+**That a Go program pays nothing is not shown.** After the first round, which was slow for both, it was 6% slower in both rounds, and the cause is not known.
+Its path has one more test for nil. The compiler moves no more of its variables to the heap, and a job stays in its size class, at 552 bytes from 544. The runs were short, and always in one order: repeat them for longer, in both.
+
 ## What is left
 
-- Speed was not measured again. The fall on a hot actor in [432](432-a-worker-that-fails.md) is unexplained still, and what it costs to sort dictionaries is unknown.
+- What it costs to sort dictionaries is unknown. Restate was not run on 12 cores.
 - A node exits, and says why, if a worker is killed while the node is starting.
 - The worker for providers is started from the files. If those have new types, a node that has no such worker fails its attempts until it is restarted.
 - An attribute that a dataclass does not declare is not saved. Only mypy says so.
