@@ -23,8 +23,10 @@ A few keys get 2 to 80% of the events. Ids are repeated inside a chain, by a sec
 | `52c60ca6` | 3 | States of 8 KB on disks of 300 to 400 MiB, a node away, and more load than two nodes can take | 182,000 | 70 s |
 | `572563de` | 3 | 9,000 a second; a dropped zone, another killed a second after its return, a pause, a backup in jabs | 592,000 | 0.3 s, then 3.0 s |
 | `9f2a28aa` | 3 | The proxies, with 30% repeats | 143,000 | 9.2 s, in a backlog |
+| `4cb952c1` | 9 | A dropped zone; then 30,000 a second, more than they can take, and another | 525,000 | 18 s |
+| `a9b5ca5e` | 3 | The proxies through the upgrade and back | 120,000 | 1.6 s |
 
-**No run had a wrong answer, and no node crashed.** The two long waits are of overload. With the large states, `5002eb52` also fell to about 1,500 events a second once a node was down.
+**No run had a wrong answer, and no node crashed.** The long waits are of overload, in which a few sends wait for nearly all of it: 15 s of 20 in one more run, and 19 s with `5002eb52`. With the large states, `5002eb52` also fell to about 1,500 events a second once a node was down.
 Under the busy loops, 20 s brought no silence and two changes of leader, so no storm.
 
 Python and TypeScript waited 2.0 s for a dropped zone. A TypeScript sender with 700 calls open for each actor waited up to 10 s in jabs, and 20 s in the upgrade, where that of `5002eb52` waited 36 s.
@@ -35,6 +37,7 @@ Other recorders replayed whole histories, with reads, watches, the feed, calls a
 - One with a model of its program, on five nodes with 1,143 erasures: none.
 - That one with power cuts, and with forced recoveries. It objected to what it predates: calls that are parked in doubt, which its operator then skipped, and 421 for a client from before a recovery.
 - That one at `4cb952c1`, on seven nodes with TLS. While three were cut off for 18 s, some actors and mail waited for the heal, as [they may](../../docs/guarantees.md#5-a-minority-refuses-and-a-failed-nodes-actors-resume-within-15-s) in such a split. Nothing else.
+- That one at `ca6d2825` and `a9b5ca5e`, with TLS, jabs, cuts and an empty disk: none. Workers and the tools for a bad release were not used.
 
 The simulator passed 60 new seeds, and `TestDefaultOrderHoldsThroughFailoversAndLateCopies` 60 more, twice.
 
@@ -60,7 +63,7 @@ The simulator passed 60 new seeds, and `TestDefaultOrderHoldsThroughFailoversAnd
 
 ## The changed tests
 
-The removed lines of tests were read, and the names of removed sabotages, up to `4cb952c1`. Of the balancer's transcripts only samples were, since they were written anew with it. Most changes follow a renaming, or move an open bug's test unchanged. These are the others.
+The removed lines of tests were read, and the names of removed sabotages, up to `a9b5ca5e`. Of the balancer's transcripts only samples were, since they were written anew with it. Most changes follow a renaming, or move an open bug's test unchanged. These are the others.
 
 | Test | Verdict |
 | --- | --- |
@@ -72,4 +75,6 @@ The removed lines of tests were read, and the names of removed sabotages, up to 
 | `TestPageWhoseCursorHangsIsWrittenOnce`, `TestCopiesOfARefusalsLetterCountOnce`, `TestLateCallOfWorkFromBeforeTheReleaseWaitsForAnOperator` | As strict as the open tests that they replace. The first now has a refill, and does not count its copies of states. |
 | `TestRepliesThatOnlyOmitFieldsNeedOneOutlineOnceReleasesAreGated` | It allows one request where there was none, which is the fix. |
 | `TestActorThatTurnsSlowDoesNotHoldUpOthers`, `TestCloseAnswersEveryone` | Other loads under the same limits, since chains now overlap. |
+| `TestMetricsOfARealNode` | **Looser.** Its 400 series now leave out up to 11 for each handler. |
+| The test of the recipes | It no longer checks the credit to `box-2`, or runs with `--feed`. Whether another test does was not checked. |
 | The tests of S3 | Moved, and split between the store and the backup. Each check has its place. |
