@@ -37,7 +37,7 @@ Other recorders replayed whole histories, with reads, watches, the feed, calls a
 - One with a model of its program, on five nodes with 1,143 erasures: none.
 - That one with power cuts, and with forced recoveries. It objected to what it predates: calls that are parked in doubt, which its operator then skipped, and 421 for a client from before a recovery.
 - That one at `4cb952c1`, on seven nodes with TLS. While three were cut off for 18 s, some actors and mail waited for the heal, as [they may](../../docs/guarantees.md#5-a-minority-refuses-and-a-failed-nodes-actors-resume-within-15-s) in such a split. Nothing else.
-- That one at `ca6d2825` and `a9b5ca5e`, with TLS, jabs, cuts and an empty disk: none. Workers and the tools for a bad release were not used.
+- That one at `ca6d2825` and `a9b5ca5e`, with TLS, jabs, cuts and an empty disk: none. Workers and the tools for a bad release were not used, and the archive came later.
 
 The simulator passed 60 new seeds, and `TestDefaultOrderHoldsThroughFailoversAndLateCopies` 60 more, twice.
 
@@ -76,5 +76,5 @@ The removed lines of tests were read, and the names of removed sabotages, up to 
 | `TestRepliesThatOnlyOmitFieldsNeedOneOutlineOnceReleasesAreGated` | It allows one request where there was none, which is the fix. |
 | `TestActorThatTurnsSlowDoesNotHoldUpOthers`, `TestCloseAnswersEveryone` | Other loads under the same limits, since chains now overlap. |
 | `TestMetricsOfARealNode` | **Looser.** Its 400 series now leave out up to 11 for each handler. |
-| The test of the recipes | It no longer checks the credit to `box-2`, or runs with `--feed`. Whether another test does was not checked. |
+| The test of the recipes | It no longer checks the credit to `box-2`, or runs with `--feed`. That part has left the page. |
 | The tests of S3 | Moved, and split between the store and the backup. Each check has its place. |
