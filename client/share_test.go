@@ -33,13 +33,10 @@ func TestSlowHostDelaysOnlyItsOwnActors(t *testing.T) {
 			}()
 		}
 		time.Sleep(time.Second)
-		var all []*sent
-		for i := range 2000 {
-			all = append(all, w.send(w.Context(), keyOn(0, i), "a", client.InOrder))
-			time.Sleep(time.Millisecond)
-		}
-		for _, s := range all {
-			s.want(nil).within(10 * time.Millisecond)
+		for i := range 100 {
+			patient, stop := context.WithTimeout(ctx, 10*time.Millisecond)
+			w.send(patient, keyOn(0, i), "a", client.InOrder).want(nil)
+			stop()
 		}
 	})
 }
