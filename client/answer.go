@@ -26,7 +26,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 	lines := make([]*line, 0, len(b.calls))
 	var failing []*shard
 	trip := s.plainTrip(b, outcomes, took)
-	headroom := s.headroom(took, waited, d.requester.limitsOfChains(n))
+	headroom := s.headroom(took, waited, d.requester.limitsOfChains(s, n))
 	for i := range outcomes {
 		k, o := b.calls[i], &outcomes[i]
 		if o.early && k.landsEarly() {
@@ -80,7 +80,7 @@ func (d *dispatcher) landEarly(s *sender, b *batch, n *node, acks []api.EarlyAck
 	d.emptyInbox()
 	now := time.Now()
 	o := outcome{trip: now.Sub(b.left)}
-	o.headroom = s.headroom(o.trip, s.waited, d.requester.limitsOfChains(n))
+	o.headroom = s.headroom(o.trip, s.waited, d.requester.limitsOfChains(s, n))
 	for _, a := range acks {
 		if k := b.calls[a.Place]; k.landsEarly() {
 			lines, o.ack = append(lines, k.line), a.Ack

@@ -107,6 +107,7 @@ const (
 	// chainTime is how long the turns of a line's calls in flight should take at most, so that none outlasts its attempt.
 	chainTime = 600 * time.Millisecond
 	// sharedChainTime is for a cluster that answers a batch only as a whole. All else in it waits for those turns.
+	// It is also for a host that refuses, since one refusal breaks a whole chain.
 	sharedChainTime = 100 * time.Millisecond
 
 	leastReach = 2
@@ -135,8 +136,8 @@ func (l *line) noteReach(k *call, headroom float64) {
 // chainLimits are how long a batch's turns may take, and the whole of it.
 type chainLimits struct{ turns, whole time.Duration }
 
-func (q *requester) limitsOfChains(n *node) chainLimits {
-	if q.chains() {
+func (q *requester) limitsOfChains(s *sender, n *node) chainLimits {
+	if q.chains() && !s.refusing {
 		return chainLimits{chainTime, q.patience(n) / 2}
 	}
 	return chainLimits{sharedChainTime, q.attemptTimeout / 2}

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // The first copy has failed and goes again, while the calls between the two are still in flight.
@@ -24,5 +25,21 @@ func TestRepeatNeverNamesItself(t *testing.T) {
 	}
 	if len(second.calls) == 0 {
 		t.Error("the first copy did not go again")
+	}
+}
+
+func TestHostThatHasRefusedGetsShortChainsForAWhile(t *testing.T) {
+	var q requester
+	q.chained.Store(true)
+	s, began := newSender(), time.Now()
+	for _, answer := range []struct {
+		after   time.Duration
+		refused bool
+		want    time.Duration
+	}{{0, false, chainTime}, {0, true, sharedChainTime}, {time.Second, false, sharedChainTime}, {refusalMemory, false, chainTime}} {
+		s.done(new(batch), feedback{refused: answer.refused}, began.Add(answer.after))
+		if got := q.limitsOfChains(s, new(node)).turns; got != answer.want {
+			t.Errorf("after %+v, a chain may take %v", answer, got)
+		}
 	}
 }

@@ -52,3 +52,12 @@ With 256 callers on one actor, on the same four cores, TypeScript sent 13,900 a 
 Python's calls block, so each costs a thread's wake-up: its process took 259 µs a send.
 Released riders then stopped taking the line's lock, and ids stopped asking the system for randomness, which gives up the GIL. In two rounds, 2,700 and 3,500 a second became 5,200 and 3,500 by the first change, and 4,900 and 5,600 by both.
 To reach 10,000, Python needs a call that sends many messages from one thread. That is not built.
+
+## Overlap under overload
+
+We had not tried the overlap at a host that refuses. On nine real nodes at 250,000 a second with a zone frozen, the new client had 4,000 to 13,000 refusals a second, 1,600 to 4,300 sends that missed their predecessor,
+and a p99 of 1 to 10 s. The old one had 570, none, and mostly under 0.5 s. On 36 machines some sends waited 50 s.
+The likely cause is that chains behind a refused one wait at the host in vain, hold the window, and make their line back off again. That is not proved.
+
+So for 10 s after a host's refusal, its lines have one short chain in flight, as before. With nine nodes on four cores and 30,000 a second offered, the first half of that change took the longest wait
+from 6.0 to 2.7 s, in one noisy pair of runs.
