@@ -15,5 +15,6 @@ A repeating timer's calls left all the same, also once the version had risen. Wi
 
 **A second loss** has a like gap at version 13. A release that knows all the keys which it is given settles the books, also those that an earlier loss had left unsettled, and the late call of the first loss is then paid twice.
 The keys must go back to the first loss, and the manual now says so for unsettled books too. Nothing checks that: a backup does not have the state, and `status` hides it under the second hold.
+`calls settle` after the second loss does the same. That is open as `second_loss_settles_the_first`.
 
-**Tests.** `TestBugLateCallBeforeVersion13`, `TestReleasePromisesParkingOnlyWhereTheClusterDoesIt`.
+**Tests.** `TestBugLateCallBeforeVersion13`, `TestBugSecondLossSettlesTheFirst`, `TestReleasePromisesParkingOnlyWhereTheClusterDoesIt`.
