@@ -138,13 +138,14 @@ func (s *space) Fits(bytes int) bool {
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
 // If commits wait for the replica, it leaves only the log its next segment, as an urgent copy does.
 func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
-	usage := s.spending.measured.Load()
-	if usage == nil || s.full.Load() {
+	copying := uint64(s.spending.copying.Load())
+	usage, err := s.spare() // afresh, since copies may have taken the room a moment ago
+	if err != nil || s.full.Load() {
 		return true
 	}
-	floor := buffersInFloor*s.buffer + s.expected(*usage)
+	floor := copying + buffersInFloor*s.buffer + s.expected(usage)
 	if urgent {
-		floor = s.buffer / segmentsPerBuffer
+		floor = copying + s.buffer/segmentsPerBuffer
 	}
 	for {
 		fetched := s.spending.fetched.Load()
@@ -164,6 +165,7 @@ func (s *space) ClaimForCopy(bytes int, logged, urgent bool) (written func()) {
 	if urgent {
 		floor = s.buffer / segmentsPerBuffer
 	}
+	floor += copiesOnDisk * uint64(s.spending.fetched.Load()) // promised to replicas that catch up
 	if logged {
 		need *= 2 // and then into the tree
 	}
