@@ -166,7 +166,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a digest covers the body",
 		file: "internal/journal/digest.go",
-		find: "h.Write(rest)", put: "if !BROKEN { h.Write(rest) }",
+		find: "var room [512]byte", put: "if BROKEN { rest = nil }\nvar room [512]byte",
 		pkg: "test/misuse", test: "TestForgedBodyIsNotTakenForARepeat",
 		unseen: "its clients forge no collisions",
 	},

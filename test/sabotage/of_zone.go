@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "the Go client gives up all its requests to a silent node together",
 		file: "client/silence.go",
-		find: "if time.Since(s.heard) > after/2 {", put: "if !BROKEN && time.Since(s.heard) > after/2 {",
+		find: "for cancel := range s.waiting {", put: "if BROKEN && cause == errSilent { return }\nfor cancel := range s.waiting {",
 		test:   "TestSilentNodeCostsAllItsRequestsOneTimeout",
 		unseen: "it costs only time",
 	},
