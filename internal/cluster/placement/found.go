@@ -22,7 +22,7 @@ const (
 	DefaultRetention = 7 * 24 * time.Hour
 )
 
-// DefaultPeers is the default of [Charter.Peers], where the nodes form no ring. It is low in a large cluster, where
+// DefaultPeers is the default of [Charter.Peers]. It is low in a large cluster, where
 // packets are the main cost, and messages to the same peer share one. Small clusters,
 // and groups of five, need more for a dead node's work to spread evenly.
 func DefaultPeers(nodes, replicas int) int {
@@ -32,14 +32,11 @@ func DefaultPeers(nodes, replicas int) int {
 	return 16
 }
 
-// shardsPerNode is the least that a node hosts by default. Fewer would balance too
-// coarsely, and more would only make entries smaller.
-const shardsPerNode = 4
-
-// DefaultShards gives each node a shard for every other node, up to [shardsPerNode].
-// It is rounded up to a power of two, so that shards are equal and stay equal when they split.
+// DefaultShards gives each node a shard for every other node, up to 8. That is
+// enough to spread a dead node's work, and more would only make entries smaller.
+// It is a power of two, so that shards are equal and stay equal when they split.
 func DefaultShards(nodes int) int {
-	shards := max(nodes*min(nodes-1, shardsPerNode), 8)
+	shards := max(nodes*min(nodes-1, 8), 8)
 	return min(1<<bits.Len(uint(shards-1)), ident.Slices)
 }
 
@@ -95,7 +92,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		return nil, err
 	}
 	shards := cmp.Or(c.Shards, DefaultShards(len(members)))
-	perNode := shardsPerNode
+	perNode := 4
 	if c.Shards != 0 {
 		perNode = min(perNode, shards/len(members))
 	}
@@ -125,7 +122,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		rows.Schemas = &Schemas{Record: c.Schemas}
 	}
 	t := (*Table)(nil).With(FirstVersion, rows.Stamped(FirstVersion))
-	t = t.With(FirstVersion, Rows{Shards: deal(t, c.Peers, c.Epoch)}.Stamped(FirstVersion))
+	t = t.With(FirstVersion, Rows{Shards: deal(t, cmp.Or(c.Peers, DefaultPeers(len(members), t.Replicas)), c.Epoch)}.Stamped(FirstVersion))
 
 	// What the planner would improve is improved now, while moving costs nothing.
 	for {
@@ -159,19 +156,18 @@ func seatFounders(founders []Member) ([]Member, error) {
 
 // deal gives every group its first replicas. Shards are not placed one by one
 // but dealt out to a limited number of sets of nodes (Cidon et al., "Copysets",
-// 2013): a node that is in k sets of r has at most k(r-1) peers. Where they can, the sets form a ring.
+// 2013): a node that is in k sets of r has at most k(r-1) peers.
 func deal(t *Table, peers int, epoch uint32) []Shard {
 	l := newLayout(t, func(ident.Node) bool { return true })
 	groups := make([]Shard, 1+t.Pieces)
 	groups[0] = Shard{ID: ident.Directory, Generation: 1, Replicas: ids(l.freshSet(t.Copies(ident.Directory)))}
 
 	size := t.Copies(1)
-	var hands []hand
-	if peers == 0 && l.formsRing(size, t.Pieces) {
-		hands = l.ring(t.Pieces)
-	} else {
-		hands = l.hands(cmp.Or(peers, DefaultPeers(len(t.Members), size)), size, t.Pieces)
+	sets := len(t.Members) * max(1, peers/max(1, size-1)) / size
+	if peers >= len(t.Members)-1 {
+		sets = t.Pieces // everyone may know everyone
 	}
+	sets = max(1, min(sets, t.Pieces))
 
 	// A shard's host is the member of its set that hosts least. By that alone, a node
 	// could host only beside the same few peers, who would get all of its work when
@@ -184,14 +180,12 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 		return n
 	}
 	edge := func(i int) ident.Slice { return ident.Slice(i * ident.Slices / t.Pieces) }
-	for _, h := range hands {
+	for _, h := range l.hands(sets, size, t.Pieces) {
 		set := h.set
 		for _, i := range h.pieces {
-			if !h.ordered {
-				slices.SortStableFunc(set, func(a, b *site) int {
-					return cmp.Or(cmp.Compare(a.hosts, b.hosts), cmp.Compare(hostedAmong(a, set), hostedAmong(b, set)))
-				})
-			}
+			slices.SortStableFunc(set, func(a, b *site) int {
+				return cmp.Or(cmp.Compare(a.hosts, b.hosts), cmp.Compare(hostedAmong(a, set), hostedAmong(b, set)))
+			})
 			set[0].hosts++
 			for _, peer := range set[1:] {
 				hosted[[2]*site{set[0], peer}]++
@@ -204,9 +198,8 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 
 // A hand is a set of nodes, and the pieces of the key space that it is dealt.
 type hand struct {
-	set     []*site
-	pieces  []int
-	ordered bool // by preference already
+	set    []*site
+	pieces []int
 }
 
 func (h hand) load() (replicas int) {
@@ -217,12 +210,7 @@ func (h hand) load() (replicas int) {
 }
 
 // hands deals out the pieces, and tallies them.
-func (l *layout) hands(peers, size, pieces int) []hand {
-	sets := len(l.eligible) * max(1, peers/max(1, size-1)) / size
-	if peers >= len(l.eligible)-1 {
-		sets = pieces // everyone may know everyone
-	}
-	sets = max(1, min(sets, pieces))
+func (l *layout) hands(sets, size, pieces int) []hand {
 	hands := make([]hand, sets)
 	for first := range hands {
 		h := &hands[first]
