@@ -41,3 +41,25 @@ At 1,100,000 a second on a nearly empty store, a zone was frozen after 12 s. Eac
 ## A third question, written beforehand
 
 That leaves the layout, the host's fewer unpacked actors with its prefetch, and the rule that splits a lane's batch after 2 ms, which may feed on itself. The same 36 try each alone.
+
+## The answer
+
+As before, on other machines, for 17 s and on all 24 survivors. Each row is one run of f7924fff, in this order.
+
+| Variant | Sends a second on a node | µs each | Split batches, thousands a second | `unavailable`, a second | Stolen, %: half; the last |
+| --- | --- | --- | --- | --- | --- |
+| None | 38,400 | 120 | 93 | 4,300 | 3; 40 |
+| Batches are split after 25 ms | 35,500 | 122 | 39 | 7,500 | 3; 59 |
+| **No ring, and 512 shards** | **45,700** | 105 | 23 | 120 | 2; 26 |
+| 32,768 unpacked actors, and no prefetch | 38,400 | 112 | 85 | 5,400 | 4; 52 |
+| Both of the last | 44,200 | 103 | 20 | 2,800 | 4; 43 |
+
+The offered rate is 45,800 a node. **It is the layout,** so [the ring](381-a-ring-of-four-peers.md) and the halved shards are undone. That gives up their saving at a light load, where one cluster of 24 took 125% of the CPU of eight small ones, and now takes about 150% again.
+
+## What is not known
+
+- Whether it was the ring or the shards. We changed both at once. Our guess is the ring: with a zone down, a node's commits all wait for two peers, so one robbed machine stalls half of each neighbour's shards.
+- The present code has not run on a deep store at full size. With the old layout it still refused three times as many sends as 1f78b599 had on other machines, and its p99 under this overload was 4 to 11 s.
+- Whether f7924fff, which stops a client's chains from overlapping after a refusal, ends the waits of 50 s.
+
+The switches of the experiment are in the history. The three borrowings took 94 core-hours.

@@ -1,5 +1,7 @@
 # A ring of four peers
 
+> **Superseded.** It was undone, since [36 machines with a zone down served a fifth less](365-a-collapse-under-overload.md). Its code is a0815953.
+
 ## The problem
 
 In each round a node pays for every shard and every peer. So 24 nodes as one cluster took half as much processor again as eight clusters of three.

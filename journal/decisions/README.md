@@ -299,6 +299,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [311](311-the-promises-checked-for-the-release.md) The promises, checked for the release.
 - [312](312-why-the-full-size-did-not-heal.md) Why the full size did not heal.
 - [364](364-where-the-time-goes-at-full-size.md) Where the time goes at full size.
+- [365](365-a-collapse-under-overload.md) A collapse under overload.
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
 - [314](314-the-releases-tests-reviewed.md) The release's changed tests, reviewed.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
@@ -376,7 +377,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [372](372-room-by-host.md) Room by host, and where a refused message goes.
 - [373](373-what-a-plain-request-costs.md) What a plain request costs, and what limits one actor.
 - [380](380-silence-by-node.md) Silence by node.
-- [381](381-a-ring-of-four-peers.md) A ring of four peers.
+- [381](381-a-ring-of-four-peers.md) A ring of four peers. **Superseded** by [365](365-a-collapse-under-overload.md).
 - [382](382-hosting-by-capacity.md) Hosting by capacity.
 - [383](383-a-needed-replica-applies-last.md) A needed replica applies last.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
