@@ -107,7 +107,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a delayed copy is barred",
 		file: "internal/journal",
-		find: "if at.Number == 0 {", put: "if at.Number == 0 || BROKEN {",
+		find: "if at.Number == 0 || a.names.lacks(", put: "if at.Number == 0 || BROKEN || a.names.lacks(",
 		pkg: "client", test: "TestBugHungMessageBlocksItsSender",
 		unseen: "its failing messages fail every time",
 	},
