@@ -229,7 +229,9 @@ func TestSteadyConditionsComeToRest(t *testing.T) {
 
 // At the full size, with a zone down and three of the survivors robbed of a third.
 func TestSurvivorsShareTheLoadByCapacityWithinSeconds(t *testing.T) {
-	p := newHostingPlayer(found(t, nodes(36, 3), Charter{}), 3900)
+	table := found(t, nodes(36, 3), Charter{})
+	rate := 1e6 / float64(len(table.Shards))
+	p := newHostingPlayer(table, rate)
 	speeds := map[ident.Node]float64{}
 	for i, m := range p.table.Members {
 		machine := machine{Health: Health{Running: 5, Waiting: 0.7, Cores: 8}, capacity: 1e6, absent: m.Zone == "z0"}
@@ -239,7 +241,7 @@ func TestSurvivorsShareTheLoadByCapacityWithinSeconds(t *testing.T) {
 		p.machines[m.ID] = machine
 	}
 	worst := func() (load float64) {
-		follows := followerCost * 3 * 3900 * float64(len(p.table.Shards)) / 36
+		follows := followerCost * 3 * rate * float64(len(p.table.Shards)) / 36
 		for n, turns := range p.hosted() {
 			load = max(load, (turns+follows)/speeds[n])
 		}
