@@ -312,7 +312,7 @@ var _ = guard([]safeguard{
 		name: "memory: a forecast keeps no small actor in line",
 		file: "internal/host",
 		find: "_, sure := w.need(short.size - short.guessed)", put: "if BROKEN { short.guessed = 0 }\n_, sure := w.need(short.size - short.guessed)",
-		pkg: "internal/host", test: "TestSmallActorsPassLargeSlowOnesOfTheSameHandler",
+		pkg: "internal/host", test: "TestAForecastMakesNoSmallActorWaitForASlowRun",
 		unseen: "it takes states of megabytes",
 	},
 	{
