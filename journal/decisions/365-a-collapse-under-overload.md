@@ -63,3 +63,5 @@ The offered rate is 45,800 a node. **It is the layout,** so [the ring](381-a-rin
 - Whether f7924fff, which stops a client's chains from overlapping after a refusal, ends the waits of 50 s.
 
 The switches of the experiment are in the history. The three borrowings took 94 core-hours.
+
+Seed 9000387, a known issue, had begun to pass, and had joined those that CI runs. With the old layout an actor there waits 15.05 s, so it has left them and is still a known issue. Three of the balancer's transcripts were written anew for that layout.
