@@ -1,0 +1,49 @@
+package host
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+)
+
+// maxTimersWaiting is twice the reads that may be under way, so that a device is kept busy.
+const maxTimersWaiting = 64
+
+// timerWindow keeps a burst of one type's timers on the disk while enough of them wait for a read, or for a place to run.
+//
+// The admission queue cannot see those waits. They leave a processor idle, so it would let out more, until tens of
+// thousands stood in the lines that sends must join too. What waits for its own actor is not counted, since that delays no other.
+//
+// A nil window counts nothing.
+type timerWindow struct {
+	memory  *admission.Budget // at which the scans wait
+	waiting atomic.Int32
+}
+
+// windowOf is nil unless the job is a timer's.
+func (a *activation) windowOf(j *job) *timerWindow {
+	if j.kind != timerJob {
+		return nil
+	}
+	return a.shard.timerWindows[a.typ.Name]
+}
+
+func (w *timerWindow) enter() {
+	if w != nil {
+		w.waiting.Add(1)
+	}
+}
+
+func (w *timerWindow) leave() {
+	if w != nil && w.waiting.Add(-1) == maxTimersWaiting-1 {
+		w.memory.Wake()
+	}
+}
+
+// await returns when there is room, or ctx has ended.
+func (w *timerWindow) await(ctx context.Context) {
+	if w != nil {
+		w.memory.Await(ctx, func() bool { return w.waiting.Load() < maxTimersWaiting })
+	}
+}
