@@ -75,9 +75,6 @@ func (c *commit) begin() {
 func (c *commit) noteUnsaved(sign int64) {
 	var bytes int64
 	for i, w := range c.writes {
-		if w.job.kind == timerJob {
-			c.shard.unsavedTimers.Add(sign)
-		}
 		bytes += w.bytes
 		if client := w.job.client(); i+1 == len(c.writes) || c.writes[i+1].job.client() != client {
 			c.shard.noteUnsaved(client, sign*bytes)

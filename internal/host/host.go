@@ -18,7 +18,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -129,13 +128,12 @@ type Host struct {
 	refusals     admission.Accounts[string, admission.LastRefusal] // by token
 	reads        chan struct{}                                     // see [journal.Config]
 
-	shards             atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	nFiring            atomic.Int64             // timers that have been taken from the disk
-	requests           atomic.Uint64            // for any shard, but for queries of indexes
-	routed             atomic.Uint64            // through this node, wherever to
-	unsavedTimersLimit int                      // over all shards
-	nAllowances        atomic.Int64             // actors that have timers firing
-	relay              *relay
+	shards      atomic.Pointer[[]*shard] // by range; replaced whole, under mu
+	nFiring     atomic.Int64             // timers that have been taken from the disk
+	requests    atomic.Uint64            // for any shard, but for queries of indexes
+	routed      atomic.Uint64            // through this node, wherever to
+	nAllowances atomic.Int64             // actors that have timers firing
+	relay       *relay
 
 	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
 	crashWindow                    crashWindow
@@ -206,7 +204,7 @@ func New(c Config) *Host {
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
-	h.timerWindows, h.unsavedTimersLimit = map[string]*timerWindow{}, unsavedTimersPerCore*runtime.GOMAXPROCS(0)
+	h.timerWindows = map[string]*timerWindow{}
 	for _, typ := range c.Types {
 		h.timerWindows[typ.Name] = &timerWindow{memory: c.Memory}
 		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))

@@ -33,8 +33,7 @@ type shard struct {
 	turns    atomic.Uint64 // committed
 	appends  *progress
 
-	unconfirmed   unconfirmed
-	unsavedTimers atomic.Int64 // see [shard.awaitTimerRoom]
+	unconfirmed unconfirmed
 
 	over atomic.Bool // set under the lock
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -8,9 +9,6 @@ import (
 
 // maxTimersWaiting is twice the reads that may be under way, so that a device is kept busy.
 const maxTimersWaiting = 64
-
-// unsavedTimersPerCore is about what a node saves in 25 ms.
-const unsavedTimersPerCore = 256
 
 // timerWindow keeps a burst of one type's timers on the disk while enough of them wait for a read, or for a place to run.
 //
@@ -43,12 +41,9 @@ func (w *timerWindow) leave() {
 	}
 }
 
-// awaitTimerRoom holds the scan of a type's burst until its window has room, or the session has ended. It also
-// keeps the shard's unsaved timers few, since a send waits for the commits of all the turns before its own.
-func (sh *shard) awaitTimerRoom(typ string) {
-	w := sh.timerWindows[typ]
-	sh.Memory.Await(sh.session.Context(), func() bool {
-		share := max(sh.unsavedTimersLimit/max(len(*sh.shards.Load()), 1), batchJobs)
-		return (w == nil || w.waiting.Load() < maxTimersWaiting) && sh.unsavedTimers.Load() < int64(share)
-	})
+// await returns when there is room, or ctx has ended.
+func (w *timerWindow) await(ctx context.Context) {
+	if w != nil {
+		w.memory.Await(ctx, func() bool { return w.waiting.Load() < maxTimersWaiting })
+	}
 }
