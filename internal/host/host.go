@@ -120,13 +120,12 @@ type Host struct {
 	callComplaint rate.Sometimes // and a failing service
 	services      map[string]service
 
-	workspace    workspace
-	forecasts    map[*app.Handler]*forecast
-	views        map[string]*views       // by type
-	timerWindows map[string]*timerWindow // likewise
-	clients      admission.Accounts[api.Caller, client]
-	refusals     admission.Accounts[string, admission.LastRefusal] // by token
-	reads        chan struct{}                                     // see [journal.Config]
+	workspace workspace
+	forecasts map[*app.Handler]*forecast
+	views     map[string]*views // by type
+	clients   admission.Accounts[api.Caller, client]
+	refusals  admission.Accounts[string, admission.LastRefusal] // by token
+	reads     chan struct{}                                     // see [journal.Config]
 
 	shards      atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	nFiring     atomic.Int64             // timers that have been taken from the disk
@@ -204,9 +203,7 @@ func New(c Config) *Host {
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
-	h.timerWindows = map[string]*timerWindow{}
 	for _, typ := range c.Types {
-		h.timerWindows[typ.Name] = &timerWindow{memory: c.Memory}
 		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
 		for message, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))

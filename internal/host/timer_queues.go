@@ -65,7 +65,6 @@ func (q *timerQueues) lateOf(timer journal.Firing) *lateTimers {
 	f.catchingUp.Go(func() {
 		late.watch(func(timer journal.Firing) {
 			if timer.Actor.Type == typ {
-				f.timerWindows[typ].await(f.session.Context())
 				f.due(timer, pace)
 			} else {
 				pace.passing.Step()

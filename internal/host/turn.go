@@ -34,10 +34,7 @@ func (w *worker) try(a *activation, j *job, now clockReading) error {
 		if j.timer != "" {
 			now.wall = a.shard.TimerTime()
 		}
-		window := a.windowOf(j)
-		window.enter()
 		owed, err := a.screen(w, j, now)
-		window.leave()
 		if j.began = now.local; owed && !a.retell(j) {
 			err = w.turn(a, j, now.wall)
 		}
@@ -128,10 +125,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	} else if forecast.latelySlow() {
 		a.lane.stepAside()
 	}
-	window := a.windowOf(j)
-	window.enter()
 	j.run = sh.beginRun(forecast, j.paid)
-	window.leave()
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
 	if err := a.reserveForRun(j, given+swelling, expected); err != nil {
 		j.run.cancel()
