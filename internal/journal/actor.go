@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,6 @@ type Actor struct {
 	absent     *absences   // nil while there are none, as for most idle actors
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
-	timerless  bool        // the agenda of timers surely has no row of it
 	bars       bars
 	ahead      map[rowName]*rowAhead // see [LookAhead]
 
@@ -42,7 +40,7 @@ type Actor struct {
 // absences is what an actor has been found not to have, so that it need not look again.
 type absences struct {
 	stranger string      // a sender that has no count, until the next draft is staged
-	timers   *TimerOrder // nil until a timer comes to its turn, or is the actor's first
+	timers   *TimerOrder // nil until a timer comes to its turn
 }
 
 func (a *Actor) absences() *absences {
@@ -84,15 +82,12 @@ func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	return &Actor{
 		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
-		parted: parted, names: namesOf(head), timerless: head.Activation == 0,
+		parted: parted, names: namesOf(head),
 	}, s.checked(err)
 }
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
-	if a.timerless && slices.ContainsFunc(d.turn.Writes, isOfAgenda) {
-		a.TimerOrder()
-	}
 	if a.absent != nil && a.absent.timers != nil {
 		a.absent.stranger = ""
 		a.absent.timers.follow(d.turn.Writes)
