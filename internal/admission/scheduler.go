@@ -1,6 +1,12 @@
 package admission
 
-import "time"
+import (
+	"os"
+	"strconv"
+	"time"
+)
+
+var leastPerCore, _ = strconv.Atoi(os.Getenv("MINQ"))
 
 const (
 	// roundTarget is how long the processors should take over one round's work. It is the
@@ -114,7 +120,7 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 	if r.debt == 0 && (s.limited || r.busy > roundTarget) {
 		// A quarter of the way to what would have met the target, so that one pause changes little.
 		ratio := min(max(float64(roundTarget)/float64(max(r.busy, 1)), 0.5), 2)
-		s.quantum = min(max(s.quantum*(3+ratio)/4, minQuantum), float64(maxQuantumPerCore*s.cores))
+		s.quantum = min(max(s.quantum*(3+ratio)/4, float64(max(minQuantum, leastPerCore*s.cores))), float64(maxQuantumPerCore*s.cores))
 	}
 	if r.debt > 0 {
 		// Idle processors are then no reason to go faster: the disk may be what is short.

@@ -59,8 +59,14 @@ func (h *Host) SendBatch(b *Batch) {
 		parts[at].jobs.push(j)
 	}
 	b.Sends = nil // or one job in a slow mailbox would keep all their bodies
-	for _, p := range parts {
-		p.shard.acceptEach(admission.Client, p.jobs, func(j *job) ident.Actor { return j.send.Actor() })
+	c, jobs := new(convoy), 0
+	for i, p := range parts {
+		jobs += p.jobs.length
+		p.shard.acceptEach(admission.Client, p.jobs, func(j *job) ident.Actor { return j.send.Actor() }, c)
+		if len(c.lanes) > 0 && (jobs >= convoys || i == len(parts)-1) {
+			h.workers.start(c)
+			c, jobs = new(convoy), 0
+		}
 	}
 }
 

@@ -100,7 +100,7 @@ func acceptAll(class admission.Class, all []arrival) {
 
 // acceptEach is accept for jobs of any actors. Each is judged by itself, but one that
 // comes after another of them shares that one's refusal, since it could only wait in vain.
-func (sh *shard) acceptEach(class admission.Class, jobs jobList, actorOf func(*job) ident.Actor) {
+func (sh *shard) acceptEach(class admission.Class, jobs jobList, actorOf func(*job) ident.Actor, c *convoy) {
 	type message struct {
 		actor ident.Actor
 		id    string
@@ -122,6 +122,12 @@ func (sh *shard) acceptEach(class admission.Class, jobs jobList, actorOf func(*j
 		if err != nil {
 			refused.push(j)
 			reasons[message{actor, j.id}] = err
+		}
+	}
+	if c != nil && convoys > 0 {
+		sh.tab.Settle()
+		if l := sh.ready.laneToStart(sh); l != nil {
+			c.lanes = append(c.lanes, l)
 		}
 	}
 	sh.unlock()
