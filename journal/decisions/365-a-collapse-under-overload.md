@@ -24,3 +24,20 @@ On one node, about a thousand lanes were waiting for their turn to read the stor
 
 The store of the population, which has no chains, was slower too. In it, two nodes that were robbed and hosted nothing at the end took 700 ms for a batch, and hosts changed three times as often.
 So is it hosting by capacity, or the client? It shows only among 36 nodes, so those run four variants in turn, for a minute each.
+
+## Thirty-six machines
+
+At 1,100,000 a second on a nearly empty store, a zone was frozen after 12 s. Each row is one run, of 27 s after that, on the 18 survivors whose results we got. The new client has the first half of f7924fff.
+
+| Nodes; client | Sends a second on a node | µs each | Split batches, thousands a second | Stolen, %: half; the last |
+| --- | --- | --- | --- | --- |
+| 1f78b599; the same | 48,200 | 97 | 10 | 4; 32 |
+| New; new | 36,200 | 122 | 63 | 7; 22 |
+| a0815953, before hosting by capacity; new | 35,400 | 121 | 67 | 6; 33 |
+| New; 1f78b599 | 38,200 | 111 | 43 | 13; 41 |
+
+**Both guesses were wrong.** It is in the nodes, and was there before hosting by capacity.
+
+## A third question, written beforehand
+
+That leaves the layout, the host's fewer unpacked actors with its prefetch, and the rule that splits a lane's batch after 2 ms, which may feed on itself. The same 36 try each alone.
