@@ -13,8 +13,8 @@ const (
 	// appliedPerByte is how many bytes must be applied for each merge under way to earn one.
 	// A small turn's history or receipt is about an eighth of what it applies.
 	appliedPerByte = 4
-	// idleRate is what merges earn in a second besides.
-	idleRate = 2 << 20
+	// idleRate is what merges earn in a second at least, less what is applied in that. So an idle store catches up quickly.
+	idleRate = 16 << 20
 	// mostCredit is the largest burst.
 	mostCredit = 192 << 10
 	paceRest   = 5 * time.Millisecond
@@ -30,8 +30,9 @@ type pacer struct {
 func (p *pacer) spend(ctx context.Context, bytes int64, merges int, applied func() int64) {
 	for {
 		total, now := applied(), time.Now()
-		earned := (total-p.applied)*int64(merges)/appliedPerByte + int64(min(now.Sub(p.at), time.Second).Seconds()*idleRate)
-		p.credit, p.applied, p.at, bytes = min(p.credit+earned, mostCredit)-bytes, total, now, 0
+		written, idle := total-p.applied, int64(min(now.Sub(p.at), time.Second).Seconds()*idleRate)
+		earned := max(written*int64(merges)/appliedPerByte, idle-written)
+		p.credit, p.applied, p.at, bytes = min(p.credit+earned-bytes, mostCredit), total, now, 0
 		if p.credit >= 0 || !wake.After(ctx, paceRest) {
 			return
 		}
