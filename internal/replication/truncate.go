@@ -13,6 +13,9 @@ import (
 // are left for long are copied to the tree, which costs more.
 const truncateAt = 32 << 10
 
+// mostDropped entries go at a tick, since their lineage is written in one batch, and a log may have millions.
+const mostDropped = 16 * lineageRowEntries
+
 // leastWeighed is the size from which a log is worth the reads that tell the size of its shard.
 const leastWeighed = 256 << 10
 
@@ -127,7 +130,7 @@ func (g *group) truncate(cheap int) {
 		if g.store.overfull() {
 			g.giveUpCopies()
 		}
-		index = max(index, min(applied, g.spareOfCopies()))
+		index = max(index, min(applied, g.spareOfCopies(), g.entries.truncated()+mostDropped))
 	}
 	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
 	if g.entries.bytesUpTo(index) < min(truncateAt, cheap/4+1) && !(purge && index >= g.applied.Purge) {
