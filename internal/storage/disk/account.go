@@ -136,14 +136,19 @@ func (s *space) Fits(bytes int) bool {
 
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
-func (s *space) SpendOnBacklog(bytes int) bool {
+// If commits wait for the replica, it leaves only the log its next segment, as an urgent copy does.
+func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
 	usage := s.spending.measured.Load()
 	if usage == nil || s.full.Load() {
 		return true
 	}
+	floor := buffersInFloor*s.buffer + s.expected(*usage)
+	if urgent {
+		floor = s.buffer / segmentsPerBuffer
+	}
 	for {
 		fetched := s.spending.fetched.Load()
-		if copiesOnDisk*uint64(fetched+int64(bytes))+buffersInFloor*s.buffer+s.expected(*usage) > usage.AvailBytes {
+		if copiesOnDisk*uint64(fetched+int64(bytes))+floor > usage.AvailBytes {
 			return false
 		} else if s.spending.fetched.CompareAndSwap(fetched, fetched+int64(bytes)) {
 			return true
