@@ -93,14 +93,19 @@ func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= min(log.Kept
 
 func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= hurrySegments }
 
-// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the brake is near, or the memtable nearly full.
-func (c *checkpointer) pace(q *admission.Queue) func() {
+// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once it is late.
+func pace(q *admission.Queue, late func() bool) func() {
 	slicer := admission.Slicer{Queue: q}
 	return func() {
-		if q != nil && c.length() < hurrySegments && !c.store.flusher.pressed() {
+		if q != nil && !late() {
 			slicer.Step()
 		}
 	}
+}
+
+// spillIsLate reports whether the log is longer than it need be, since its old entries have not been spilled.
+func (c *checkpointer) spillIsLate() bool {
+	return c.store.log.Durable().Segment > c.start.from.Segment+segmentsPerBuffer
 }
 
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
@@ -151,7 +156,7 @@ func (c *checkpointer) step() error {
 	if to < goal {
 		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
 	}
-	if err := c.advance(wal.Position{Segment: to}, c.pace(c.queue.Load())); err != nil {
+	if err := c.advance(wal.Position{Segment: to}, pace(c.queue.Load(), c.spillIsLate)); err != nil {
 		return err
 	}
 	err := c.release()
@@ -172,7 +177,7 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 	if err := c.store.log.SyncAll(); err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(c.store.log.Durable(), c.pace(nil)); err != nil {
+	if err := c.advance(c.store.log.Durable(), func() {}); err != nil {
 		return wal.Position{}, err
 	}
 	if err := c.store.flusher.flush(); err != nil {

@@ -181,7 +181,7 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1),
 	}
 	d.checkpoints.released.Store(new(make(chan struct{})))
-	d.guard.debt, d.guard.paceFlush, d.guard.afterFlush = &d.debt, d.checkpoints.pace, d.flusher.goFirst
+	d.guard.debt, d.guard.flush = &d.debt, d.flusher.current.Load
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}

@@ -184,9 +184,6 @@ func (f *flusher) retire(w *memtable.Window) {
 	wake.Up(f.ended)
 }
 
-// goFirst comes before each write of other files. See [flushPace.goFirst].
-func (f *flusher) goFirst(bytes int) { f.current.Load().goFirst(bytes) }
-
 // pace has a flush end before the next window is full, or the log is long again. It hurries one that somebody
 // waits for, that writes would soon have to wait for, or whose log must stay short.
 func (f *flusher) pace(w *memtable.Window) *flushPace {

@@ -43,8 +43,7 @@ type guard struct {
 
 	tableSyncs tableSyncs
 	debt       *debt
-	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
-	afterFlush func(bytes int)               // see [flusher.goFirst]
+	flush      func() *flushPace // the latest, if there was any
 
 	mu      sync.Mutex
 	writes  uint64
@@ -141,18 +140,18 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	switch slicer := (admission.Slicer{Queue: g.queue.Load()}); c {
 	case "pebble-compaction":
 		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
-		file = &pacedFile{file, func(bytes int) { spread(bytes); g.afterFlush(bytes); slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { spread(bytes); g.flush().goFirst(bytes); slicer.Step() }}
 		if h := g.headroom.Load(); h != nil {
 			file = &compactedFile{File: file, headroom: h}
 		}
 	case runs.Rewriting:
-		file = &pacedFile{file, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { g.flush().goFirst(bytes); slicer.Step() }}
 	case Receiving:
-		file = &pacedFile{file, g.afterFlush}
+		file = &pacedFile{file, func(bytes int) { g.flush().goFirst(bytes) }}
 	case detaching:
-		file = &pacedFile{neverSynced{file}, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+		file = &pacedFile{neverSynced{file}, func(bytes int) { g.flush().goFirst(bytes); slicer.Step() }}
 	case flushing:
-		step := g.paceFlush(slicer.Queue)
+		step := pace(slicer.Queue, func() bool { return g.flush().late() })
 		file = &pacedFile{file, func(int) { step() }}
 	}
 	return file, err
