@@ -32,7 +32,7 @@ var _ = guard([]safeguard{
 	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
-		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",
+		find: "if !p.late() {", put: "if BROKEN || !p.late() {",
 		test:   "TestFlushGoesBeforeCopiesWhichStillAdvance",
 		unseen: "its disks have no limit in bytes a second",
 	},

@@ -24,14 +24,17 @@ import (
 const (
 	// segmentsPerBuffer gives a segment's size, as a part of a write buffer.
 	segmentsPerBuffer = 4
-	// maxSegments bounds the log, and with it the time that a start takes. Mostly the write
-	// buffer is full and flushed well before.
-	maxSegments = 4 * segmentsPerBuffer
+	// A log of longSegments is flushed, unless the memtable was full first. That is spread over flushSegments more.
+	longSegments, flushSegments = 3 * segmentsPerBuffer, 7
+	// maxSegments is how many files the log keeps. That is enough for those and the two in use, since
+	// a new one must be filled with zeros, which costs the device as much as the writes that it will hold.
+	maxSegments = longSegments + flushSegments + 3
 	// fewSegments takes its place on a disk whose room is all but gone.
 	fewSegments = segmentsPerBuffer
-	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
-	// two are for what comes while it hurries.
-	brakeSegments = maxSegments + 2*segmentsPerBuffer
+	// brakeSegments is the length from which new entries wait for the checkpoint. It bounds the time that a start takes.
+	brakeSegments = 6 * segmentsPerBuffer
+	// hurrySegments leaves the rest for what comes while the checkpoint hurries.
+	hurrySegments = 5 * segmentsPerBuffer
 )
 
 // replayStart is the row at [replayKey]. It also holds the log's secret, so that the log is
@@ -86,15 +89,15 @@ func (c *checkpointer) clearWay() {
 		c.store.tree.db.Metrics().Levels[0].Sublevels < stallDepth/2)
 }
 
-func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= log.Kept() }
+func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= min(log.Kept(), longSegments) }
 
-func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
+func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= hurrySegments }
 
-// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long, or the memtable nearly full.
+// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the brake is near, or the memtable nearly full.
 func (c *checkpointer) pace(q *admission.Queue) func() {
 	slicer := admission.Slicer{Queue: q}
 	return func() {
-		if q != nil && c.length() < maxSegments && !c.store.flusher.pressed() {
+		if q != nil && c.length() < hurrySegments && !c.store.flusher.pressed() {
 			slicer.Step()
 		}
 	}

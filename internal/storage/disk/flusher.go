@@ -36,7 +36,7 @@ type flusher struct {
 	current atomic.Pointer[flushPace] // of the latest flush
 
 	draining atomic.Bool  // ended will be offered a value
-	awaited  atomic.Int32 // by so many callers of flush
+	awaited  atomic.Int32 // by so many writes, and callers of flush
 
 	large    chan struct{} // held for a large write
 	hasLarge atomic.Bool   // there was one since the last flush
@@ -46,7 +46,7 @@ type flusher struct {
 func (f *flusher) crowded(s memtable.Sizes) bool { return s.Unflushed >= f.window+f.window/4 }
 
 // pressed reports whether writes will soon have to wait for the flush.
-func (f *flusher) pressed() bool { return f.crowded(f.store.recent.Sizes()) }
+func (f *flusher) pressed() bool { return f.store.recent.Sizes().Unflushed >= 2*f.window-f.window/6 }
 
 // overheld reports whether snapshots have outrun the [detacher]. Iterators hold windows too, but
 // only for a moment, and one's owner may be the very writer. So those alone never make a write wait.
@@ -75,6 +75,8 @@ func (f *flusher) await(tooMuch func(memtable.Sizes) bool) {
 		return
 	}
 	defer f.waits.begin()()
+	f.awaited.Add(1)
+	defer f.awaited.Add(-1)
 	for f.failure.Err() == nil {
 		freed := *f.freed.Load()
 		if !tooMuch(f.measure()) {
@@ -157,7 +159,7 @@ func (f *flusher) flushWindow() error {
 		}
 	})
 	f.draining.Store(true)
-	pace := f.pace()
+	pace := f.pace(w)
 	f.current.Store(pace)
 	defer pace.end()
 	err := f.absorb(w, pace, func() error {
@@ -185,18 +187,24 @@ func (f *flusher) retire(w *memtable.Window) {
 // goFirst comes before each write of other files. See [flushPace.goFirst].
 func (f *flusher) goFirst(bytes int) { f.current.Load().goFirst(bytes) }
 
-// pace hurries a flush that somebody waits for, or that writes would soon have to wait for.
-func (f *flusher) pace() *flushPace {
+// pace has a flush end before the next window is full, or the log is long again. It hurries one that somebody
+// waits for, that writes would soon have to wait for, or whose log must stay short.
+func (f *flusher) pace(w *memtable.Window) *flushPace {
 	log := f.log.Load()
 	if log == nil {
 		return nil
 	}
-	return newFlushPace(log.Written, func() bool {
+	logged := log.Written()
+	due := func() float64 {
+		byMemory := float64(f.store.recent.Sizes().Active) / float64(f.window/4*3)
+		return max(byMemory, float64(log.Written()-logged)/float64(flushSegments*log.SegmentBytes))
+	}
+	return newFlushPace(w.Size(), due, func() bool {
 		select {
 		case <-f.stop:
 			return true
 		default:
-			return f.awaited.Load() > 0 || f.pressed() || nearBrake(log)
+			return f.awaited.Load() > 0 || f.wanted.Load() || f.pressed() || nearBrake(log) || log.Kept() < maxSegments
 		}
 	})
 }

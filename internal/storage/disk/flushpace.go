@@ -8,36 +8,40 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 )
 
-// At full speed a flush takes several processors and all of the device, at the same moment on every replica.
-// So it is spread over the writes that follow it, and is done when those have logged a quarter of what it has.
+// At full speed a flush takes several processors and all of the device, at the same moment on every replica. So it
+// has a schedule: it is done a little before the next is due, and takes an even share until then. While it keeps
+// to that it rests often, and stands back like all work that can wait. Once it is late, it goes first.
 const (
-	flushedPerLogged = 4
-	// idleFlushRate is how many bytes of rows it earns in a second besides, and flushCredit how many it begins with.
-	idleFlushRate, flushCredit = 16 << 20, 4 << 20
+	// flushTime is the longest schedule, for a store that takes few writes. A small window is done sooner, by leastFlushRate.
+	flushTime, leastFlushRate = 20 * time.Second, 4 << 20
+	// flushCredit is how many bytes it may write at once.
+	flushCredit = 1 << 20
+	// rowOverhead is about what a row takes in the memtable, beside its key and value.
+	rowOverhead = 32
 
 	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
 
-	// A flush is late once it has earned so much more than it has written.
-	flushSlack = 2 * flushCredit
+	// A flush is late once it is behind by this part of its window, and by its credit.
+	lateParts = 16
 	// All other work together then writes one byte for so many of the flush's. But no write waits
 	// beyond its deadline, so that nothing starves, and the flush may itself wait for a compaction.
 	flushedPerOther, otherDeadline = 8, time.Second
 )
 
-// flushPace is shared by the writers of one flush.
+// flushPace is one flush's schedule. Its writers share it.
 type flushPace struct {
-	logged  func() uint64
-	hurried func() bool
+	size    int64          // of the window
+	due     func() float64 // the share of it that the writes since have made due
+	hurried func() bool    // somebody waits for it, or soon will
 
-	from  uint64 // what logged said as the flush began
 	began time.Time
 	spent atomic.Int64
 	lent  atomic.Int64 // what others have written while it was late
 	done  chan struct{}
 }
 
-func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
-	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now(), done: make(chan struct{})}
+func newFlushPace(size int64, due func() float64, hurried func() bool) *flushPace {
+	return &flushPace{size: size, due: due, hurried: hurried, began: time.Now(), done: make(chan struct{})}
 }
 
 // rows yields them no faster than they are earned. A nil pace is no limit.
@@ -52,7 +56,8 @@ func (p *flushPace) rows(all iter.Seq[memtable.Row]) iter.Seq[memtable.Row] {
 				p.spend(owed)
 				owed = 0
 			}
-			if owed += len(row.Key) + len(row.Value); !yield(row) {
+			owed += len(row.Key) + len(row.Value) + rowOverhead
+			if !yield(row) {
 				return
 			}
 		}
@@ -65,11 +70,29 @@ func (p *flushPace) spend(bytes int) {
 	}
 }
 
+func (p *flushPace) earned() int64 {
+	elapsed := time.Since(p.began).Seconds()
+	share := max(p.due(), elapsed/flushTime.Seconds())
+	return flushCredit + int64(max(share*float64(p.size), elapsed*leastFlushRate))
+}
+
+// late is false of no flush.
+func (p *flushPace) late() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.done:
+		return false
+	default:
+		return p.earned()-p.spent.Load() > flushCredit+p.size/lateParts || p.hurried()
+	}
+}
+
 // goFirst holds back so many bytes of other work while the flush is late.
 // Writes wait for no other work, so a device that is short belongs to the flush.
-// One that keeps to its pace leaves the others all the time in which it rests.
 func (p *flushPace) goFirst(bytes int) {
-	if p == nil || !p.late() {
+	if !p.late() {
 		return
 	}
 	turn, deadline := p.lent.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
@@ -81,21 +104,8 @@ func (p *flushPace) goFirst(bytes int) {
 	}
 }
 
-func (p *flushPace) late() bool {
-	select {
-	case <-p.done:
-		return false
-	default:
-		return p.earned()-p.spent.Load() > flushSlack || p.hurried()
-	}
-}
-
 func (p *flushPace) end() {
 	if p != nil {
 		close(p.done)
 	}
-}
-
-func (p *flushPace) earned() int64 {
-	return flushCredit + flushedPerLogged*int64(p.logged()-p.from) + int64(time.Since(p.began).Seconds()*idleFlushRate)
 }

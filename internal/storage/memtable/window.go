@@ -27,6 +27,9 @@ func newWindow() *Window {
 	return w
 }
 
+// Size is the memory that it takes.
+func (w *Window) Size() int64 { return w.size.Load() }
+
 func (w *Window) has(kind byte) bool { return w.kinds[kind/64].Load()&(1<<(kind%64)) != 0 }
 
 // latest reports whether the window knows what has become of a row, and returns it unless it is deleted.
