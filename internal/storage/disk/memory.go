@@ -8,6 +8,7 @@ func (d *Disk) ShrinkCache() (restore func()) {
 	if d.DB.recent.Sizes().Active > restingCache/2 {
 		d.flusher.begin()
 	}
+	d.DB.recent.DropSpare()
 	blocks, pages := d.cache.Reserve(max(0, int(d.cache.MaxSize())-restingCache)), d.DB.tree.runs.ShrinkCache(restingCache/4)
 	return func() {
 		blocks()

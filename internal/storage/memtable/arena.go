@@ -3,6 +3,7 @@ package memtable
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 )
 
@@ -21,14 +22,16 @@ const (
 )
 
 // An arena is memory without pointers, so the collector has nothing to do for its millions of rows.
-// A freed block is used again for one of its class. Chunks go back to the collector, and only with their window.
+// A freed block is used again for one of its class. Chunks are given up only with their window.
 type arena struct {
 	chunks [][]byte
 	vacant []ref // chunks that were large blocks
 	free   [classes]ref
-	next   ref // in the chunk that is being filled
-	left   int // bytes there
-	grown  int // its size
+	next   ref      // in the chunk that is being filled
+	left   int      // bytes there
+	grown  int      // its size
+	full   [][]byte // the chunks that go back to spare
+	spare  *spareChunks
 	size   *atomic.Int64
 }
 
@@ -45,7 +48,7 @@ func (a *arena) at(r ref) []byte { return a.chunks[r>>offsetBits][r&(1<<offsetBi
 // alloc returns a block that may hold anything.
 func (a *arena) alloc(size int) ref {
 	if size > largeBlock {
-		return a.addChunk(size)
+		return a.addChunk(make([]byte, size))
 	}
 	class, size := classOf(size)
 	if r := a.free[class]; r != 0 {
@@ -54,14 +57,22 @@ func (a *arena) alloc(size int) ref {
 	}
 	if a.left < size {
 		a.grown = min(max(2*a.grown, firstChunk, size), fullChunk)
-		a.next, a.left = a.addChunk(a.grown), a.grown
+		a.next, a.left = a.addChunk(a.newChunk()), a.grown
 	}
 	r := a.next
 	a.next, a.left = r+ref(size/grain), a.left-size
 	return r
 }
 
-func (a *arena) addChunk(size int) (r ref) {
+func (a *arena) newChunk() []byte {
+	if a.grown < fullChunk {
+		return make([]byte, a.grown)
+	}
+	a.full = append(a.full, a.spare.take())
+	return a.full[len(a.full)-1]
+}
+
+func (a *arena) addChunk(chunk []byte) (r ref) {
 	if n := len(a.vacant); n > 0 {
 		r, a.vacant = a.vacant[n-1], a.vacant[:n-1]
 	} else {
@@ -70,8 +81,8 @@ func (a *arena) addChunk(size int) (r ref) {
 		}
 		r, a.chunks = ref(len(a.chunks))<<offsetBits, append(a.chunks, nil)
 	}
-	a.chunks[r>>offsetBits] = make([]byte, size)
-	a.size.Add(int64(size))
+	a.chunks[r>>offsetBits] = chunk
+	a.size.Add(int64(len(chunk)))
 	return r
 }
 
@@ -84,4 +95,40 @@ func (a *arena) release(r ref, size int) {
 	class, _ := classOf(size)
 	binary.LittleEndian.PutUint32(a.at(r), uint32(a.free[class]))
 	a.free[class] = r
+}
+
+// spareChunks takes the full chunks of one window to the next. They would be a fifth of all that a node allocates.
+type spareChunks struct {
+	most int
+
+	mu     sync.Mutex
+	chunks [][]byte
+}
+
+func (s *spareChunks) take() (chunk []byte) {
+	s.mu.Lock()
+	if n := len(s.chunks); n > 0 {
+		chunk, s.chunks[n-1], s.chunks = s.chunks[n-1], nil, s.chunks[:n-1]
+	}
+	s.mu.Unlock()
+	if chunk == nil {
+		return make([]byte, fullChunk)
+	}
+	return chunk
+}
+
+// takeFrom is for a window that nobody reads any more.
+func (s *spareChunks) takeFrom(w *Window) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range w.rows {
+		full := w.rows[i].full
+		s.chunks = append(s.chunks, full[:min(len(full), s.most-len(s.chunks))]...)
+	}
+}
+
+func (s *spareChunks) drop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chunks = nil
 }

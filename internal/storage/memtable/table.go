@@ -26,6 +26,7 @@ type Table struct {
 		_ [56]byte // a cache line each
 	}
 	deletionCost int64
+	spare        *spareChunks
 
 	mu             sync.Mutex // comes after locks
 	active, frozen *Window    // changed under all the locks
@@ -37,7 +38,8 @@ const maxDeletions = 8192
 
 // New returns an empty table, whose owner means to freeze windows at about that size.
 func New(windowBytes int64) *Table {
-	return &Table{active: newWindow(), deletionCost: windowBytes / maxDeletions}
+	spare := &spareChunks{most: int(windowBytes / fullChunk)}
+	return &Table{active: newWindow(spare), spare: spare, deletionCost: windowBytes / maxDeletions}
 }
 
 const allSliced = 1<<partsPerKind - 1
@@ -136,7 +138,7 @@ func (t *Table) Sizes() (s Sizes) {
 // Freeze ends the active window. No write comes between those of last, which must not
 // use the table, and that end. The window that was frozen before must have been retired.
 func (t *Table) Freeze(last func(*Batch)) *Window {
-	b, next := new(Batch), newWindow()
+	b, next := new(Batch), newWindow(t.spare)
 	t.lock(allSliced)
 	defer t.unlockAll()
 	last(b)
@@ -155,9 +157,14 @@ func (t *Table) Retire() {
 	defer t.mu.Unlock()
 	if len(t.frozen.views) > 0 {
 		t.retired = append(t.retired, t.frozen)
+	} else {
+		t.spare.takeFrom(t.frozen)
 	}
 	t.frozen = nil
 }
+
+// DropSpare frees the memory that is kept for the next window.
+func (t *Table) DropSpare() { t.spare.drop() }
 
 // Get reports whether the table knows what has become of a row. If not, the tree does, at any time from
 // now on. The closer is nil if the row is deleted. Otherwise the value is valid until that is closed.
@@ -165,26 +172,22 @@ func (t *Table) Get(key []byte) (value []byte, closer io.Closer, known bool) {
 	p := partOf(key)
 	lock := &t.locks[p.stripe()]
 	lock.Lock()
+	defer lock.Unlock()
 	v, known := t.active.latest(&t.active.rows[p.stripe()], p.kind(), key)
-	if v != nil && v.size() <= largeBlock {
-		c := copies.Get().(*valueCopy)
-		c.value = append(c.value[:0], v.value()...)
-		lock.Unlock()
-		return c.value, c, true
-	}
-	if frozen := t.frozen; !known && frozen != nil {
-		lock.Unlock()
-		v, known = frozen.latest(&frozen.rows[p.stripe()], p.kind(), key)
-	} else {
-		lock.Unlock()
+	if !known && t.frozen != nil {
+		v, known = t.frozen.latest(&t.frozen.rows[p.stripe()], p.kind(), key)
 	}
 	if v == nil {
 		return nil, nil, known
+	} else if v.size() > largeBlock {
+		return v.value(), unchanging{}, true
 	}
-	return v.value(), unchanging{}, true
+	c := copies.Get().(*valueCopy)
+	c.value = append(c.value[:0], v.value()...)
+	return c.value, c, true
 }
 
-// A valueCopy is for a row that the next write may replace where it lies.
+// A valueCopy is for a row whose memory may be used again once the lock is released.
 type valueCopy struct{ value []byte }
 
 var copies = sync.Pool{New: func() any { return &valueCopy{make([]byte, 0, 512)} }}

@@ -61,8 +61,9 @@ func (v View) Close() {
 		}
 		i, _ := slices.BinarySearch(l.views, l.view)
 		l.views = slices.Delete(l.views, i, i+1)
-		if len(l.views) == 0 {
-			t.retired = slices.DeleteFunc(t.retired, func(w *Window) bool { return w == l.Window })
+		if at := slices.Index(t.retired, l.Window); at >= 0 && len(l.views) == 0 {
+			t.retired = slices.Delete(t.retired, at, at+1)
+			t.spare.takeFrom(l.Window)
 		}
 	}
 }

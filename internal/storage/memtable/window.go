@@ -7,7 +7,7 @@ import (
 )
 
 // A Window is the writes between two checkpoints. Its exported methods are for one that
-// is frozen and not yet retired. They may be called concurrently, and the bytes that they give never change.
+// is frozen and not yet retired. They may be called concurrently, and the bytes that they give last until then.
 type Window struct {
 	rows    [stripes]stripe
 	deleted deletions        // changed under all of the table's locks
@@ -19,10 +19,10 @@ type Window struct {
 	views []uint32 // sorted
 }
 
-func newWindow() *Window {
+func newWindow(spare *spareChunks) *Window {
 	w := new(Window)
 	for i := range w.rows {
-		w.rows[i].size = &w.size
+		w.rows[i].size, w.rows[i].spare = &w.size, spare
 	}
 	return w
 }
