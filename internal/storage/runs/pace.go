@@ -14,9 +14,9 @@ const (
 	// A small turn's history or receipt is about an eighth of what it applies.
 	appliedPerByte = 4
 	// idleRate is what merges earn in a second besides.
-	idleRate = 16 << 20
+	idleRate = 2 << 20
 	// mostCredit is the largest burst.
-	mostCredit = 2 << 20
+	mostCredit = 192 << 10
 	paceRest   = 5 * time.Millisecond
 )
 
