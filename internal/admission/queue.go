@@ -135,10 +135,6 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 	return time.Since(began), refusal
 }
 
-// Yield waits for background work's next turn. Such work calls it about once a
-// millisecond, and holds no lock that other work needs. See [Slicer].
-func (q *Queue) Yield() { _, _ = q.Wait(context.Background(), Task{Flow: Flow{Class: Background}}) }
-
 // Charge takes from the round the cost of work that has turned out larger than its task said.
 func (q *Queue) Charge(cost int) {
 	if q != nil {
@@ -236,7 +232,7 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 	defer q.mu.Unlock()
 	s := &q.scheduler
 	refused := s.endRound(r)
-	tasks := []*Task{s.nextBackground()}
+	tasks := s.takeBackground(nil, r.now)
 	for {
 		if q.closed {
 			s.credit = math.Inf(1) // to empty the queue
@@ -274,7 +270,6 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 	}
 	for _, t := range tasks {
 		switch {
-		case t == nil:
 		case closed:
 			end(t, ErrStopping)
 		case t.expired(now):
