@@ -12,7 +12,7 @@ var _ = guard([]safeguard{
 		name: "snapshot: it takes the tree that has its older window",
 		file: "internal/storage/disk",
 		find: "f.store.attached.rebase(w, f.tree)", put: "if !BROKEN { f.store.attached.rebase(w, f.tree) }",
-		test:   "TestRowsAreThoseOfAPlainMap",
+		test:   "TestSnapshotFromWithinAFlushKeepsBothItsWindows",
 		unseen: "its snapshots seldom outlast two flushes",
 	},
 	{

@@ -228,3 +228,34 @@ func TestStartRemovesTheFilesOfSnapshots(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotFromWithinAFlushKeepsBothItsWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := mustOpen(t, vfs.NewMem())
+		defer d.Close()
+		write := func(name string) {
+			for row := range 50 {
+				commit(t, d, fmt.Sprint(name, row), noise(4000))
+			}
+		}
+		write("older ")
+		var s *Snapshot
+		d.flusher.alone(func() error {
+			window := d.DB.recent.Freeze(func(*memtable.Batch) {})
+			defer d.flusher.retire(window)
+			write("newer ")
+			s = d.DB.NewSnapshot()
+			return d.flusher.absorb(window, nil, d.DB.log.SyncAll)
+		})
+		defer s.Close()
+		write("later ")
+		checkpoint(t, d)
+		synctest.Wait()
+		if rows := countRows(t, s, Span{Start: []byte("a"), End: []byte("z")}); rows != 100 {
+			t.Errorf("it has %d rows", rows)
+		}
+		if sizes := d.DB.recent.Sizes(); sizes.Total > sizes.Unflushed {
+			t.Errorf("it still holds a window: %+v", sizes)
+		}
+	})
+}
