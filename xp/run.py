@@ -22,7 +22,7 @@ sp.run("ip link set lo up", shell=True)
 if what == "preload":
     cpus = sys.argv[3].split(); cli("keys", "new", W + "/keys"); ps = start(sys.argv[2], W + "/store", cpus)
     try:
-        r = cli("init", "--nodes", 3, "--wait", "1m"); r = cli("bench", "preload", "--stored", STORED, cpus=cpus[3]); print(r.stderr[-100:], r.stdout[-100:])
+        r = cli("init", "--nodes", 3, "--wait", "1m", "--shards", 6); r = cli("bench", "preload", "--stored", STORED, cpus=cpus[3]); print(r.stderr[-100:], r.stdout[-100:])
     finally:
         for p in ps: p.terminate()
         for p in ps: p.wait()
@@ -38,7 +38,7 @@ try:
         time.sleep(0.5)
         if cli("status", "--check", "--timeout", "1s").returncode == 0: break
     time.sleep(2); t0 = int(time.time()) + 2; WARM = 10
-    load = sp.Popen(["taskset", "-c", cpus[3], W + "/keelhaul", "bench", "--random-ids", "--keys", "500000", "--distribution", "uniform", "--stored", STORED, "--cold", "10", "--start", str(t0), "--warmup", f"{WARM}s", "--duration", f"{SECS}s", "--out", d + "/r"] + (["--rate", rate] if rate != "0" else []), env=dict(env, GOGC="400"), stdout=open(d + "/load", "w"), stderr=sp.STDOUT)
+    load = sp.Popen(["taskset", "-c", cpus[3], W + "/keelhaul", "bench", "--random-ids", "--note-bytes", "600", "--keys", "50000", "--distribution", "uniform", "--stored", STORED, "--cold", "10", "--start", str(t0), "--warmup", f"{WARM}s", "--duration", f"{SECS}s", "--out", d + "/r"] + (["--rate", rate] if rate != "0" else []), env=dict(env, GOGC="400"), stdout=open(d + "/load", "w"), stderr=sp.STDOUT)
     at = lambda t: time.sleep(max(0, t0 + WARM + t - time.time()))
     at(-1); gc = metric("go_gc_duration_seconds_count"); extra = ""
     if "down" in more:
