@@ -28,6 +28,9 @@ type Contents struct {
 
 const basesDir = "bases/"
 
+// A base's write gets the first of these, as a segment of its size does. That doubles with each try that runs out.
+const leastPatience, mostPatience = 15 * time.Second, 2 * time.Minute
+
 // BaseWriter stores a base a part at a time.
 type BaseWriter struct {
 	archive  *Archive
@@ -36,12 +39,13 @@ type BaseWriter struct {
 	contents Contents
 	part     []byte
 	unpacked int
+	patience time.Duration // for the next write
 }
 
 // NewBase begins one. Its Object is filled in at the end.
 func (a *Archive) NewBase(shard ident.Shard, b Base, meta []byte) *BaseWriter {
 	dir := fmt.Sprintf("%s%012d-%d-%s/", basesDir, b.Record, shard, randomName())
-	return &BaseWriter{archive: a, base: b, dir: dir, contents: Contents{Meta: meta}}
+	return &BaseWriter{archive: a, base: b, dir: dir, contents: Contents{Meta: meta}, patience: leastPatience}
 }
 
 // Add takes the next rows.
@@ -57,15 +61,34 @@ func (w *BaseWriter) flush(ctx context.Context) error {
 	if w.unpacked == 0 {
 		return nil
 	}
-	part, err := w.archive.put(ctx, fmt.Sprintf("%s%06d", w.dir, len(w.contents.Parts)), w.part)
+	part, err := w.put(ctx, fmt.Sprintf("%s%06d", w.dir, len(w.contents.Parts)), w.part)
 	w.contents.Parts, w.part, w.unpacked = append(w.contents.Parts, part), nil, 0
 	return err
+}
+
+// put repeats a write that gets no answer. A shard without a base stops all cuts, so one lost request must not be
+// waited for long after the store is back. Each try has the same name and bytes, so one that lands late does no harm.
+func (w *BaseWriter) put(ctx context.Context, name string, data []byte) (Object, error) {
+	for {
+		began := time.Now()
+		try, cancel := context.WithTimeout(ctx, w.patience)
+		stored, err := w.archive.put(try, name, data)
+		ranOut := try.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil { // so that a slow link does not begin each part in vain
+			w.patience = min(max(2*time.Since(began), leastPatience), mostPatience)
+		}
+		if err == nil || !ranOut || w.patience == mostPatience {
+			return stored, err
+		}
+		w.patience = min(2*w.patience, mostPatience)
+	}
 }
 
 // Finish stores the rest.
 func (w *BaseWriter) Finish(ctx context.Context) (_ Base, err error) {
 	if err = w.flush(ctx); err == nil {
-		w.base.Object, err = w.archive.put(ctx, w.dir+"contents", w.archive.encode(w.contents))
+		w.base.Object, err = w.put(ctx, w.dir+"contents", w.archive.encode(w.contents))
 	}
 	return w.base, err
 }

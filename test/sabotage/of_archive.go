@@ -100,6 +100,13 @@ var _ = guard([]safeguard{
 		unseen: notArchived,
 	},
 	{
+		name: "archive: a base's write that gets no answer is repeated",
+		file: "internal/archive/base.go",
+		find: "|| !ranOut ||", put: "|| BROKEN || !ranOut ||",
+		test:   "TestABaseOutlastsWritesThatGetNoAnswer",
+		unseen: notArchived,
+	},
+	{
 		name: "archive: a record must follow the one before",
 		file: "internal/archive",
 		find: "if r.Previous != before.Digest {", put: "if !BROKEN && r.Previous != before.Digest {",

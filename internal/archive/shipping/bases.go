@@ -21,8 +21,6 @@ import (
 const (
 	// baseRate bounds the bytes of rows that a node reads for bases in a second.
 	baseRate = 64 << 20
-	// partTimeout bounds the storing of one part.
-	partTimeout = 2 * time.Minute
 	// pinAtMost is how long a base may keep replaced rows on a disk that is short of room.
 	pinAtMost = time.Minute
 )
@@ -148,8 +146,6 @@ func (b *bases) upload(ctx context.Context, a *archive.Archive, l *replication.L
 			return base, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
-	defer cancel()
 	return w.Finish(ctx)
 }
 
@@ -178,7 +174,5 @@ func (b *bases) store(ctx context.Context, w *archive.BaseWriter, page api.Rows)
 		}
 	}
 	b.Queue.Yield()
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
-	defer cancel()
 	return w.Add(ctx, page)
 }
