@@ -39,7 +39,7 @@ In one run on busy cores, `TestEverythingAtOnce/256MiB` then failed with a peak 
 - A place that was emptied, and then started again, went on from the few records that were written before anybody noticed. Its cuts named bases that were gone. Each record now names the mark that its writer saw, and such remains are refused.
 - The search for a time gave up at a long run of missing records, so old records that had been deleted by hand hid the newest cut. It now steps over them by listing. Nor does a damaged note of `prune` stop a restore.
 - The test of real processes once saw more charges than fees. Its load was still retrying, and reached the restored cluster between the two sums.
-- Seed 3 later made no cut for 45 s after its faults. A shard began a new generation, and the write of its first base fell into 3 s in which the bucket was silent. Segments give up after 15 s and records after 20, but a base's one try had two minutes, and no cut can be made without it. Such a write is now repeated after 15, 30 and 60 s, and the last try has the two minutes. A plain limit of 15 s was not tried: a slow link would never finish a base. The cost is that a store that stays silent holds a base's view for 225 s, not 120, and that a slow link wastes up to 105 s on a base's first part.
+- Seed 3 later made no cut for 45 s after its faults. A shard began a new generation, and the write of its first base fell into 3 s in which the bucket was silent. Segments give up after 15 s and records after 20, but a base's one try had two minutes, and no cut can be made without it. Such a write is now repeated after 15, 30 and 60 s, and the last try has the two minutes. A plain limit of 15 s was not tried: a slow link would never finish a base. The cost is that a store that stays silent holds a base's view for 225 s, not 120, and that a slow link wastes up to 105 s on a base's first part. The cause was read from the failed run's log: eight more runs of that seed on the old code passed, so its passing proves nothing. With the first write of a base lost on purpose, the old code failed a simulated drill in the same words, and the new passed.
 
 ## What is left
 
