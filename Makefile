@@ -3,8 +3,8 @@ CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 .PHONY: clients client-tools build run test seeds race bench lint generate golden seal chaos audit sim sabotage bugs fuzz
 
-build: ## Build bin/parcelwise and bin/keelhaul, and for the tests under faults bin/lab and bin/testbed
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/lab ./test/testbed
+build: ## Build bin/parcelwise, bin/keelhaul and bin/keelhaul-node, and for the tests under faults bin/lab and bin/testbed
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./cmd/keelhaul-node ./test/lab ./test/testbed
 
 run: build ## Start a cluster, and see a fee sent twice and charged once
 	@sh examples/parcelwise/tour.sh
@@ -19,7 +19,7 @@ seeds: ## Run the tests on fresh seeds: make seeds COUNT=20 PACKAGES=./internal/
 
 # A few tests are about sheer volume, and would take the race detector many minutes each.
 BULKY = TestNeededCopiesSpare|TestAMultitudeOfFailingTimers|TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
-CORE = ./client $(addprefix ./internal/,admission cluster/directory cluster/membership cluster/witness gateway gateway/express gateway/router host journal node replication storage/disk storage/wal transport)
+CORE = ./client $(addprefix ./internal/,admission cluster/directory cluster/membership cluster/witness gateway gateway/express gateway/router host journal node worker replication storage/disk storage/wal transport)
 race: ## Run the tests of the core under the race detector, which needs a C compiler
 	$(SUITE) -race -skip '$(BULKY)' $(CORE)
 
@@ -32,6 +32,7 @@ release: ## Build the last commit's release into out/release, and publish nothin
 
 release-check: release out/bin/helm ## Install each of its files elsewhere, and try it; needs root, skopeo, umoci and qemu-user-static
 	PATH="$(CURDIR)/out/bin:$$PATH" go test -tags release -count 1 -skip "TestNew|TestANew" $(if $(JOBS),-parallel $(JOBS)) ./test/install
+	RELEASE="$(CURDIR)/out/release" go test -count 1 -run PythonTutorial ./test/tutorial
 
 out/bin/helm:
 	GOBIN="$(CURDIR)/out/bin" CGO_ENABLED=0 go install -trimpath helm.sh/helm/v4/cmd/helm@v4.3.2
@@ -65,15 +66,16 @@ out/kafka: connect/test/pom.xml
 	mv $@.new $@
 
 clients: client-tools ## Check and test the Python and TypeScript clients
-	CI=true go test ./test/clients
+	CI=true go test ./test/clients ./test/workers
 
-client-tools: clients/python/.venv/bin/mypy ## Install their type checkers, and check the Python client's types
+client-tools: clients/python/.venv/installed ## Install their type checkers, and check the Python client's types
 	cd clients/python && .venv/bin/mypy --cache-dir .venv/cache
 	cd clients/typescript && npm install --no-audit --no-fund
 
-clients/python/.venv/bin/mypy:
+clients/python/.venv/installed:
 	python3 -m venv clients/python/.venv
-	clients/python/.venv/bin/pip install --quiet mypy==2.5.0
+	clients/python/.venv/bin/pip install --quiet mypy==2.5.0 pydantic==2.14.4
+	touch $@
 
 generate: ## Regenerate the Protocol Buffers code
 	$(TOOL) buf generate
@@ -96,7 +98,7 @@ audit: build ## Check the documents' promises from the outside; needs root, nft,
 promises: ## Check test/record/PROMISES.md on real nodes under faults; needs root, nft, strace and Python, and most of an hour
 	@JOBS=$(JOBS) test/record/all.sh $(RUNS)
 
-SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 8000001-8000008 9000001-9000008 9000011 9000079 10000001-10000008 12000001-12000006 failed
+SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 7000001-7000012 8000001-8000008 9000001-9000008 9000011 9000079 10000001-10000008 12000001-12000006 failed
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one
 	go run ./test/sim/sweep $(if $(JOBS),-jobs $(JOBS)) $(SEEDS)
 

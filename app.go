@@ -18,7 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
-	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // App is a program that has flags of its own, or services for its actors to call.
@@ -87,7 +86,7 @@ func (a App) Main() {
 func (a App) commands() []*cobra.Command {
 	serve, clash := a.serveCommand()
 	return []*cobra.Command{
-		commands.Dev(a.Types, a.Flags, clash), serve, commands.Schema(a.Flags, a.release), program.VersionCommand(),
+		commands.Dev(a.Types, a.Flags, clash), serve, commands.Schema(a.Flags, a.program), program.VersionCommand(),
 	}
 }
 
@@ -102,18 +101,13 @@ func settle(cmd *cobra.Command) error {
 	return nil
 }
 
-// release has the schemas that a node of this program would register. Its services are known only once Setup has run.
-func (a App) release() (gate.Release, error) {
-	n := Node{Types: a.Types, Log: slog.Default()}
+// program is what a node would run. Its services are known only once Setup has run.
+func (a App) program(worker string) (commands.Program, error) {
+	n := Node{Types: a.Types, Worker: worker, Log: slog.Default()}
 	if sandboxed = true; a.Setup != nil {
 		if err := a.Setup(&n); err != nil {
-			return nil, err
+			return commands.Program{}, err
 		}
 	}
-	types, err := actor.Registry(n.Types...)
-	if err != nil {
-		return nil, err
-	}
-	services, err := actor.ServicesOf(types, n.Services...)
-	return gate.ReleaseOf(types, services, ""), err
+	return commands.Program{Types: n.Types, Services: n.Services, Worker: n.Worker}, nil
 }

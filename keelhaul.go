@@ -28,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/node/commands"
 	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 )
@@ -49,6 +50,13 @@ type Node struct {
 	Types []actor.Definition
 	// Services are what the actors may [actor.Call]. Every node needs them all.
 	Services []actor.Provider
+
+	// Worker, if set, is a line for the shell that starts a program with more types and services, such as
+	// "python app.py". Workers is how many of it take turns at once: by default one for each four cores, up to 8.
+	// One that has over WorkerMemory bytes, 512 MiB by default, is replaced.
+	Worker       string
+	Workers      int
+	WorkerMemory int64
 
 	// Name is unique in the cluster, and stays the same if the disk is replaced.
 	Name string
@@ -137,11 +145,8 @@ func (n Node) Run(ctx context.Context) error {
 	} else if v > journal.Version {
 		return fmt.Errorf("--cluster-version can be %d at most for this program", journal.Version)
 	}
-	types, err := actor.Registry(n.Types...)
-	if err != nil {
-		return err
-	}
-	services, err := actor.ServicesOf(types, n.Services...)
+	code := commands.Program{Types: n.Types, Services: n.Services, Worker: n.Worker}
+	types, services, err := code.InGo()
 	if err != nil {
 		return err
 	}
@@ -166,6 +171,11 @@ func (n Node) Run(ctx context.Context) error {
 	if Sandboxed() {
 		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, process.SandboxMemory(n.Memory))
 	}
+	running, err := code.Start(ctx, commands.WorkerLimits{Count: n.Workers, Memory: n.WorkerMemory, TurnTimeout: n.TurnTimeout}, e.Log)
+	if err != nil {
+		return err
+	}
+	defer running.Close()
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {
 	case err == nil:
@@ -190,8 +200,9 @@ func (n Node) Run(ctx context.Context) error {
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		e.Log.Info("the hypervisor cannot tell this node if its machine is restored from a snapshot", "err", err)
 	}
-	return node.Run(ctx, node.Config{
-		Env: e, Types: types, Services: services, Sandbox: launch, Executable: sandbox.SelfDigest(), Cores: runtime.GOMAXPROCS(0),
+	err = node.Run(ctx, node.Config{
+		Env: e, Types: running.Types, Services: running.Services, Trouble: running.Trouble,
+		Sandbox: launch, Executable: sandbox.SelfDigest() ^ running.Code, Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
@@ -199,4 +210,5 @@ func (n Node) Run(ctx context.Context) error {
 		Memory: n.Memory, Resting: n.resting,
 		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, StopDelay: n.StopDelay, ClusterVersion: n.ClusterVersion,
 	})
+	return code.Reworded(err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
+	"github.com/keelhaul/keelhaul/internal/worker"
 )
 
 // serveCommand also returns the error with which the command will end at once, if the program has one of its flags.
@@ -67,6 +68,10 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.Var((*process.ByteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
 	flags.DurationVar(&n.RepairAfter, "repair-after", directory.DefaultRepairAfter, "how long a node stays dead before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&n.TurnTimeout, "turn-timeout", 0, "how long a handler may run (default 2s)")
+	flags.StringVar(&n.Worker, "worker", "", "the `command` of a program with actors in Python, such as \"python app.py\"")
+	flags.IntVar(&n.Workers, "workers", 0, "how many of those take turns at once (default: one for each four cores, up to 8)")
+	flags.Var((*process.ByteSize)(&n.WorkerMemory), "worker-memory", "above this a worker is replaced, and at twice this killed")
+	flags.Lookup("worker-memory").DefValue = new(process.ByteSize(worker.DefaultMemory)).String()
 	flags.DurationVar(&n.StopDelay, "stop-delay", 0, "how long a stopping node fails /readyz and still serves, so that a load balancer drops it first")
 	flags.Uint32Var(&n.ClusterVersion, "cluster-version", 0, "hold the cluster at this `version`, so that an upgrade can be rolled back")
 	flags.StringVar(&n.Profiler, "pprof", "", "`IP:PORT` for Go's profiler, at /debug/pprof/profile, /heap and so on; with --keys, for admins only")

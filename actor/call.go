@@ -68,6 +68,9 @@ type Limits struct {
 	// Concurrency is how many attempts each node makes at once; 64 if zero.
 	// Other calls wait on the disk, and delay nothing else.
 	Concurrency int
+	// PerSecond is the most attempts that all nodes together begin in a second, evenly spaced; any number if zero.
+	// The others wait on the disk, and their deadlines run on. It may be exceeded for a moment while a node fails or returns.
+	PerSecond int
 	// Timeout ends the context of an attempt; 10 s if zero, and at most a year.
 	Timeout time.Duration
 }
@@ -92,10 +95,11 @@ type Provider struct {
 func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request Q) (R, error), limits Limits, earlier ...Conversion) Provider {
 	p := Provider{name: string(s), service: &app.Service{
 		Concurrency: cmp.Or(limits.Concurrency, 64), Timeout: min(cmp.Or(limits.Timeout, 10*time.Second), app.LongestTimeout),
+		PerSecond: limits.PerSecond,
 	}}
 	p.err = checkName(p.name)
 	p.types = &serviceTypes{request: reflect.TypeFor[Q](), reply: reflect.TypeFor[R](), earlier: earlier}
-	if limits.Concurrency < 0 || limits.Timeout < 0 {
+	if limits.Concurrency < 0 || limits.Timeout < 0 || limits.PerSecond < 0 {
 		p.err = errors.Join(p.err, errors.New("its limits cannot be negative"))
 	}
 	p.bind = func(service *app.Service, replies *place) {

@@ -113,6 +113,13 @@ var (
 // A connection that was refused shows that; a time-out or a 503 does not.
 var ErrNotSent = app.ErrNotSent
 
+// RetryAfter is for a provider to return in place of err, if its service has said when to try again. That call's next
+// attempt then comes no sooner, whatever its [Retry] says; the wait is at most a year. The attempt counts as a failure,
+// and a [Deadline] still ends the call. err may wrap [ErrNotSent].
+func RetryAfter(wait time.Duration, err error) error {
+	return &app.RetryAfter{Wait: min(max(wait, 0), app.LongestTimeout), Cause: err}
+}
+
 var causes = map[app.Why]error{
 	app.PastDeadline: ErrTimeout, app.Cancelled: ErrCancelled, app.GaveUp: ErrGaveUp, app.Skipped: ErrSkipped, app.NameUsed: ErrNameUsed,
 }

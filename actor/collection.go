@@ -81,25 +81,34 @@ func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
 	if !c.held(t) {
 		return
 	}
-	held := t.collections[string(c)]
-	data, err := encodeShown(held.codec, held.swell, &value, nil, limits.Output)
+	t.putItem(string(c), string(key), &value)
+}
+
+// putItem takes a pointer to a value of a collection that is held.
+func (e *effects) putItem(name, key string, value any) {
+	held := e.collections[name]
+	data, err := encodeShown(held.codec, held.swell, value, nil, limits.Output)
 	if size := app.Counted(data); size > MaxValueBytes && size <= limits.Fields {
-		data = countedAsJSON(data, func() ([]byte, error) { return clientjson.Show(&value) })
+		data = countedAsJSON(data, func() ([]byte, error) { return clientjson.Show(value) })
 	}
 	switch {
 	case err != nil:
-		t.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", string(c), err)
-	case !ident.ValidKey(string(key)):
-		t.refusal = fmt.Errorf("cannot put the key %.40q in %q: a key is 1 to %d bytes of UTF-8", string(key), string(c), ident.MaxKeyBytes)
+		e.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", name, err)
+	case !ident.ValidKey(key):
+		e.refusal = fmt.Errorf("cannot put the key %.40q in %q: a key is 1 to %d bytes of UTF-8", key, name, ident.MaxKeyBytes)
 	case app.Counted(data) > MaxValueBytes:
-		t.refusal = fmt.Errorf("a value in %q would be %d bytes, over the limit of %d: spread it over several keys", string(c), app.Counted(data), MaxValueBytes)
+		e.refusal = fmt.Errorf("a value in %q would be %d bytes, over the limit of %d: spread it over several keys", name, app.Counted(data), MaxValueBytes)
 	default:
-		c.write(t, key, data)
+		e.writeItem(name, key, data)
 	}
 }
 
 // Delete removes the value under a key, if there is one.
-func (c Collection[S, K, V]) Delete(t *Turn[S], key K) { c.write(t, key, nil) }
+func (c Collection[S, K, V]) Delete(t *Turn[S], key K) {
+	if c.held(t) {
+		t.writeItem(string(c), string(key), nil)
+	}
+}
 
 // Len is the number of items. It is kept, not counted.
 func (c Collection[S, K, V]) Len(t *Turn[S]) int {
@@ -159,8 +168,12 @@ func (c Collection[S, K, V]) read(t *Turn[S], row string) []byte {
 	if !c.held(t) {
 		return nil
 	}
-	data, err := t.rows.Get(row)
-	t.misread(err)
+	return t.readRow(row)
+}
+
+func (e *effects) readRow(row string) []byte {
+	data, err := e.rows.Get(row)
+	e.misread(err)
 	return data
 }
 
@@ -169,24 +182,24 @@ func (c Collection[S, K, V]) decode(t *Turn[S], data []byte) (value V) {
 	return value
 }
 
-// write changes an item, and the length with it.
-func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
-	row := app.ItemRow(string(c), string(key))
-	old := c.read(t, row)
+// writeItem changes an item, and the length with it.
+func (e *effects) writeItem(name, key string, data []byte) {
+	row := app.ItemRow(name, key)
+	old := e.readRow(row)
 	had, has := old != nil, data != nil
 	if had {
-		t.misread(t.collections[string(c)].judge(old))
+		e.misread(e.collections[name].judge(old))
 	}
 	if had || has {
-		t.rows.Set(&app.Row{Name: row, Value: data})
+		e.rows.Set(&app.Row{Name: row, Value: data})
 	}
 	if had == has && bytes.Equal(app.SchemaOf(old), app.SchemaOf(data)) {
 		return
 	}
-	length := &app.Row{Name: app.LengthRow(string(c))}
-	stored := c.read(t, length.Name)
+	length := &app.Row{Name: app.LengthRow(name)}
+	stored := e.readRow(length.Name)
 	n, err := app.Length(stored)
-	if t.misread(err); has && !had {
+	if e.misread(err); has && !had {
 		n++
 	} else if had && !has {
 		n--
@@ -194,7 +207,7 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	if n > 0 {
 		length.Value = censusIn(stored).add(app.SchemaOf(data), 1).add(app.SchemaOf(old), -1).on(strconv.AppendInt(nil, int64(n), 10))
 	}
-	t.rows.Set(length)
+	e.rows.Set(length)
 }
 
 // misread notes a failed read, for which the handler got a zero value. Whatever it

@@ -18,6 +18,7 @@ import (
 type Definition struct {
 	parts   any // a []Part[S]
 	compile func(whole *program, parts any) (*app.Type, error)
+	worker  *workerProgram // in place of those two: see [OfWorker]
 }
 
 // program is what a turn must know of all the actor types. It is complete before any turn runs.
@@ -60,7 +61,7 @@ type kind[S any] struct {
 //
 // Mistakes in a definition are reported, all together, when the program starts.
 func Define[S any](name string, parts ...Part[S]) Definition {
-	return Definition{parts, func(whole *program, parts any) (*app.Type, error) {
+	return Definition{parts: parts, compile: func(whole *program, parts any) (*app.Type, error) {
 		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*place{}, program: whole}
 		errs := []error{checkName(name)}
 		for _, p := range parts.([]Part[S]) {
@@ -245,9 +246,13 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 		states   = map[reflect.Type]string{}
 		whole    = &program{sent: map[[2]reflect.Type]*place{}, replies: map[reflect.Type]*place{}, sequels: map[[2]reflect.Type]bool{}}
 		errs     []error
+		worker   *workerProgram
 	)
 	for _, d := range definitions {
-		if d.compile == nil {
+		if d.worker != nil {
+			worker = d.worker
+			continue
+		} else if d.compile == nil {
 			errs = append(errs, errors.New("empty actor.Definition: make it with actor.Define"))
 			continue
 		}
@@ -271,5 +276,8 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 		return nil, err
 	}
 	whole.names = registry.Names()
+	if err := worker.addTo(registry, whole); err != nil {
+		return nil, err
+	}
 	return registry, nil
 }

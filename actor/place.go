@@ -8,9 +8,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // place moves the values of one message, collection, reply or service to and from their stored form.
@@ -23,6 +23,9 @@ type place struct {
 	// For errors, what names a value, and where names the function that takes its conversions.
 	what, where string
 	ofService   bool // it is that of a request
+	ofWorker    bool // its type was made from a worker's schema, and has no name
+	// receiver is set for a stub's message. It stores that message's JSON under the type of the worker that takes it.
+	receiver func(json []byte) ([]byte, error)
 }
 
 // newPlace passes over the conversions to other types. Its error says what the program must change.
@@ -85,6 +88,8 @@ func (p *place) encodeMessage(m any) ([]byte, error) {
 	shown, err := clientjson.Show(m)
 	if err != nil {
 		return nil, err
+	} else if p.receiver != nil {
+		return p.receiver(shown)
 	}
 	data, err := p.codec.Encode(shown, m)
 	if v, _ := app.CutValue(data); len(shown) <= limits.Body && len(v.Fields) > limits.Fields {
@@ -257,7 +262,9 @@ func (p *place) rewrite(data []byte, keepJSON bool) ([]byte, error) {
 func (p *place) rewriteMessage(data []byte) ([]byte, error) { return p.rewrite(data, true) }
 
 func (p *place) errMisfit(err error) error {
-	if _, unstated := err.(values.Unstated); unstated {
+	if p.ofWorker {
+		return errWorkerCannotRead(p.what, err)
+	} else if _, unstated := err.(values.Unstated); unstated {
 		return fmt.Errorf("cannot read %s as %v: %w", p.what, p.typ, perhapsNewer(err))
 	}
 	return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",

@@ -8,11 +8,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
+// viewer shows a type's stored values as JSON.
+type viewer interface {
+	view(app.State) ([]byte, error)
+	viewItem(collection string, data []byte) ([]byte, error)
+}
+
+func (k *kind[S]) view(stored app.State) ([]byte, error) { return k.state.view(stored) }
+
 // makeRoom sees that a turn which is within [limits.Output] can be saved, with the schemas and the fields that this does not count.
-func (k *kind[S]) makeRoom(out *app.Output, in *app.Input) error {
+func makeRoom(out *app.Output, in *app.Input, k viewer) error {
 	stored := out.StoredSize() // which is no less than its Size, and cheaper
 	if stored > limits.Output && out.Size() > limits.Output {
-		out.State.Data = countedAsJSON(out.State.Data, func() ([]byte, error) { return k.state.view(out.State) })
+		out.State.Data = countedAsJSON(out.State.Data, func() ([]byte, error) { return k.view(out.State) })
 		for _, r := range out.Rows {
 			if name, _, item := strings.Cut(r.Name, app.ItemRow("", "")); item && r.Value != nil {
 				r.Value = countedAsJSON(r.Value, func() ([]byte, error) { return k.viewItem(name, r.Value) })

@@ -7,9 +7,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/migrate/frozen"
 	"github.com/keelhaul/keelhaul/internal/values"
 	"github.com/keelhaul/keelhaul/internal/values/clientjson"
-	"github.com/keelhaul/keelhaul/internal/values/frozen"
 )
 
 // Migrate says how to read state that was stored at an earlier version. A type
@@ -52,6 +52,9 @@ func newVersion[S any](t reflect.Type, upgrade func(any) (S, error)) (version[S]
 	codec, err := values.ForState(t)
 	if err = cmp.Or(clientjson.CheckState(t), err); err != nil {
 		return version[S]{}, err
+	}
+	if upgrade == nil {
+		codec.Carry()
 	}
 	return version[S]{t, codec, codec.Swell(), values.MarshalersOf(t, true), upgrade}, nil
 }

@@ -159,6 +159,9 @@ func (e *effects) putTimer(timer app.Timer) {
 
 // encode names and encodes a message for the actors whose state has the Go type to.
 func (e *effects) encode(to reflect.Type, m any, sequel bool) (name string, body []byte, ok bool) {
+	if ready, is := m.(encoded); is {
+		return ready.name, ready.body, true
+	}
 	name, err := e.program.names.Message(to, m)
 	if err == nil && sequel != e.program.sequels[[2]reflect.Type{to, app.TypeOf(m)}] {
 		err = fmt.Errorf("%T serves as both a message and a sequel: give the sequel a type of its own, and register that with actor.OnAnswer", m)
@@ -237,7 +240,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
-	if err := k.makeRoom(&out, &in); err != nil {
+	if err := makeRoom(&out, &in, k); err != nil {
 		return app.Output{}, err
 	}
 	return out, nil

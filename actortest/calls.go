@@ -205,7 +205,7 @@ func (w *World) attempt(a alarm) {
 	if c.Retry.Spent(c.attempts) {
 		w.stop(a, app.GaveUp)
 	} else {
-		w.schedule(a, w.now.Add(c.Retry.Wait(c.attempts)))
+		w.schedule(a, w.now.Add(max(c.Retry.Wait(c.attempts), app.RetryAfterOf(err))))
 	}
 	if errors.Is(err, app.ErrMisfit) {
 		w.t.Fatalf("actortest: the call of %v to %q failed: %v", a.to, c.Service, err)

@@ -3,6 +3,7 @@ package actortest
 import (
 	"bytes"
 	"cmp"
+	"net/url"
 	"reflect"
 	"slices"
 
@@ -20,16 +21,24 @@ func Find[S any](w *World, index string, where Where) (keys []actor.Key[S]) {
 	w.t.Helper()
 	name, err := w.names.Type(reflect.TypeFor[S]())
 	w.must(err)
+	conditions, err := where.Conditions()
+	w.must(err)
+	for _, key := range w.find(name, index, conditions) {
+		keys = append(keys, actor.Key[S](key))
+	}
+	return keys
+}
+
+func (w *World) find(name, index string, conditions url.Values) (keys []string) {
+	w.t.Helper()
 	typ := w.types[name]
 	x, ok := typ.Index(index)
 	if !ok {
 		w.t.Fatalf("actortest: %s has no index %q; it has %q", name, index, typ.Indexes)
 	}
-	conditions, err := where.Conditions()
-	w.must(err)
 	wanted, err := x.Range(conditions)
 	w.must(err)
-	values := map[actor.Key[S]]app.IndexValue{}
+	values := map[string]app.IndexValue{}
 	for a, stored := range w.actors {
 		if a.Type != name {
 			continue
@@ -37,12 +46,12 @@ func Find[S any](w *World, index string, where Where) (keys []actor.Key[S]) {
 		entries, err := typ.IndexState(stored.state, 0)
 		w.must(err)
 		for _, e := range entries {
-			if key := actor.Key[S](a.Key); e.Index == x.ID && wanted.Contains(e.Value) {
+			if key := a.Key; e.Index == x.ID && wanted.Contains(e.Value) {
 				keys, values[key] = append(keys, key), e.Value
 			}
 		}
 	}
-	slices.SortFunc(keys, func(a, b actor.Key[S]) int { return cmp.Or(bytes.Compare(values[a], values[b]), cmp.Compare(a, b)) })
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(bytes.Compare(values[a], values[b]), cmp.Compare(a, b)) })
 	return keys
 }
 

@@ -241,7 +241,7 @@ func (w *World) run(d alarm) (out app.Output, err error) {
 	if d.timer != "" && d.exchange == "" {
 		in.Beat = d.set.Beat(w.now.UnixMilli())
 	}
-	if out, err = typ.Handlers[d.message].Run(in); err == nil {
+	if out, err = typ.Handlers[d.message].Run(in); err == nil && typ.Remote == nil { // a worker gets the time in one form only
 		if err := tryWithNodeClock(typ.Handlers[d.message], in); err != nil {
 			return app.Output{}, err
 		}

@@ -45,7 +45,7 @@ func TestDialsGoRoundANamesAddressesOnceItsNodeHasFailed(t *testing.T) {
 		n := new(node)
 		for i := range 5 {
 			if i == 2 {
-				new(Client).blame(n, errSilent)
+				new(routing).blame(n, errSilent)
 			}
 			if _, err := d.plain("nodes:7700", n); err != nil {
 				t.Fatal(err)

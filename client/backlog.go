@@ -13,7 +13,7 @@ type backlog struct {
 	ordered      actorLines
 	count        int              // of calls
 	calls        map[uint64]int32 // how many each message has, by [messageID.hash], but for the calls that have begun an ordered line
-	doubted      doubted
+	doubts       doubtStarts
 	stopAndWaits idleStopAndWaits
 	taken        uint64 // calls so far
 	closed       bool

@@ -1,13 +1,13 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -20,13 +20,12 @@ import (
 // syntaxOnly leaves what is inside a body or a reply to those who read it.
 var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
-// post makes one attempt at each call, in one request, and also returns how long that waited
-// in the node's queues. It needs no lock: what it reads of a call does not change while
-// that is in flight. It counts in connecting until it has a connection.
-func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
-	wanted := &need{handshake: handshake, connecting: connecting}
-	ctx := context.WithValue(q.ctx, needKey{}, wanted)
-	cutOffs, attempt := 0, api.Attempt{Sender: q.name, Number: q.requests.Add(1)}
+// post makes one attempt at each call, in one request, and also returns what the
+// answer's headers say. Early gets some acknowledgements sooner, which the outcomes have too. It needs no lock: what it reads of a call does not change while
+// that is in flight.
+func (q *requester) post(ctx context.Context, n *node, number uint64, calls []*call, wanted *need, early func([]api.EarlyAck)) ([]outcome, advice) {
+	ctx = context.WithValue(ctx, needKey{}, wanted)
+	cutOffs, attempt := 0, api.Attempt{Sender: q.name, Number: number}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
 	}
@@ -38,28 +37,46 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 		header.Set(api.HeaderDoubt, ages)
 	}
 	path, body, decode, framed := "/v1/batch", []byte(nil), decodeResults, false
+	var err error
 	if k := calls[0]; k.goesBare() {
 		if header.Set(api.HeaderID, k.ID); k.Producer != nil {
 			header.Set(api.HeaderProducer, k.Producer.String())
 		}
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
-	} else if framed = q.frames.Load() && !n.onlyJSON.Load() && fitFrame(calls); framed {
+	} else if slices.ContainsFunc(calls, (*call).namesMore) && (n.onlyJSON.Load() || !q.chained.Load()) {
+		err = errNoFrames
+	} else if q.chained.Load() && !n.onlyJSON.Load() {
+		header.Set("Content-Type", api.ChainsType)
+		body, decode, framed = encodeFrame(calls, (*api.Send).AppendChained), decodeFrame, true
+	} else if q.frames.Load() && !n.onlyJSON.Load() && fitFrame(calls) {
 		header.Set("Content-Type", api.FrameType)
-		body, decode = encodeFrame(calls), decodeFrame
+		body, decode, framed = encodeFrame(calls, (*api.Send).AppendFrame), decodeFrame, true
 	} else {
 		body = encodeBatch(calls)
 	}
 	upload := uploadTime(len(body), cutOffs)
 	outcomes := make([]outcome, len(calls))
+	wanted.early = func(parts *bufio.Reader) (http.Header, error) {
+		return api.ReadEarly(parts, len(calls), func(acks []api.EarlyAck) {
+			for _, a := range acks {
+				outcomes[a.Place] = outcome{ack: a.Ack, early: true}
+			}
+			early(acks)
+		})
+	}
 	var advice advice
-	err := q.hail(n, upload, cutOffs)
+	if err == nil {
+		err = q.hail(n, upload, cutOffs)
+	}
 	if err == nil {
 		advice, err = q.exchange(ctx, n, http.MethodPost, path, body, upload, header, func(answer []byte) error {
 			return decode(answer, outcomes)
 		})
 	}
 	if framed && mayRejectFrames(err) {
-		if n.onlyJSON.Store(true); api.HasCode(err, api.CodeInvalid) {
+		n.onlyJSON.Store(true)
+		q.unframed.Store(true)
+		if api.HasCode(err, api.CodeInvalid) {
 			err = errNoFrames
 		}
 	}
@@ -73,7 +90,7 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 	}
 	for i := range outcomes {
 		o := &outcomes[i]
-		if err != nil {
+		if err != nil && !o.early {
 			*o = outcome{err: err}
 		}
 		if o.err != nil {
@@ -81,13 +98,10 @@ func (q *requester) post(n *node, calls []*call, connecting *atomic.Int32, hands
 			o.uncertain = uncertain(o.err)
 			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}
-		// If a batch has a message twice, the attempt is the first call's.
-		if k := calls[i]; !k.repeat || !slices.ContainsFunc(calls, func(other *call) bool { return other.hash == k.hash && other.number < k.number }) {
-			k.own.note(attempt.Number, o)
-		}
 	}
+	creditTurns(number, calls, outcomes)
 	noteHosts(advice.hosts, outcomes)
-	return outcomes, advice.waited
+	return outcomes, advice
 }
 
 // mayRejectFrames reports whether a batch may have failed for being binary, as at a node that has been rolled back, or at a firewall.
@@ -104,7 +118,7 @@ func (q *requester) hail(n *node, upload time.Duration, cutOffs int) error {
 	if cutOffs == 0 || upload <= longUpload {
 		return nil
 	}
-	_, err := q.standing(n)
+	_, _, err := q.standing(n)
 	if _, answered := err.(*api.Error); answered {
 		return nil // it is for the batch to get a verdict
 	}
@@ -125,19 +139,34 @@ func fitFrame(calls []*call) bool {
 	return !slices.ContainsFunc(calls, func(k *call) bool { return k.Producer != nil })
 }
 
-func encodeFrame(calls []*call) []byte {
+func (k *call) namesMore() bool { return len(k.moreAfter) > 0 }
+
+func encodeFrame(calls []*call, appendSend func(*api.Send, []byte) []byte) []byte {
 	frame := api.BeginFrame(make([]byte, 0, encodedSize(calls, 12)), len(calls))
+	s := new(api.Send)
 	for _, k := range calls {
-		s := api.Send{Type: k.Type, Key: k.Key, Message: k.Name, ID: k.ID, After: k.after, Body: k.Body}
-		frame = s.AppendFrame(frame)
+		s.Type, s.Key, s.Message, s.ID, s.Body = k.Type, k.Key, k.Name, k.ID, k.Body
+		s.After, s.MoreAfter, s.AfterSent, s.Producer = k.after, k.moreAfter, k.afterSent, api.Producer{}
+		if k.Producer != nil {
+			s.Producer = *k.Producer
+		}
+		frame = appendSend(s, frame)
 	}
 	return frame
 }
 
+// decodeFrame fills in the outcomes that have not come early.
 func decodeFrame(answer []byte, outcomes []outcome) error {
-	return api.DecodeResults(answer, len(outcomes), func(i int, ack Ack, err *api.Error) {
-		if outcomes[i].ack = ack; err != nil {
-			outcomes[i].err = err
+	rest := make([]*outcome, 0, len(outcomes))
+	for i := range outcomes {
+		if !outcomes[i].early {
+			rest = append(rest, &outcomes[i])
+		}
+	}
+	return api.DecodeResults(answer, len(rest), func(i int, ack Ack, err *api.Error) {
+		rest[i].ack = ack
+		if err != nil {
+			rest[i].err = err
 		}
 	})
 }
@@ -146,7 +175,7 @@ func decodeFrame(answer []byte, outcomes []outcome) error {
 func encodedSize(calls []*call, envelope int) int {
 	size := envelope
 	for _, k := range calls {
-		size += envelope + len(k.Type) + len(k.Key) + len(k.Name) + len(k.ID) + len(k.after) + len(k.Body)
+		size += envelope + len(k.Type) + len(k.Key) + len(k.Name) + len(k.ID) + len(k.after) + len(k.Body) + len(k.moreAfter)*(len(k.ID)+1)
 	}
 	return size
 }

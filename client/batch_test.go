@@ -20,7 +20,7 @@ func FuzzEncodeBatch(f *testing.F) {
 	f.Add("box", "a", `{"cents": 1}`)
 	f.Add("\"\\\x00\u2028", "é", `[null]`)
 	f.Fuzz(func(t *testing.T, key, id, body string) {
-		k := &call{Message: Message{Type: "t", Key: key, Name: "m", ID: id, Body: []byte(body)}, after: id}
+		k := &call{Message: Message{Type: "t", Key: key, Name: "m", ID: id, Body: []byte(body)}, retryState: retryState{after: id}}
 		if k.check() != nil {
 			return
 		}

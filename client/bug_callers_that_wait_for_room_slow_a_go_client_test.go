@@ -12,7 +12,7 @@ func TestBugCallersThatWaitForRoomSlowAGoClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = 1 << 20
 		var stuck ident.Actor
-		c := new(Client)
+		c := &dispatcher{core: new(core), routing: newRouting(nil, nil)}
 		c.backlog = newBacklog(&c.mu, room)
 		c.backlog.room.pending, c.backlog.room.stalled = room, room
 		c.backlog.ordered.add(&line{hash: hashOf(stuck), stalled: true})

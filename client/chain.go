@@ -10,13 +10,72 @@ import (
 // id is known from the start, and says nothing of the messages before it. But a node that has a chain in one batch
 // holds each message behind all that are ahead of it there, repeats or not, and behind what the first of them names.
 //
-// So a call may follow one that is in its own batch, or one that vouches for all ahead of it. Any other call waits
-// for an answer. A busy actor thus has one chain under way, and what has come meanwhile makes the next.
+// So a call names only its predecessor if that is in its own batch. A call that begins a chain names every call
+// that is ahead of it. A busy actor thus has two or three chains under way, and its host never waits for the next.
 
-// vouches reports whether a host that knows the call's id has had every call that is ahead of it.
-func (k *call) vouches() bool { return k.prev == nil || k.Ordering == InOrderNew }
+const (
+	// fewAhead may be named for the sake of a single call.
+	fewAhead = 16
+	// nameBytes is what a name counts for in a batch. That keeps those of a full one within [api.MaxFrameAfter].
+	nameBytes = 48
+)
 
-// extend adds to a line's chain what would otherwise wait a whole round trip, and returns how many calls that was.
+// mayFollow reports whether a call may go while all that are ahead of it are in flight.
+func (l *line) mayFollow(k *call) bool {
+	room := l.mostInFlight() - l.inFlight
+	switch {
+	case room <= 0 || k.prev.ID == k.ID || k.repeat && k.repeatsBeyondItsChain():
+		return false
+	case k.prev.boarding || k.prev == l.head:
+		return true
+	}
+	// To name all that are ahead must cost little beside the chain that it begins.
+	return l.overlaps && (l.inFlight <= fewAhead || 2*min(room, l.count-l.inFlight) >= l.inFlight)
+}
+
+// repeatsBeyondItsChain reports whether a call has its id that is ahead of the chain which it would join or begin.
+// The first call of that chain would then name that id, and this one could take the other's turn.
+func (k *call) repeatsBeyondItsChain() bool {
+	inChain := true
+	for ahead := k.prev; ahead != nil; ahead = ahead.prev {
+		inChain = inChain && ahead.boarding
+		if ahead.hash == k.hash && !inChain {
+			return true
+		}
+	}
+	return false
+}
+
+// nameAhead settles what a call's attempt comes after.
+func (k *call) nameAhead() {
+	k.after, k.moreAfter = "", nil
+	if k.prev == nil {
+		return
+	}
+	k.after, k.afterSent = k.prev.ID, k.prev.sent
+	if k.prev.boarding {
+		return
+	}
+	for ahead := k.prev.prev; ahead != nil; ahead = ahead.prev {
+		k.moreAfter = append(k.moreAfter, ahead.ID)
+	}
+}
+
+// noteChained keeps count of how many more calls a chain should get. It must be worth the names that it
+// begins with. And where unsettled ids are being repeated, the next chain would soon stop at one of those.
+func (l *line) noteChained(k *call) {
+	switch {
+	case k.repeat:
+		l.unpaid = lineWindow
+	case k.prev == nil || !k.prev.boarding:
+		l.unpaid = len(k.moreAfter) / 2
+	default:
+		l.unpaid = max(l.unpaid-1, 0)
+	}
+}
+
+// extend adds those calls to a line's chain or, where chains cannot overlap, all that
+// would otherwise wait a whole round trip. It returns how many calls that was.
 // Neither the pace nor the usual size of a batch stops it. It stops when the batch has limit calls, or at the call
 // whose number is before.
 func (b *batch) extend(l *line, limit int, before uint64) (added int) {
@@ -25,7 +84,7 @@ func (b *batch) extend(l *line, limit int, before uint64) (added int) {
 	}
 	for len(b.calls) < min(limit, api.MaxBatchSends) && b.bytes < batchBytes {
 		k := l.sendable()
-		if k == nil || k.prev == nil || !k.prev.boarding || k.prev.Ordering == InOrderNew {
+		if k == nil || k.prev == nil || !k.prev.boarding || l.overlaps && l.unpaid == 0 {
 			break
 		} else if k.number >= before || k.company > 0 {
 			break
@@ -45,28 +104,48 @@ func (b *batch) sealed() *batch {
 }
 
 const (
-	// chainTime is how long the turns of a chain should take at most. All else in its batch waits for them.
-	chainTime = 100 * time.Millisecond
-	// leastReach is also all that a line has until an answer has shown how quick its actor is.
+	// chainTime is how long the turns of a line's calls in flight should take at most, so that none outlasts its attempt.
+	chainTime = 600 * time.Millisecond
+	// sharedChainTime is for a cluster that answers a batch only as a whole. All else in it waits for those turns.
+	// It is also for a host that refuses, since one refusal breaks a whole chain.
+	sharedChainTime = 100 * time.Millisecond
+
 	leastReach = 2
+	// firstReach is what a line has until an answer has shown how quick its actor is, unless others would wait for it.
+	firstReach = 256
 )
 
-// reach is the most calls that a line's chain may have.
+// reach is the most calls that a line may have in flight.
 type reach int32
 
-func (r reach) goesBeyond(link int32) bool { return link < int32(max(r, leastReach)) }
+func (l *line) mostInFlight() int {
+	if l.reach == 0 && l.overlaps {
+		return firstReach
+	}
+	return int(max(l.reach, leastReach))
+}
 
-// noteTurn takes in that a chain's call has had its turn, in a batch with that [sender.headroom].
-func (r *reach) noteTurn(link int32, headroom float64) {
-	fits := reach(min(float64(link)*headroom, api.MaxBatchSends))
-	if headroom < 1 || fits > *r {
-		*r = fits
+// noteReach takes in that a call has had its turn, in a batch with that [sender.headroom].
+func (l *line) noteReach(k *call, headroom float64) {
+	fits := int(min(max(float64(k.link)*headroom, 1), lineWindow))
+	if headroom < 1 || fits > l.mostInFlight() {
+		l.reach = reach(fits)
 	}
 }
 
-// headroom returns how many times as long the chains of a batch could have been. Their turns are
-// what it took beyond the queue and the way, and the whole must stay well within an attempt's time.
-func (s *sender) headroom(took, waited, timeout time.Duration) float64 {
+// chainLimits are how long a batch's turns may take, and the whole of it.
+type chainLimits struct{ turns, whole time.Duration }
+
+func (q *requester) limitsOfChains(s *sender, n *node) chainLimits {
+	if q.chains() && !s.refusing {
+		return chainLimits{chainTime, q.patience(n) / 2}
+	}
+	return chainLimits{sharedChainTime, q.attemptTimeout / 2}
+}
+
+// headroom returns how many times as long the chains of a batch could have been.
+// Their turns are what it took beyond the queue and the way.
+func (s *sender) headroom(took, waited time.Duration, most chainLimits) float64 {
 	turns := max(took-waited-s.trip, 1)
-	return min(float64(chainTime)/float64(turns), float64(timeout/2)/float64(max(took, 1)))
+	return min(float64(most.turns)/float64(turns), float64(most.whole)/float64(max(took, 1)))
 }

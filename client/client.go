@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -49,9 +48,9 @@ type Config struct {
 	Types []actor.Definition
 
 	// MaxPendingBytes bounds the memory held by unanswered messages; beyond it,
-	// sending blocks. The default is 64 MiB. Messages for shards that are not
-	// working are counted apart, so that they cannot crowd out the rest, and the
-	// two together never exceed three times this. Beside that come the messages
+	// sending blocks. The default is 64 MiB. Each host has a little room of its own, and messages for
+	// shards that are not working are counted apart, so that neither can crowd out the rest. All those
+	// together never exceed three times this. Beside that come the messages
 	// to stuck actors that callers hold while they wait, as in [Client.Send].
 	MaxPendingBytes int
 
@@ -60,6 +59,7 @@ type Config struct {
 	// that has been slow to answer, by distance or by its disk, gets up to three
 	// times as long. So does any while nodes report waits of over a quarter of it.
 	// A near one that falls silent under many requests gets four fifths of it.
+	// The Client turns sooner if another node says that it has taken over.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP and of $HTTPS_PROXY.
@@ -76,31 +76,13 @@ type Config struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
+	*core
+	routing *routing
+	sends   *dispatcher
+
 	names     app.Names
-	requester requester
-	jitter    jitter
-	waitOut   []Code
+	outlines  outlines
 	lateReads chan struct{} // a slot for each that is under way
-
-	outlines outlines
-
-	ctx     context.Context // ends at Close
-	stop    context.CancelFunc
-	workers sync.WaitGroup
-
-	inbox inbox
-
-	// mu guards the rest, and every line, call, shard, sender and node. It is never held
-	// across I/O, encoding or a caller's function.
-	mu         sync.Mutex
-	closed     bool
-	backlog    *backlog
-	delivering int              // goroutines that are calling done functions
-	broken     []*shard         // those with an open breaker that something waits for
-	stirred    []*sender        // those that may have something to send
-	nodes      map[string]*node // by URL
-	seeds      []*node
-	routing    routing
 }
 
 // New makes a Client. It succeeds whether or not the cluster is up.
@@ -117,20 +99,19 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}
-	c := &Client{
+	c := &Client{lateReads: make(chan struct{}, maxLateReads), core: &core{
 		requester: requester{
 			transport:      config.Transport,
 			attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
 			ifState:        config.IfState,
 			name:           strconv.FormatUint(rand.Uint64(), 36),
 		},
-		jitter:    rand.Int64N,
-		lateReads: make(chan struct{}, maxLateReads),
-		routing:   newRouting(),
-		nodes:     map[string]*node{},
-	}
-	c.requester.identity.cluster, c.requester.identity.history, c.waitOut = config.Cluster, config.History, config.WaitOut
-	c.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
+		jitter: rand.Int64N,
+	}}
+	c.requester.identity.cluster, c.requester.identity.history = config.Cluster, config.History
+	c.routing = newRouting(c.core, func() { c.sends.dispatch() })
+	c.sends = &dispatcher{core: c.core, routing: c.routing, waitOut: config.WaitOut}
+	c.sends.backlog = newBacklog(&c.mu, cmp.Or(config.MaxPendingBytes, 64<<20))
 	credentials := api.Credentials{TLS: config.TLS, Token: token}
 	c.requester.credentials.Store(&credentials)
 	if config.Rand != nil {
@@ -148,12 +129,12 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("client: %w", err)
 		}
-		seed := c.node(url)
+		seed := c.routing.node(url)
 		if !seed.seed {
 			c.requester.identity.seeds++
 		}
 		seed.up, seed.seed = true, true
-		c.seeds = append(c.seeds, seed)
+		c.routing.seeds = append(c.routing.seeds, seed)
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	if c.requester.ctx = c.ctx; config.Transport == nil {
@@ -183,10 +164,10 @@ func (c *Client) SetToken(token string) {
 // Flush waits until no message is unanswered, and every done has returned. It does not
 // wait for a message that is in doubt and rejected, since that is not being sent.
 func (c *Client) Flush(ctx context.Context) error {
-	c.lock()
+	c.sends.lock()
 	defer c.mu.Unlock()
-	for c.backlog.moving() || c.delivering > 0 {
-		if err := c.backlog.room.await(ctx); err != nil {
+	for c.sends.backlog.moving() || c.sends.delivering > 0 {
+		if err := c.sends.backlog.room.await(ctx); err != nil {
 			return err
 		}
 	}
@@ -199,9 +180,9 @@ func (c *Client) Close() {
 	var results results
 	c.mu.Lock()
 	c.closed = true
-	c.emptyInbox()
-	c.backlog.close(&results)
-	c.unlockAndDeliver(results)
+	c.sends.emptyInbox()
+	c.sends.backlog.close(&results)
+	c.sends.unlockAndDeliver(results)
 
 	c.stop()
 	c.workers.Wait()
@@ -209,15 +190,4 @@ func (c *Client) Close() {
 	if c.requester.ownTransport != nil {
 		c.requester.ownTransport.CloseIdleConnections()
 	}
-}
-
-// after runs f under c.mu once d has passed, unless the Client is closed by then.
-func (c *Client) after(d time.Duration, f func()) {
-	time.AfterFunc(d, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if !c.closed {
-			f()
-		}
-	})
 }

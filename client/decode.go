@@ -25,6 +25,14 @@ const outlineTries = 6
 type outlines struct {
 	asked  atomic.Uint64 // counts the requests
 	byHost sync.Map      // of *hostOutlines, by URL
+	// gated is the latest of them that also holds for what later releases omit from their replies.
+	gated atomic.Pointer[members.Program]
+}
+
+// passes reports whether the gated outlines show a reply that only omits fields to be sound.
+func (o *outlines) passes(outline string, reading *members.Reading) bool {
+	p := o.gated.Load()
+	return p != nil && p.Outlines[outline] != nil && reading.Check(p.Outlines[outline]) == nil
 }
 
 type hostOutlines struct {
@@ -41,7 +49,7 @@ func (o *outlines) now() arrival { return arrival(o.asked.Load()) }
 // outlinesAfter returns those of an actor's host.
 func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) (*members.Program, error) {
 	c.mu.Lock()
-	host := c.pick(c.route(of.Slice()), 0).url
+	host := c.routing.pick(c.routing.route(of.Slice()), 0).url
 	c.mu.Unlock()
 	entry, known := c.outlines.byHost.Load(host)
 	if !known {
@@ -60,6 +68,9 @@ func (c *Client) outlinesAfter(ctx context.Context, at arrival, of ident.Actor) 
 			return nil, err
 		}
 		h.request, h.program = request, fresh
+		if fresh.Gated {
+			c.outlines.gated.Store(fresh)
+		}
 	}
 	return h.program, nil
 }
@@ -73,6 +84,7 @@ func outlineHeader[T any]() http.Header {
 type origin struct {
 	at      arrival
 	writers []members.Outline // nil stands for hosts that have not said, and must be asked
+	isReply bool              // so no host has compared its type with the reader's
 }
 
 // originOf is for an answer that has just come, with these outlines or none.
@@ -99,7 +111,7 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 		var verdict error
 		if writer != nil {
 			verdict = reading.Check(writer)
-		} else if reading.Suspect() {
+		} else if reading.Suspect() || o.isReply && !c.outlines.passes(outline, reading) {
 			verdict = c.checkByAsking(ctx, o.at, from, outline, reading.Check)
 		}
 		if errors.Is(verdict, members.ErrOtherWriter) {

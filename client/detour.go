@@ -21,9 +21,9 @@ type detour struct {
 
 // noteDetour takes in that a message has worked by n. It begins a detour if the host
 // is up, and yet the shard's last request by it failed for no reason that the routes know of.
-func (c *Client) noteDetour(sh *shard, n *node, now time.Time) {
+func (r *routing) noteDetour(sh *shard, n *node, now time.Time) {
 	if sh.hostFailed && !sh.breaker.stranded && n != sh.host && sh.host.up {
 		sh.detour = detour{n, now.Add(detourLife)}
-		c.assign(sh)
+		r.assign(sh)
 	}
 }

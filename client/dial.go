@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -92,6 +93,8 @@ type need struct {
 	counted    atomic.Int32
 	over       atomic.Bool
 	connected  atomic.Pointer[time.Time]
+
+	early func(*bufio.Reader) (late http.Header, _ error) // reads the parts of an answer of [api.EarlyType]
 }
 
 type needKey struct{}

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"errors"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,152 +8,137 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
+// dispatcher takes messages from when their callers hand them over until they are answered.
+type dispatcher struct {
+	*core
+	routing *routing
+	waitOut []Code
+
+	inbox      inbox
+	backlog    *backlog
+	delivering int       // goroutines that are calling done functions
+	broken     []*shard  // those with an open breaker that something waits for
+	stirred    []*sender // those that may have something to send
+}
+
 // wake queues all the lines and then sends what can be sent, so that they leave in batches.
-func (c *Client) wake(lines ...*line) {
-	c.refreshRoutes()
+func (d *dispatcher) wake(lines ...*line) {
+	d.routing.refreshRoutes()
 	for _, l := range lines {
-		c.queue(l)
+		d.queue(l)
 	}
-	c.dispatch()
+	d.dispatch()
 }
 
 // queue has a line wait for its turn, if it has something to send and does not already.
-func (c *Client) queue(l *line) {
-	c.noteGap(l)
+func (d *dispatcher) queue(l *line) {
+	l.overlaps = d.requester.chains() && (l.shard == nil || !l.shard.sender.refusing)
+	d.noteGap(l)
 	if l.queued && l.shard.sender.mayOvertake(l) {
 		l.shard.sender.oldestFirst.note(l)
 	}
 	if l.queued || l.sendable() == nil {
 		return
 	}
-	sh := c.routing.find(l.slice)
+	sh := d.routing.find(l.slice)
 	l.queued, l.shard = true, sh
+	d.backlog.room.charge(l, &sh.sender.share)
 	switch {
 	case sh.breaker.open:
-		c.backlog.room.setStalled(l, true)
+		d.backlog.room.setStalled(l, true)
 		sh.lines = append(sh.lines, l)
-		c.pollLater(sh)
+		d.pollLater(sh)
 		return
 	case l.failures > 0:
 		sh.sender.retries = append(sh.sender.retries, l)
 	default:
 		sh.sender.push(sh, l)
 	}
-	c.stir(sh.sender)
+	d.stir(sh.sender)
 }
 
 // stir notes that a sender may have something to send at the next dispatch.
-func (c *Client) stir(s *sender) {
-	if !slices.Contains(c.stirred, s) {
-		c.stirred = append(c.stirred, s)
+func (d *dispatcher) stir(s *sender) {
+	if !slices.Contains(d.stirred, s) {
+		d.stirred = append(d.stirred, s)
 	}
 }
 
 // dispatch starts every request that is due.
-func (c *Client) dispatch() {
-	if c.closed {
+func (d *dispatcher) dispatch() {
+	if d.closed {
 		return
 	}
+	d.followRoutes()
 	now := time.Now()
-	for _, s := range c.stirred {
+	for _, s := range d.stirred {
 		b, again := s.next(now)
 		for ; b != nil; b, again = s.next(now) {
-			c.start(s, b)
+			d.start(s, b)
 		}
 		if !again.IsZero() && !again.Equal(s.alarm) {
 			s.alarm = again
-			c.after(again.Sub(now), func() {
-				c.stir(s)
-				c.dispatch()
+			d.after(again.Sub(now), func() {
+				d.stir(s)
+				d.dispatch()
 			})
 		}
 	}
-	c.stirred = c.stirred[:0]
+	d.stirred = d.stirred[:0]
 }
 
 // start sends a batch by the node that suits its first message, or of retries the one that has
 // failed most. There is always one that has failed only once, and it would lead all to the host again.
-func (c *Client) start(s *sender, b *batch) {
+func (d *dispatcher) start(s *sender, b *batch) {
 	leader, failures := b.calls[0].line, 0
-	for _, k := range b.calls {
-		k.settles = c.wantsSettled(k)
-		if b.retry && k.line.failures > failures {
+	b.attempt = d.requester.requests.Add(1)
+	for i, k := range b.calls {
+		k.settles, k.sent = d.wantsSettled(k), api.Sent{Attempt: b.attempt, Place: uint64(i)}
+		if b.retry && k.line.failures > failures && !k.refusedByHost {
 			leader, failures = k.line, k.line.failures
 		}
 	}
-	n := c.pick(c.routing.find(leader.slice), failures)
+	n := d.routing.pick(d.routing.find(leader.slice), failures)
 	s.direct = s.direct || n.sender == s
-	unreached := !s.direct && s != c.routing.hostless
-	relays := n.seed && len(c.routing.nodes) > 0 && (unreached || !slices.Contains(c.routing.nodes, n) || c.routing.mostlyLost())
-	s.balanced = relays || n.keepsNone() || c.requester.ownTransport == nil // the caller's may keep no connections
+	unreached := !s.direct && s != d.routing.hostless
+	relays := n.seed && len(d.routing.nodes) > 0 && (unreached || !slices.Contains(d.routing.nodes, n) || d.routing.mostlyLost())
+	s.balanced = relays || n.keepsNone() || d.requester.ownTransport == nil // the caller's may keep no connections
 	var q handshakeQueue
 	if s.balanced {
 		q = handshakeQueue{s, b.retry}
 	}
-	handshake := n.handshake(q)
-	c.workers.Go(func() { c.request(s, b, n, handshake) })
+	wanted := &need{handshake: n.handshake(q), connecting: &s.connecting}
+	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
+		wanted.connecting = new(atomic.Int32)
+	}
+	ctx := n.silence.chosen(d.ctx)
+	d.routing.lookLater()
+	d.workers.Go(func() { d.request(ctx, s, b, n, wanted) })
 }
 
-// request makes one request, and takes in its outcomes.
-func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) {
-	left := time.Now()
-	connecting := &s.connecting
-	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
-		connecting = new(atomic.Int32)
+// followRoutes has what waits follow the routing's changes.
+func (d *dispatcher) followRoutes() {
+	done := d.routing.changes
+	d.routing.changes = changes{}
+	d.backlog.room.divide(len(d.routing.nodes))
+	for _, s := range done.stirred {
+		d.stir(s)
 	}
-	outcomes, waited := c.requester.post(n, b.calls, connecting, handshake)
-	took := time.Since(left)
+	for _, sh := range done.regained {
+		d.resume(sh)
+	}
+	for _, sh := range done.dissolved {
+		d.dissolve(sh)
+	}
+}
 
-	out := make(results, 0, len(b.calls))
-	c.mu.Lock()
-	defer func() { c.unlockAndDeliver(out) }()
-	if c.closed {
-		return
+// dissolve hands what waits for a shard to those that have replaced it.
+func (d *dispatcher) dissolve(sh *shard) {
+	sh.sender.suspend(sh)
+	sh.resumeReads(len(sh.reads), true)
+	for len(sh.lines) > 0 {
+		l := pop(&sh.lines)
+		l.queued, l.failures = false, 0
+		d.queue(l)
 	}
-	c.emptyInbox() // whose calls leave with those that this answer lets go
-	now, f := time.Now(), feedback{waited: waited}
-	lines := make([]*line, len(b.calls))
-	var failed []*shard
-	trip := s.plainTrip(b, outcomes, took)
-	headroom := s.headroom(took, waited, c.requester.attemptTimeout)
-	for i, o := range outcomes {
-		lines[i] = b.calls[i].line
-		sh := c.routing.find(lines[i].slice)
-		o.trip, o.headroom = trip, headroom
-		c.land(b.calls[i], o, &out)
-		switch problem, _ := o.err.(*api.Error); {
-		case o.err == nil || problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeNotYet):
-			f.worked = true
-			c.noteDetour(sh, n, now)
-			if c.succeeded(sh, now); o.host != "" {
-				c.follow(sh, o.host)
-			}
-		case problem != nil && problem.Code == api.CodeHandlerFailed:
-			// A majority has confirmed that. Behind a breaker, many slow failures would each be tried too seldom to be told.
-			c.succeeded(sh, now)
-		case problem != nil && problem.ActorOnly:
-			// An open breaker, or a window that stays small, would keep sound actors waiting behind all the stuck ones.
-			f.worked = true
-			c.succeeded(sh, now)
-		case problem != nil && problem.Code == api.CodeWrongCluster:
-			c.succeeded(sh, now) // so that all who wait for the breaker are told too
-		case problem != nil && problem.Code == api.CodeOverloaded:
-			f.refused = true
-		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge, errors.Is(o.err, errStale): // which say nothing against the node or the shard
-		case c.blame(n, o.err):
-			failed = append(failed, sh)
-			sh.hostFailed = sh.hostFailed || n == sh.host
-		}
-	}
-	for _, sh := range failed { // only now, as a success in the same batch speaks for the shard
-		c.failed(sh, left)
-	}
-	if f.worked && len(failed) == 0 && !b.retry {
-		n.latency.note(took - waited)
-		c.requester.queued.note(waited)
-	}
-	f.failed = len(failed)
-	s.done(b, f, now)
-	c.stir(s)
-	c.wake(lines...)
 }

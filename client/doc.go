@@ -43,7 +43,7 @@
 // One Client's messages to one actor are applied in the order in which it took
 // them. It sends those that wait as one chain: each names its predecessor, and the
 // host holds it back until all ahead of it are applied, even if some are repeats.
-// See [Ordering] for how far ahead that can run.
+// The next chain need not wait for the answer, since it names all that are unsettled.
 //
 // A message that the cluster rejects leaves the line, and those behind it close
 // up. So does one whose context ends, provided that it is certainly not applied.
@@ -71,19 +71,4 @@
 // # Erasing
 //
 // [Erase] takes an actor's data out of every answer, and then off the disks.
-//
-// # How it works
-//
-// Once there is room (room.go), a message joins its actor's line in the backlog
-// (backlog.go, line.go, chain.go; under load by way of inbox.go), which keeps the order and backs off
-// after a failure (backoff.go). A line with something to send waits in its shard
-// (shard.go), and the shards of one host take turns at its sender (sender.go). That
-// makes batches, as far as the host's window allows. Every answer says how long it
-// waited in the node's queue, and the window follows, so what a host cannot take
-// soon waits here, within [Config.MaxPendingBytes]. A shard that fails has its circuit
-// breaker open, and takes no turns until a trial or the routes close it (breaker.go).
-//
-// Routes and the nodes' health (routes.go, node.go) choose the node by which a batch
-// goes (dispatch.go). They may be wrong at no cost but time, since every node answers
-// for every actor. The requester makes each attempt (requester.go).
 package client

@@ -31,8 +31,8 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 	l.stopAndWait.noteRejection()
 	if rejection.Code == api.CodeExpired {
 		k.forgotten, k.repeat = true, true // it may be applied, even if not by this call
-		if k.doubted != nil && k.done != nil {
-			k.doubted.starts.note(k.messageID(), k.doubtSince, true)
+		if k.doubts != nil && k.done != nil {
+			k.doubts.note(k.messageID(), k.doubtSince, true)
 		}
 	}
 	k.kept = k.kept && rejection.Code == api.CodeUnauthenticated // which alone is no verdict on the message
@@ -51,31 +51,31 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 
 // wantsSettled reports whether a call's next attempt asks that its failure end the doubt. That costs the host
 // a commit. So a stuck actor's message asks only once its room is needed, and no caller waits for it.
-func (c *Client) wantsSettled(k *call) bool {
+func (d *dispatcher) wantsSettled(k *call) bool {
 	if last, _ := k.lastErr.(*api.Error); last != nil && last.ActorOnly && k.handlerFailures == 0 {
-		return (k.uncertain || k.kept) && k.done == nil && c.backlog.room.stalled > c.backlog.room.limit
+		return (k.uncertain || k.kept) && k.done == nil && d.backlog.room.stalled > d.backlog.room.limit
 	}
 	return k.uncertain
 }
 
 // beginDoubt notes that the latest attempt may be applied.
 func (k *call) beginDoubt() {
-	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubted != nil {
-		k.doubted.starts.note(k.messageID(), k.doubtSince, false)
+	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubts != nil {
+		k.doubts.note(k.messageID(), k.doubtSince, false)
 	}
 }
 
 // shareDoubt gives a call the age of any other's doubt about its id.
 func (k *call) shareDoubt() {
-	if k.doubted != nil {
-		k.doubtSince = earlier(k.doubtSince, k.doubted.starts.of(k.messageID()).since)
+	if k.doubts != nil {
+		k.doubtSince = earlier(k.doubtSince, k.doubts.of(k.messageID()).since)
 	}
 }
 
 // endDoubt notes that the cluster has spoken for every attempt with the call's id.
 func (k *call) endDoubt() {
-	if k.doubtSince = (time.Time{}); k.doubted != nil {
-		k.doubted.starts.end(k.messageID())
+	if k.doubtSince = (time.Time{}); k.doubts != nil {
+		k.doubts.end(k.messageID())
 	}
 }
 
@@ -136,13 +136,13 @@ func (b *backlog) setBlocked(l *line, blocked bool) {
 //
 // It also frees an id that has got [CodeExpired], whose next use is then a new message. For any other id it does nothing.
 func (c *Client) Forget(actorType, key, id string) {
-	c.lock()
+	c.sends.lock()
 	defer c.mu.Unlock()
-	if message := (messageID{actorType, key, id}); c.backlog.doubted.starts.of(message).expired {
-		c.backlog.doubted.starts.end(message)
+	if message := (messageID{actorType, key, id}); c.sends.backlog.doubts.of(message).expired {
+		c.sends.backlog.doubts.end(message)
 	}
 	to := ident.Actor{Type: actorType, Key: key}
-	l := c.backlog.ordered.find(to, hashOf(to))
+	l := c.sends.backlog.ordered.find(to, hashOf(to))
 	if l == nil {
 		return
 	}
@@ -150,11 +150,11 @@ func (c *Client) Forget(actorType, key, id string) {
 		prev := k.prev
 		if k.ID == id && k.done == nil {
 			if k.forgotten = true; k.droppable() {
-				c.backlog.settle(k, Ack{}, nil, nil) // which has nobody to answer
+				c.sends.backlog.settle(k, Ack{}, nil, nil) // which has nobody to answer
 			}
 		}
 		k = prev
 	}
-	c.wake(l)
-	c.backlog.room.signal()
+	c.sends.wake(l)
+	c.sends.backlog.room.signal()
 }

@@ -57,9 +57,8 @@ func ExampleClient_Go() {
 	for offset, code := range []string{"picked_up", "departed", "arrived"} {
 		m := client.Message{
 			Type: "shipment", Key: "box-1", Name: "carrier_event",
-			ID:       fmt.Sprint("carrier-feed/", offset),
-			Body:     fmt.Appendf(nil, `{"code": %q}`, code),
-			Ordering: client.InOrderNew, // the feed repeats only by replaying
+			ID:   fmt.Sprint("carrier-feed/", offset),
+			Body: fmt.Appendf(nil, `{"code": %q}`, code),
 		}
 		err := c.Go(ctx, m, func(_ client.Ack, err error) {
 			if err != nil {

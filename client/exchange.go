@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -47,6 +48,7 @@ type advice struct {
 	waited     time.Duration // in its queues
 	retryAfter time.Duration
 	hosts      string // see [api.HeaderHosts]
+	hosting    api.Hosting
 }
 
 func adviceOf(h http.Header) advice {
@@ -55,7 +57,8 @@ func adviceOf(h http.Header) advice {
 		return time.Duration(min(max(n, 0), most))
 	}
 	retryAfter := cmp.Or(number(api.HeaderRetry, 1000*maxRetryAfter)*time.Millisecond, number("Retry-After", maxRetryAfter)*time.Second)
-	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, retryAfter, h.Get(api.HeaderHosts)}
+	waited := number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond
+	return advice{waited, retryAfter, h.Get(api.HeaderHosts), api.ParseHosting(h.Get(api.HeaderHosting))}
 }
 
 // exchange makes one request, and has decode read the body of a 200. The error is an
@@ -102,7 +105,7 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
 		req.GetBody = nil
 	}
-	leave := n.silence.join(cancel, upload, q.answerDue(n))
+	leave := n.silence.join(ctx, cancel, upload)
 	resp, err := q.roundTrip(n, req, connected)
 	leave(err == nil)
 	if errors.Is(err, errCrossed) {
@@ -116,8 +119,19 @@ func (q *requester) exchange(ctx context.Context, n *node, method, path string, 
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
-	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}); err != nil {
-		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
+	var rest io.Reader = watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}
+	if wanted, _ := ctx.Value(needKey{}).(*need); wanted != nil && resp.Header.Get("Content-Type") == api.EarlyType {
+		leave := n.silence.join(ctx, cancel, upload) // it owes the rest
+		parts := bufio.NewReader(rest)
+		resp.Header, err = wanted.early(parts)
+		leave(err == nil)
+		rest = parts
+	}
+	if err == nil {
+		_, err = answer.ReadFrom(rest)
+	}
+	if err != nil {
+		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, cmp.Or(context.Cause(ctx), err))
 	}
 	if resp.StatusCode != http.StatusOK {
 		err = q.failureOf(n, resp, answer.Bytes())
@@ -158,8 +172,11 @@ func (q *requester) roundTrip(n *node, req *http.Request, connected func(*link))
 	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), trace), time.Now()
 	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
-		if context.Cause(ctx) == errSilent {
+		switch context.Cause(ctx) {
+		case errSilent:
 			n.links.closeIdle(began)
+		case errMoved:
+			err = errMoved
 		}
 		return nil, lostError{fmt.Errorf("no answer from %s: %w", n.url, err)}
 	}

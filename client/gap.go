@@ -23,13 +23,13 @@ func (l *line) gap() (calls int) {
 }
 
 // noteGap has a line's gap filled at the next dispatch. The line keeps any place that it has in turn.
-func (c *Client) noteGap(l *line) {
+func (d *dispatcher) noteGap(l *line) {
 	if l.gapNoted || l.gap() == 0 {
 		return
 	}
-	if sh := c.routing.find(l.slice); !sh.breaker.open {
+	if sh := d.routing.find(l.slice); !sh.breaker.open {
 		sh.sender.gaps, l.gapNoted = append(sh.sender.gaps, l), true
-		c.stir(sh.sender)
+		d.stir(sh.sender)
 	}
 }
 

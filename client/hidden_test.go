@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 )
@@ -164,6 +165,52 @@ func TestMemberThatIsPassedOverFailsTheReadOnlyBesideAZero(t *testing.T) {
 	wantRead[beside[signed[int]]](t, beside[signed[onNode]]{In: signed[onNode]{Cents: 900, Note: "n"}}, "")
 	wantRead[signed[int]](t, signed[onNode]{Note: "n"}, "may have been renamed")
 	wantRead[signed[int]](t, spellingOut{Note: "n"}, "")
+}
+
+// card tells readers that it has a number, and not the number.
+type (
+	card struct {
+		Last    string    `json:"last"`
+		Note    string    `json:"note,omitempty"`
+		Number  string    `json:"-" store:"number"`
+		revoked time.Time `store:"revoked"`
+	}
+	plainCard card
+)
+
+func (c card) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		plainCard
+		OnFile  bool `json:"on_file,omitempty"`
+		Revoked bool `json:"is_revoked,omitempty"`
+	}{plainCard(c), c.Number != "" && c.revoked.IsZero(), !c.revoked.IsZero()})
+}
+
+func (c *card) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*plainCard)(c)) }
+
+// renamingCard has the same fields, and its method gives the note another name.
+type renamingCard card
+
+func (c renamingCard) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"last": c.Last, "remark": c.Note, "on_file": true})
+}
+
+func TestMemberThatIsDerivedFromAPrivateFieldIsNoRename(t *testing.T) {
+	actor.ByFields[card]()
+	onFile, revoked := card{Last: "4242", Number: "4242424242424242"}, card{Last: "1881", revoked: time.Now()}
+	for _, shown := range []card{onFile, revoked} {
+		if got, err := readFrom[card](t, nodeShowing(shown)); err != nil || got != (card{Last: shown.Last}) {
+			t.Errorf("an unchanged program cannot read its own type: %+v, %v", got, err)
+		}
+	}
+	wantRead[within[[]card]](t, within[[]card]{[]card{onFile, revoked, {}}}, "")
+	wantRead[within[map[string]*card]](t, beside[map[string]*card]{In: map[string]*card{"a": &onFile}}, "")
+	wantRead[card](t, renamingCard{Last: "4242", Note: "stolen"}, "may have been renamed")
+
+	got, err := readFrom[within[[]*card]](t, nodeShowing(within[[]*card]{[]*card{&onFile}}))
+	if err != nil || *got.In[0] != (card{Last: "4242"}) {
+		t.Errorf("the check has changed the answer: %+v, %v", got.In, err)
+	}
 }
 
 // spellingOut writes its empty fields too.

@@ -18,7 +18,7 @@ const (
 // inbox lets a busy Client's callers leave their messages without taking its lock. If each message took that, callers
 // would fall asleep behind every answer that is being taken in, and the lock would pass no faster than threads wake.
 //
-// A call in the inbox counts as taken. So whoever would add, settle or count calls empties it first: see [Client.lock].
+// A call in the inbox counts as taken. So whoever would add, settle or count calls empties it first: see [dispatcher.lock].
 // It is open only while all that it can hold would leave plenty of room.
 type inbox struct {
 	mu      sync.Mutex
@@ -40,8 +40,8 @@ type entry struct {
 }
 
 // leave reports whether the inbox has taken the entry.
-func (c *Client) leave(e entry) bool {
-	in, size := &c.inbox, e.size()
+func (d *dispatcher) leave(e entry) bool {
+	in, size := &d.inbox, e.size()
 	in.mu.Lock()
 	if !in.open || in.bytes+size > inboxBytes {
 		in.mu.Unlock()
@@ -57,39 +57,40 @@ func (c *Client) leave(e entry) bool {
 			in.mu.Lock()
 			in.timed = false
 			in.mu.Unlock()
-			c.lock()
-			c.mu.Unlock()
+			d.lock()
+			d.mu.Unlock()
 		})
 	}
-	if due && c.mu.TryLock() {
-		c.emptyInbox()
-		c.wake()
-		c.mu.Unlock()
+	if due && d.mu.TryLock() {
+		d.emptyInbox()
+		d.wake()
+		d.mu.Unlock()
 	}
 	return true
 }
 
-// lock takes c.mu, and then what the inbox has.
-func (c *Client) lock() {
-	if c.mu.Lock(); c.emptyInbox() {
-		c.wake()
+// lock takes d.mu, and then what the inbox has.
+func (d *dispatcher) lock() {
+	d.mu.Lock()
+	if d.emptyInbox() {
+		d.wake()
 	}
 }
 
 // emptyInbox queues its calls, and reports whether there were any. The caller dispatches them.
-func (c *Client) emptyInbox() bool {
-	in := &c.inbox
+func (d *dispatcher) emptyInbox() bool {
+	in := &d.inbox
 	if !in.open {
 		return false
 	}
 	now := time.Now()
-	stays := c.wantsInbox() && in.busy(now)
+	stays := d.wantsInbox() && in.busy(now)
 	in.mu.Lock()
 	in.entries, in.spare, in.bytes, in.open = in.spare[:0], in.entries, 0, stays
 	in.mu.Unlock()
 	for _, e := range in.spare {
-		e.noteRepeat(c.backlog, now)
-		c.queue(c.take(e))
+		e.noteRepeat(d.backlog, now)
+		d.queue(d.take(e))
 	}
 	in.taken += len(in.spare)
 	clear(in.spare)
@@ -97,9 +98,9 @@ func (c *Client) emptyInbox() bool {
 }
 
 // noteTaken counts a call that has gone past the inbox, and opens that if the Client has become busy.
-func (c *Client) noteTaken(now time.Time) {
-	in := &c.inbox
-	if in.taken++; !in.open && in.taken >= inboxCalls && in.busy(now) && c.wantsInbox() {
+func (d *dispatcher) noteTaken(now time.Time) {
+	in := &d.inbox
+	if in.taken++; !in.open && in.taken >= inboxCalls && in.busy(now) && d.wantsInbox() {
 		in.mu.Lock()
 		in.open = true
 		in.mu.Unlock()
@@ -108,9 +109,9 @@ func (c *Client) noteTaken(now time.Time) {
 
 // wantsInbox is false for callers that have few messages under way, and wait for those before they send more.
 // The room allows for the entries that are being taken, the next ones, and a call that goes past those.
-func (c *Client) wantsInbox() bool {
-	room := &c.backlog.room
-	return !c.closed && c.backlog.count >= 2*inboxCalls && room.pending+4*inboxBytes < room.limit
+func (d *dispatcher) wantsInbox() bool {
+	room := &d.backlog.room
+	return !d.closed && d.backlog.count >= 2*inboxCalls && room.pending+4*inboxBytes < room.limit
 }
 
 // busy judges the calls that have been counted, and begins a new count if they are enough to tell.

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -13,9 +11,7 @@ import (
 const (
 	// lineWindow is the most messages that one actor has in flight. The smallest
 	// node's mailbox has room for them, and the window cannot see a queue there.
-	lineWindow = 1024
-	// maxHandlerFailures keeps a message that always fails from being sent for ever.
-	maxHandlerFailures = 3
+	lineWindow = api.MaxChainedAfter
 	// callOverhead is roughly what a call and its line cost beyond the message.
 	callOverhead = 400
 )
@@ -23,6 +19,7 @@ const (
 // call is one message, from when the Client takes it until its fate is settled.
 type call struct {
 	Message
+	retryState
 	hash    uint64           // of its messageID
 	number  uint64           // in the order in which the Client took them
 	done    func(Ack, error) // nil once the caller has been answered
@@ -30,30 +27,23 @@ type call struct {
 	patient bool             // its caller blocks, and holds the message
 	resume  chan struct{}    // not nil while [room.hold] holds its caller, who waits for it to be closed
 	lent    *int             // the Client's, while it counts there
-	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
+	doubts  *doubtStarts     // the Client's; nil if that drew the id, which the caller then cannot repeat
 
 	line       *line // nil once settled
 	prev, next *call
 
-	inFlight        bool
-	boarding        bool   // it is in the batch that is being filled
-	link            int32  // which of its line's calls in its latest batch it is, from 1
-	after           string // the predecessor that the attempt in flight names
-	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
-	uncertain       bool   // some past attempt may have been applied, or may yet be
-	repeat          bool   // it was taken while an earlier call with its id was unsettled
-	kept            bool   // a caller has left with [ErrUnknown], and so counts on the message keeping its place
-	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
-	handlerFailures int
-	cutOffs         int  // see [uploadTime]
-	company         int  // the most calls that its batch may have, if a proxy has objected to one; or zero
-	bare            bool // a proxy has objected to it alone, and even the batch's envelope may be too much
-	rewrapped       bool // see [call.rewrap]
-	attempts        int
-	left            time.Time // when its latest attempt did
-	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
-	lastErr         error
-	own             ownAttempts
+	inFlight      bool
+	boarding      bool      // it is in the batch that is being filled
+	link          int32     // how many of its line's calls were in flight, with it, when it last left
+	moreAfter     []string  // all else that it names; see chain.go
+	afterSent     api.Sent  // where that predecessor's attempt is, if it names more
+	sent          api.Sent  // where its own is
+	repeat        bool      // it was taken while an earlier call with its id was unsettled
+	forgotten     bool      // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
+	refusedByHost bool      // its latest attempt was, for overload. No other node would do better.
+	left          time.Time // when its latest attempt did
+	doubtSince    time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
+	own           ownAttempts
 
 	// founded is the line that it begins, if it finds none. That is then made outside the lock, and read with the call.
 	founded line
@@ -73,27 +63,12 @@ func (k *call) failure(cause error) error {
 		cause = fmt.Errorf("%w (before that: %v)", cause, k.lastErr)
 	}
 	if k.inDoubt() || k.repeat {
-		if k.doubted != nil {
-			k.doubted.add(k.messageID())
-			k.doubted.starts.note(k.messageID(), earlier(k.doubtSince, k.left), false)
+		if k.doubts != nil {
+			k.doubts.note(k.messageID(), earlier(k.doubtSince, k.left), false)
 		}
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return cause
-}
-
-// goesBare reports whether the attempt in flight is a single send, with no batch around it.
-func (k *call) goesBare() bool { return k.bare && k.after == "" }
-
-// rewrap reports whether a call that has got "invalid" is to be tried once more, in a batch. A single send
-// has its key in the path, which a proxy may have changed, and the objection to the batch may have passed.
-func (k *call) rewrap() bool {
-	if !k.goesBare() {
-		return false
-	}
-	k.rewrapped = !k.rewrapped
-	k.bare = !k.rewrapped
-	return k.rewrapped
 }
 
 func (k *call) inDoubt() bool { return k.inFlight || k.uncertain || k.kept }
@@ -136,10 +111,12 @@ type line struct {
 	head, tail *call
 	cursor     *call // every call ahead of this one is in flight
 	inFlight   int
+	count      int // of all its calls
 	bytes      int
 
 	shard       *shard       // for which it was last queued
 	oldestFirst *oldestFirst // the heap that has it, or nil
+	share       *share       // that its bytes count for; nil until it is queued
 	counted     *shard       // among whose actors it counts, while something is in flight
 
 	queued    bool // it waits for its shard's turn, or among the retries
@@ -151,6 +128,8 @@ type line struct {
 	blocked   bool // its head is in doubt and rejected, and no caller waits
 
 	reach       reach
+	unpaid      int  // how many calls its latest chain should still get; see [line.noteChained]
+	overlaps    bool // the cluster lets it have several chains under way, and answers early
 	stopAndWait stopAndWait
 	eased       chan struct{} // if not nil, closed when it stops being stalled, is blocked or has emptied
 }
@@ -170,22 +149,21 @@ func (l *line) sendable() *call {
 		return nil
 	case l.stopAndWait.alone || k.lent != nil:
 		return nil
-	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
+	case l.inFlight >= lineWindow || !l.mayFollow(k):
 		return nil
-	case k.prev.vouches() || k.prev.boarding && l.reach.goesBeyond(k.prev.link): // see chain.go
-		return k
 	}
-	return nil
+	return k
 }
 
 // launch marks a sendable call as in flight.
 func (l *line) launch(k *call, now time.Time) {
-	k.inFlight, k.after, k.left = true, "", now
+	k.inFlight, k.left = true, now
 	k.shareDoubt()
-	if k.prev != nil {
-		k.after = k.prev.ID
-	}
-	if l.inFlight++; l.inFlight == 1 {
+	k.nameAhead()
+	l.noteChained(k)
+	l.inFlight++
+	k.link = int32(l.inFlight)
+	if l.inFlight == 1 {
 		l.counted = l.shard
 		l.counted.actors++
 	}
@@ -193,7 +171,7 @@ func (l *line) launch(k *call, now time.Time) {
 
 // landed undoes launch.
 func (l *line) landed(k *call) {
-	k.inFlight = false
+	k.inFlight, k.moreAfter = false, nil
 	if l.inFlight--; l.inFlight == 0 {
 		l.counted.actors--
 	}
@@ -201,6 +179,7 @@ func (l *line) landed(k *call) {
 
 func (l *line) push(k *call) {
 	k.line, k.prev = l, l.tail
+	l.count++
 	if l.tail == nil {
 		l.head = k
 	} else {
@@ -227,6 +206,7 @@ func (l *line) remove(k *call) {
 		k.next.prev = k.prev
 	}
 	k.line, k.prev, k.next = nil, nil, nil
+	l.count--
 }
 
 // keep has a message stay in line for a caller that leaves with [ErrUnknown]. That caller may send the next message,
@@ -244,9 +224,9 @@ func keep(id string, from *call) {
 }
 
 // abandon answers a caller whose context has ended. The message leaves the line only if that answer is "not applied".
-func (c *Client) abandon(k *call, cause error) {
+func (d *dispatcher) abandon(k *call, cause error) {
 	var out results
-	c.lock()
+	d.lock()
 	if l := k.line; l != nil {
 		if k.repeat {
 			keep(k.ID, k)
@@ -254,103 +234,15 @@ func (c *Client) abandon(k *call, cause error) {
 			k.kept = true
 		}
 		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
-			c.backlog.settle(k, Ack{}, nil, &out)
-			c.wake(l)
+			d.backlog.settle(k, Ack{}, nil, &out)
+			d.wake(l)
 		}
 	}
-	c.unlockAndDeliver(out)
+	d.unlockAndDeliver(out)
 }
 
 // droppable reports whether nobody, neither a caller nor a successor, needs to
 // know how the call ends.
 func (k *call) droppable() bool {
 	return k.done == nil && !k.inFlight && (!k.inDoubt() || k.Ordering == AnyOrder || k.forgotten)
-}
-
-// outcome is what one attempt came to.
-type outcome struct {
-	ack        Ack
-	err        error
-	uncertain  bool // it may have been applied despite err
-	cutOffs    int  // of its batch, in a row
-	company    int  // the calls in that
-	retryAfter time.Duration
-	host       string        // if the answer has named one
-	trip       time.Duration // see [sender.plainTrip]
-	headroom   float64       // of its batch; see [sender.headroom]
-}
-
-// land takes in the outcome of a call's attempt. The caller wakes the line.
-func (c *Client) land(k *call, o outcome, out *results) {
-	l := k.line
-	l.landed(k)
-	k.attempts++
-
-	problem, _ := o.err.(*api.Error)
-	if problem != nil && problem.Code == api.CodeHandlerFailed {
-		k.handlerFailures++
-	}
-	if problem != nil && problem.Settled && (k.settles || !problem.ActorOnly) { // another in its batch may have asked
-		k.uncertain, k.kept, o.uncertain = false, false, false
-		k.endDoubt()
-	}
-	again := problem != nil && (slices.Contains(c.waitOut, problem.Code) || problem.Code == api.CodeInvalid && k.rewrap())
-	switch {
-	case o.err == nil, problem != nil && problem.Code.Spent():
-		// The journal has spoken for this id, and so for every earlier attempt too.
-		if k.done != nil { // or else its caller may yet repeat it
-			k.endDoubt()
-		}
-		l.failures = 0
-		l.reach.noteTurn(k.link, o.headroom)
-		l.stopAndWait.noteTurn(k, o.trip, c.requester.attemptTimeout)
-		c.backlog.room.setStalled(l, false)
-		c.backlog.settle(k, o.ack, o.err, out)
-	case problem != nil && !again && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
-		c.backlog.reject(k, problem, out)
-	default:
-		if o.uncertain {
-			k.beginDoubt()
-		}
-		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
-		l.cursor = l.head
-		if k.droppable() {
-			c.backlog.settle(k, Ack{}, nil, out)
-		}
-		if problem != nil && problem.ActorOnly {
-			o.retryAfter = stuckPause(l.failures)
-			c.backlog.room.noteStuck(k)
-		} else if objects(o.err) {
-			k.company = (o.company + 1) / 2
-			if k.bare = k.company == 1; o.company == 1 {
-				o.retryAfter = stuckPause(l.failures)
-			}
-		}
-		if errors.Is(o.err, errStale) { // which cannot befall its next attempt
-			l.failures = max(l.failures, 1)
-		} else {
-			c.rest(l, o.retryAfter)
-		}
-		if o.uncertain || problem == nil || problem.ActorOnly {
-			c.backlog.room.setStalled(l, true)
-		}
-	}
-}
-
-// rest holds a line back after a failure. Calls that fail together count once.
-func (c *Client) rest(l *line, asked time.Duration) {
-	if !l.resting {
-		l.failures++
-	} else if time.Until(l.restUntil) >= asked {
-		return
-	}
-	pause := c.jitter.backoff(max(l.failures, 1), asked)
-	until := time.Now().Add(pause)
-	l.resting, l.restUntil = true, until
-	c.after(pause, func() {
-		if l.restUntil.Equal(until) {
-			l.resting = false
-			c.wake(l)
-		}
-	})
 }

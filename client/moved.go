@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // The routes say which replica should host a shard, and are seconds old. Answers say which one does.
@@ -23,24 +25,33 @@ func noteHosts(header string, outcomes []outcome) {
 	}
 }
 
-// follow takes in that the node of that name has hosted one of a shard's actors.
-func (c *Client) follow(sh *shard, name string) {
-	host := c.routing.named[name]
-	if host == nil {
-		c.routing.doubt()
-	} else if host != sh.host {
-		sh.host, sh.hostFailed, sh.detour = host, false, detour{}
-		sh.nodes = slices.Insert(slices.DeleteFunc(sh.nodes, func(n *node) bool { return n == host }), 0, host)
-		c.assign(sh)
+// follow takes in that one of a shard's actors has been hosted under that token, and perhaps by the node of that name.
+func (r *routing) follow(sh *shard, name string, token ident.Token) {
+	sh.token = max(sh.token, token)
+	if name == "" {
+		return
 	}
+	host := r.named[name]
+	if host == nil {
+		r.doubt()
+	} else if host != sh.host {
+		r.move(sh, host)
+	}
+}
+
+// move gives a shard another host.
+func (r *routing) move(sh *shard, host *node) {
+	sh.host, sh.hostFailed, sh.detour = host, false, detour{}
+	sh.nodes = slices.Insert(slices.DeleteFunc(sh.nodes, func(n *node) bool { return n == host }), 0, host)
+	r.assign(sh)
 }
 
 // hostBy returns a shard's host, given the one that new routes name. What answers have said holds
 // while it works, unless the routes have news.
-func (c *Client) hostBy(sh *shard, routed *node) *node {
+func (r *routing) hostBy(sh *shard, routed *node) *node {
 	news := routed != sh.routed
 	sh.routed = routed
-	if followed := sh.host; !news && followed != nil && followed.up && !sh.hostFailed && c.nodes[followed.url] == followed {
+	if followed := sh.host; !news && followed != nil && followed.up && !sh.hostFailed && r.known[followed.url] == followed {
 		return followed
 	}
 	return routed

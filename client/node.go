@@ -33,6 +33,9 @@ type node struct {
 	probing   bool
 	failures  int // probes in a row
 	nextProbe time.Time
+
+	deposed     time.Time // when news last took a shard from it; see takeover.go
+	nextEnquiry time.Time
 }
 
 // keepsNone reports whether each batch seems to need a handshake. A proxy need not say that it closes.
@@ -56,11 +59,11 @@ const maxUnshared = 4
 const maxProbeGap = 2 * time.Second
 
 // node returns the one node with this URL.
-func (c *Client) node(url string) *node {
-	n := c.nodes[url]
+func (r *routing) node(url string) *node {
+	n := r.known[url]
 	if n == nil {
 		n = &node{url: url, sender: newSender(), handshakes: map[handshakeQueue]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks)}
-		c.nodes[url] = n
+		r.known[url] = n
 	}
 	return n
 }
@@ -69,14 +72,14 @@ func (c *Client) node(url string) *node {
 // The host is best, unless there is a detour, and next the other replicas, of which one will replace it.
 // Failures go round all of these and one node more, in case it is only they that
 // cannot be asked. That is any node and not a seed, since all clients share those.
-func (c *Client) pick(sh *shard, failures int) *node {
+func (r *routing) pick(sh *shard, failures int) *node {
 	var buffer [8]*node
 	candidates := buffer[:0]
-	if by := sh.detour.by; by != nil && failures <= 1 && c.usable(by) {
+	if by := sh.detour.by; by != nil && failures <= 1 && r.usable(by) {
 		return by
 	}
 	for _, n := range sh.nodes {
-		if c.usable(n) {
+		if r.usable(n) {
 			if failures == 0 {
 				return n
 			}
@@ -88,12 +91,12 @@ func (c *Client) pick(sh *shard, failures int) *node {
 			return candidates[i]
 		}
 	}
-	for _, n := range c.seeds {
-		if c.usable(n) && failures == 0 && !sh.stranded {
+	for _, n := range r.seeds {
+		if r.usable(n) && failures == 0 && !sh.stranded {
 			return n
 		}
 	}
-	return c.anyNode()
+	return r.anyNode()
 }
 
 // delay is a smoothed time. It follows a rise at once, since the next request may be too late to report it.
@@ -104,62 +107,70 @@ func (d *delay) get() time.Duration { return time.Duration(d.ns.Load()) }
 func (d *delay) note(took time.Duration) { d.ns.Store(int64(max(took, (3*d.get()+took)/4))) }
 
 // anyNode returns some node that is up or, failing that, any that is known.
-func (c *Client) anyNode() *node {
-	for _, group := range [][]*node{c.routing.nodes, c.seeds} {
+func (r *routing) anyNode() *node {
+	for _, group := range [][]*node{r.nodes, r.seeds} {
 		if len(group) == 0 {
 			continue
 		}
-		start := int(c.jitter(int64(len(group))))
+		start := int(r.jitter(int64(len(group))))
 		for i := range group {
 			if n := group[(start+i)%len(group)]; n.up {
 				return n
 			}
 		}
 	}
-	for _, n := range c.routing.nodes {
-		c.usable(n) // for the probe: the seeds may be gone for good
+	for _, n := range r.nodes {
+		r.usable(n) // for the probe: the seeds may be gone for good
 	}
-	return c.seeds[c.jitter(int64(len(c.seeds)))]
+	return r.seeds[r.jitter(int64(len(r.seeds)))]
 }
 
 // usable reports whether a node is up, and has it probed if it is not.
-func (c *Client) usable(n *node) bool {
+func (r *routing) usable(n *node) bool {
 	if !n.up && !n.probing && !time.Now().Before(n.nextProbe) {
-		n.probing = true
-		cluster := c.requester.identity.id()
-		c.workers.Go(func() { c.probe(n, cluster) })
+		r.probe(n, func() {})
 	}
 	return n.up
 }
 
-// probe finds out whether a node takes sends for the given cluster, or for any
-// if that is empty.
-func (c *Client) probe(n *node, cluster string) {
-	standing, err := c.requester.standing(n)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n.probing = false
-	if err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster) {
+// probe finds out whether a node takes sends for the Client's cluster, and what it hosts. It calls done under the lock.
+func (r *routing) probe(n *node, done func()) {
+	n.probing = true
+	cluster := r.requester.identity.id()
+	r.workers.Go(func() {
+		standing, hosting, err := r.requester.standing(n)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		defer done()
+		n.probing = false
+		if err != nil || !standing.InMajority || standing.Waiting != "" || cluster != "" && standing.ID != cluster {
+			n.failProbe(r.jitter)
+			return
+		}
+		if !n.up {
+			r.doubt() // it may have taken its shards back
+		}
 		n.up, n.failures = true, 0
-		c.routing.doubt() // it may have taken its shards back
-		return
-	}
-	n.failures++
-	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
-	n.nextProbe = time.Now().Add(gap + time.Duration(c.jitter(int64(gap/2))))
+		r.hearHosting(hosting)
+		r.changed()
+	})
 }
 
-// blame takes in an error that came of asking n. It reports whether the error
-// is a failure of the cluster, as opposed to a verdict on the request.
-func (c *Client) blame(n *node, err error) bool {
+func (n *node) failProbe(j jitter) {
+	n.failures++
+	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
+	n.nextProbe = time.Now().Add(gap + time.Duration(j(int64(gap/2))))
+}
+
+// blame takes in an error that came of asking n, unless that is a verdict on the request.
+func (r *routing) blame(n *node, err error) {
 	problem, answered := err.(*api.Error)
 	if answered && !problem.Code.Uncertain() {
-		return false
+		return
 	}
 	if !answered || problem.Code == api.CodeMinority {
 		n.up = false
 		n.everLost.Store(true)
 	}
-	c.routing.doubt()
-	return true
+	r.doubt()
 }

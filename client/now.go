@@ -70,7 +70,7 @@ func (q question[T]) askSeveral(ctx context.Context, c *Client, slice ident.Slic
 		c.mu.Unlock()
 		return next, ErrClosed
 	}
-	nodes := c.several(c.route(slice))
+	nodes := c.routing.several(c.routing.route(slice))
 	up := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.up })
 	first := nodes[c.jitter(int64(max(len(up), 1)))] // those lead the list
 	for _, n := range nodes {
@@ -113,9 +113,9 @@ func (q question[T]) ask(ctx context.Context, n *node) (T, error) {
 
 // several returns the nodes that are likeliest to answer for a shard, and at least one. Those that are
 // not up come last. They may never have been needed, and there is no time for a probe.
-func (c *Client) several(sh *shard) (nodes []*node) {
-	up := slices.DeleteFunc(slices.Concat(sh.nodes, c.seeds, c.routing.nodes), func(n *node) bool { return !n.up })
-	for _, n := range slices.Concat(up, c.seeds, sh.nodes, c.routing.nodes) {
+func (r *routing) several(sh *shard) (nodes []*node) {
+	up := slices.DeleteFunc(slices.Concat(sh.nodes, r.seeds, r.nodes), func(n *node) bool { return !n.up })
+	for _, n := range slices.Concat(up, r.seeds, sh.nodes, r.nodes) {
 		if len(nodes) < askedAtOnce && !slices.Contains(nodes, n) {
 			nodes = append(nodes, n)
 		}

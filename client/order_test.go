@@ -49,6 +49,28 @@ func TestNewMessagesArePipelined(t *testing.T) {
 	})
 }
 
+// Repeats end some chains, and so cannot stand for what is ahead of them.
+func TestMessageWaitsForNoEarlierAnswer(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		const roundTrip = 100 * time.Millisecond
+		w.warm()
+		w.send(w.Context(), "box", "old", client.InOrder).want(nil)
+		w.Net.SetConditions(memnet.Conditions{Delay: roundTrip / 2})
+		var all []*sent
+		for i, id := range numbered(300) {
+			if i%20 == 10 {
+				w.send(w.Context(), "box", "old", client.InOrder)
+			}
+			time.Sleep(10 * time.Millisecond)
+			all = append(all, w.send(w.Context(), "box", id, client.InOrder))
+		}
+		for _, s := range all[200:] { // by when there are enough connections
+			s.want(nil).within(roundTrip * 5 / 4)
+		}
+		w.wantTurns("box", append([]string{"old"}, numbered(300)...)...)
+	})
+}
+
 func TestDefaultOrderSendsAChainEachRoundTrip(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		const roundTrip = 100 * time.Millisecond

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -145,20 +146,31 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 			c.mu.Unlock()
 			return ErrClosed
 		}
-		n := c.pick(c.route(slice), failures)
+		sh := c.routing.route(slice)
+		n := c.routing.pick(sh, failures)
+		routed := n.silence.chosen(ctx)
+		sh.reading++
+		c.routing.lookLater()
 		c.mu.Unlock()
 
 		left := time.Now()
 		credentials := c.requester.credentials.Load()
-		retryAfter, err := try(ctx, n, late)
+		retryAfter, err := try(routed, n, late)
+		c.mu.Lock()
+		sh.reading--
+		c.mu.Unlock()
+		if errors.Is(err, errMoved) {
+			failures = -1 // begin again, at the host
+			continue
+		}
 		if (api.HasCode(err, api.CodeUnauthenticated) || api.HasCode(err, api.CodeForbidden)) && c.requester.credentials.Load().Token != credentials.Token {
 			failures-- // the verdict is on a token that has been replaced since, as a watch's may long have been
 			continue
 		}
 		if err == nil && failures > 0 { // it may have been a breaker's trial
 			c.mu.Lock()
-			c.succeeded(c.routing.find(slice), time.Now())
-			c.dispatch()
+			c.sends.succeeded(c.routing.find(slice), time.Now())
+			c.sends.dispatch()
 			c.mu.Unlock()
 		}
 		if err == nil || isVerdict(err) {
@@ -169,13 +181,13 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		}
 		lastErr = err
 		c.mu.Lock()
-		c.blame(n, err)
+		c.routing.blame(n, err)
 		c.mu.Unlock()
 		select {
 		case <-time.After(c.jitter.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():
 		}
-		if failures > 0 && c.awaitBreaker(ctx, slice, left) {
+		if failures > 0 && c.sends.awaitBreaker(ctx, slice, left) {
 			failures, late = -1, true // begin again, at the host
 		}
 	}

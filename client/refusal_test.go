@@ -50,7 +50,7 @@ func TestBatchesGoAsJSONWhereFramesAreTurnedDown(t *testing.T) {
 			w.warm()
 			frames := 0
 			w.Play(standin.Script{Request: func(_ int, rw http.ResponseWriter, r *http.Request) bool {
-				if r.Header.Get("Content-Type") != api.FrameType {
+				if r.Header.Get("Content-Type") != api.ChainsType {
 					return false
 				}
 				frames++

@@ -26,6 +26,7 @@ type asker struct {
 	showing // the release, or nil if the outlines are forbidden
 	t       *testing.T
 	c       *client.Client
+	gated   bool
 }
 
 func askerOf(t *testing.T, reply string, outlined any) *asker {
@@ -39,7 +40,7 @@ func askerOf(t *testing.T, reply string, outlined any) *asker {
 		a.fetches.Add(1)
 		w.Header().Set("Content-Type", "application/json")
 		if release := *a.value.Load(); release != nil {
-			_ = json.NewEncoder(w).Encode(members.Program{Outlines: map[string]members.Outline{members.Reply("ledger", "ask"): members.Of(reflect.TypeOf(release))}})
+			_ = json.NewEncoder(w).Encode(members.Program{Gated: a.gated, Outlines: map[string]members.Outline{members.Reply("ledger", "ask"): members.Of(reflect.TypeOf(release))}})
 			return
 		}
 		w.WriteHeader(http.StatusForbidden)
@@ -60,11 +61,19 @@ func (a *asker) ask() (firstLedger, error) {
 	return got, err
 }
 
-// The gate on deploys sees to it that what a reply omits keeps its meaning.
-func TestReplyThatOnlyOmitsFieldsNeedsNoOutline(t *testing.T) {
-	a := askerOf(t, `{}`, firstLedger{})
-	if _, err := a.ask(); err != nil || a.fetches.Load() > 0 {
-		t.Errorf("it gives %v, after %d requests for outlines", err, a.fetches.Load())
+// From cluster version 13 the gate on deploys sees to it that what a reply omits keeps its meaning.
+func TestRepliesThatOnlyOmitFieldsNeedOneOutlineOnceReleasesAreGated(t *testing.T) {
+	for gated, want := range map[bool]int32{true: 1, false: 3} {
+		a := askerOf(t, `{}`, firstLedger{})
+		a.gated = gated
+		for range 3 {
+			if _, err := a.ask(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := a.fetches.Load(); got != want {
+			t.Errorf("gated %t: it has made %d requests for outlines", gated, got)
+		}
 	}
 }
 

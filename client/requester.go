@@ -23,7 +23,12 @@ type requester struct {
 	name           string // and requests: see [api.Attempt]
 	requests       atomic.Uint64
 	frames         atomic.Bool // the cluster takes batches in binary, by its routes
+	chained        atomic.Bool // also of [api.ChainsType]
+	unframed       atomic.Bool // some node has turned a frame down
 }
+
+// chains reports whether an actor may have several under way.
+func (q *requester) chains() bool { return q.chained.Load() && !q.unframed.Load() }
 
 // patience is how long a node has for a request. It grows for a node that is far, or slow
 // to commit, but not for one that is busy: the window keeps that one's answers in time.
@@ -33,9 +38,16 @@ func (q *requester) patienceFor(d *delay) time.Duration {
 	return min(max(4*d.get(), q.attemptTimeout), q.mostPatience())
 }
 
+// answerDue is when even a 503 should have come from a node, given its distance and the waits that nodes report.
+func (q *requester) answerDue(n *node) time.Duration {
+	return max(q.patience(n), q.patienceFor(&q.queued))*11/14 + 2*(n.latency.get()+q.queued.get())
+}
+
 func (q *requester) mostPatience() time.Duration { return 3 * q.attemptTimeout }
 
-func (q *requester) standing(n *node) (standing api.Standing, err error) {
-	_, err = q.getJSON(q.ctx, n, "/v1/cluster?brief=true", nil, &standing, 0)
-	return standing, err
+func (q *requester) standing(n *node) (standing api.Standing, _ api.Hosting, _ error) {
+	advice, err := q.exchange(q.ctx, n, http.MethodGet, "/v1/cluster?brief=true", nil, 0, nil, func(answer []byte) error {
+		return api.DecodeAnswer(answer, &standing)
+	})
+	return standing, advice.hosting, err
 }

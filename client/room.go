@@ -16,7 +16,41 @@ type room struct {
 	held    list.List     // the calls whose callers wait in [room.hold], oldest first
 	changed chan struct{} // if not nil, closed when one of those counts changes
 	eased   chan struct{} // if not nil, closed when those who wait with a stalled message should look again
+	freed   chan struct{} // likewise, for those who wait with another
+	least   int           // that each [share] may hold, whatever the others do
 }
+
+// share is the room that one host's lines hold. A host that takes less than it is offered fills all the common room
+// in the end, though it never fails. So each has a little of its own, and callers wait only for their own actors' host.
+type share struct {
+	bytes int
+	freed chan struct{} // if not nil, closed when it has room of its own again
+}
+
+// divide gives each of so many hosts its own room. Together that is half as much as the common room.
+func (r *room) divide(hosts int) { r.least = r.limit / (2 * max(hosts, 1)) }
+
+// charge has a line count for that share from now on.
+func (r *room) charge(l *line, to *share) {
+	if l.share != to {
+		r.spend(l.share, -l.bytes)
+		r.spend(to, l.bytes)
+		l.share = to
+	}
+}
+
+func (r *room) spend(s *share, bytes int) {
+	if s == nil {
+		return
+	}
+	s.bytes += bytes
+	if s.bytes < r.least {
+		tell(&s.freed)
+	}
+}
+
+// hasOwn reports whether a host has room of its own for a message that would not be stalled.
+func (r *room) hasOwn(s *share) bool { return s.bytes < r.least && r.pending-r.lent < 2*r.limit }
 
 // plenty reports whether there is room for any message.
 func (r *room) plenty() bool { return r.pending < r.limit }
@@ -33,6 +67,7 @@ func (r *room) has(stalled bool) bool {
 // account notes that a line has grown or shrunk.
 func (r *room) account(l *line, bytes int) {
 	l.bytes += bytes
+	r.spend(l.share, bytes)
 	r.pending += bytes
 	if l.stalled {
 		r.stalled += bytes
@@ -63,6 +98,7 @@ func (r *room) setStalled(l *line, stalled bool) {
 	}
 	if l.stalled = stalled; stalled {
 		r.stalled += l.bytes
+		tell(&r.freed) // some may now wait with a stalled message
 	} else {
 		r.stalled -= l.bytes
 		tell(&l.eased)
@@ -72,6 +108,11 @@ func (r *room) setStalled(l *line, stalled bool) {
 
 // await releases r.lock until r.changed is next closed.
 func (r *room) await(ctx context.Context) error { return r.sleep(ctx, listen(&r.changed), nil) }
+
+// awaitFree is await for a message that would not be stalled.
+func (r *room) awaitFree(ctx context.Context, s *share) error {
+	return r.sleep(ctx, listen(&r.freed), listen(&s.freed))
+}
 
 // awaitStalled is await for a message that would be stalled, in a line that may be nil.
 // Thousands may wait so for hours, and must not be woken by every other actor's answer.
@@ -96,8 +137,12 @@ func (r *room) sleep(ctx context.Context, one, other <-chan struct{}) error {
 
 func (r *room) signal() {
 	r.releaseHeld()
-	if tell(&r.changed); r.plenty() || r.has(true) {
+	tell(&r.changed)
+	if r.plenty() || r.has(true) {
 		tell(&r.eased)
+	}
+	if r.has(false) {
+		tell(&r.freed)
 	}
 }
 
@@ -132,7 +177,7 @@ func (r *room) hold(k *call) {
 	r.held.Remove(place)
 }
 
-// releaseHeld lets the callers of [Client.hold] go, in their order, while there is room to keep their messages.
+// releaseHeld lets the callers of [room.hold] go, in their order, while there is room to keep their messages.
 func (r *room) releaseHeld() {
 	for place := r.held.Front(); place != nil; place = r.held.Front() {
 		k := place.Value.(*call)

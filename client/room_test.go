@@ -10,7 +10,7 @@ func TestMessagesThatTakeNoRoomAreSentOneAtATime(t *testing.T) {
 	var r room
 	l := &line{shard: new(shard)}
 	for _, id := range []string{"a", "b", "c"} {
-		l.push(&call{Message: Message{ID: id, Ordering: InOrderNew}, patient: true})
+		l.push(&call{Message: Message{ID: id}, patient: true})
 	}
 	r.noteStuck(l.head)
 	if l.launch(l.sendable(), time.Now()); r.lent != 3*l.head.size() || l.sendable() != nil {

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission/window"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
@@ -24,21 +25,36 @@ const (
 // manyLost is more senders than a far node's handshakes can serve in turn within a few seconds.
 const manyLost = 32
 
-// routing is the Client's copy of who hosts what.
+// routing is the Client's copy of who hosts what, and of which nodes can be reached. It sends no message.
 type routing struct {
+	*core
 	shards   []*shard // by start; until the first fetch, one stands for all
+	byID     map[ident.Shard]*shard
 	nodes    []*node
 	named    map[string]*node
-	hostless *sender // for the shards whose host is not known
+	seeds    []*node
+	known    map[string]*node // all of those, by URL
+	hostless *sender          // for the shards whose host is not known
 
 	fetching bool
 	fetched  time.Time // when the last attempt ended
 	doubted  bool
+	lookout  lookout
+
+	changes changes
+	changed func() // is called when a fetch or a probe may have added to those
 }
 
-func newRouting() routing {
+// changes are what the routing has done that concerns the messages which wait. See [dispatcher.followRoutes].
+type changes struct {
+	stirred   []*sender // have been given a shard's lines
+	regained  []*shard  // have a new host, and so their breakers have closed
+	dissolved []*shard  // have been replaced by others
+}
+
+func newRouting(c *core, changed func()) *routing {
 	hostless := newSender()
-	return routing{shards: []*shard{{sender: hostless}}, hostless: hostless}
+	return &routing{core: c, shards: []*shard{{sender: hostless}}, known: map[string]*node{}, hostless: hostless, changed: changed}
 }
 
 func (r *routing) find(slice ident.Slice) *shard {
@@ -59,86 +75,88 @@ func (r *routing) mostlyLost() bool {
 func (r *routing) doubt() { r.doubted = true }
 
 // route looks a slice up, and has the routes fetched anew if they are due.
-func (c *Client) route(slice ident.Slice) *shard {
-	c.refreshRoutes()
-	return c.routing.find(slice)
+func (r *routing) route(slice ident.Slice) *shard {
+	r.refreshRoutes()
+	return r.find(slice)
 }
 
-func (c *Client) refreshRoutes() {
-	r := &c.routing
+func (r *routing) refreshRoutes() {
 	life := routesLife
 	if r.doubted {
 		life = max(doubtedRoutesLife, time.Duration(len(r.shards))*lifePerRoute)
 	}
-	if !c.closed && !r.fetching && time.Since(r.fetched) >= life {
+	if !r.closed && !r.fetching && time.Since(r.fetched) >= life {
 		r.fetching, r.doubted = true, false
-		from := c.anyNode()
-		c.workers.Go(func() { c.fetchRoutes(from) })
+		from := r.anyNode()
+		r.workers.Go(func() { r.fetchRoutes(from) })
 	}
 }
 
-func (c *Client) fetchRoutes(from *node) {
-	var table api.Routes
-	_, err := c.requester.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
-	if err == nil && c.requester.identity.id() == "" { // a proxy may have dropped the header
+func (r *routing) fetchRoutes(from *node) {
+	var table api.ChainedRoutes
+	_, err := r.requester.getJSON(r.ctx, from, "/v1/cluster/routes", nil, &table, 0)
+	if err == nil && r.requester.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
-		if standing, err = c.requester.standing(from); err == nil && !c.requester.identity.heard(standing.ID) {
+		if standing, _, err = r.requester.standing(from); err == nil && !r.requester.identity.heard(standing.ID) {
 			err = fmt.Errorf("%s is in another cluster", from.url)
 		}
 	}
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.routing.fetching, c.routing.fetched = false, time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fetching, r.fetched = false, time.Now()
 	if err != nil {
-		c.blame(from, err)
+		r.blame(from, err)
 		return
 	}
-	if c.requester.frames.Store(table.Frames == api.FrameType); len(table.Shards) > 0 {
-		c.adopt(table)
+	r.requester.frames.Store(table.Frames == api.FrameType)
+	r.requester.chained.Store(table.Chains)
+	if len(table.Shards) > 0 {
+		r.adopt(table.Routes)
 	}
 }
 
 // adopt replaces the routes, and forgets the nodes that have left.
-func (c *Client) adopt(table api.Routes) {
+func (r *routing) adopt(table api.Routes) {
 	named := make(map[string]*node, len(table.URLs))
 	nodes := make([]*node, 0, len(table.URLs))
 	for _, name := range slices.Sorted(maps.Keys(table.URLs)) {
-		if url, err := c.requester.credentials.Load().BaseURL(table.URLs[name]); err == nil {
-			named[name] = c.node(url)
+		if url, err := r.requester.credentials.Load().BaseURL(table.URLs[name]); err == nil {
+			named[name] = r.node(url)
 			nodes = append(nodes, named[name])
 		}
 	}
-	clear(c.nodes)
-	changed := !slices.Equal(nodes, c.routing.nodes)
-	for _, n := range slices.Concat(nodes, c.seeds) {
-		if c.nodes[n.url] = n; changed {
+	clear(r.known)
+	changed := !slices.Equal(nodes, r.nodes)
+	for _, n := range slices.Concat(nodes, r.seeds) {
+		if r.known[n.url] = n; changed {
 			clear(n.handshakes) // which would keep the senders of those that have left
 		}
 	}
 
-	old := c.routing.shards
+	old := r.shards
 	shards := make([]*shard, len(table.Shards))
+	r.byID = make(map[ident.Shard]*shard, len(shards))
 	for i, route := range table.Shards {
-		sh := c.routing.find(route.Start)
+		sh := r.find(route.Start)
 		if sh.start != route.Start || sh.end != route.End {
-			sh = &shard{start: route.Start, end: route.End, sender: c.routing.hostless}
+			sh = &shard{start: route.Start, end: route.End, sender: r.hostless}
 		}
-		c.place(sh, route, named)
-		shards[i] = sh
+		r.place(sh, route, named)
+		shards[i], r.byID[route.Shard] = sh, sh
 	}
-	c.routing.shards, c.routing.nodes, c.routing.named = shards, nodes, named
+	r.shards, r.nodes, r.named = shards, nodes, named
 	for _, sh := range old {
-		if c.routing.find(sh.start) != sh {
-			c.dissolve(sh)
+		if r.find(sh.start) != sh {
+			r.changes.dissolved = append(r.changes.dissolved, sh)
 		}
 	}
-	c.dispatch()
+	r.changed()
 }
 
 // place brings a shard up to date. What waits for it follows it to a new host.
-func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
-	if host := c.hostBy(sh, named[route.Host]); host != sh.host {
+func (r *routing) place(sh *shard, route api.Route, named map[string]*node) {
+	if host := r.hostBy(sh, named[route.Host]); host != sh.host {
 		sh.host, sh.hostFailed, sh.detour = host, false, detour{}
 	} else if time.Now().After(sh.detour.until) {
 		sh.detour = detour{}
@@ -155,30 +173,22 @@ func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
 		}
 	}
 	sh.stranded = route.Stranded
-	c.assign(sh)
+	r.assign(sh)
 }
 
 // assign gives a shard to the sender that it should have, with all that waits for it.
-func (c *Client) assign(sh *shard) {
-	to := c.routing.hostless
+func (r *routing) assign(sh *shard) {
+	to := r.hostless
 	if n := cmp.Or(sh.detour.by, sh.host); n != nil {
 		to = n.sender
 	}
 	if to != sh.sender && !sh.breaker.open && len(sh.lines) > 0 {
+		if sh.sender.waited > window.Target/2 && to.requests == 0 { // it may be the same queue, by another way
+			to.window.Restart(restartWindow)
+		}
 		sh.sender.suspend(sh)
 		to.resume(sh)
-		c.stir(to)
+		r.changes.stirred = append(r.changes.stirred, to)
 	}
 	sh.sender = to
-}
-
-// dissolve hands what waits for a shard to those that have replaced it.
-func (c *Client) dissolve(sh *shard) {
-	sh.sender.suspend(sh)
-	sh.resumeReads(len(sh.reads), true)
-	for len(sh.lines) > 0 {
-		l := pop(&sh.lines)
-		l.queued, l.failures = false, 0
-		c.queue(l)
-	}
 }

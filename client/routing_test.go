@@ -254,7 +254,7 @@ func TestCloseAnswersEveryone(t *testing.T) {
 			defer w.Net.Thaw(standin.IP(node))
 		}
 		var sent []*sent
-		for _, id := range []string{"a", "b", "never sent"} {
+		for _, id := range []string{"a", "a", "never sent"} { // a repeat waits for its first copy
 			sent = append(sent, w.send(w.Context(), "box", id, client.InOrder))
 		}
 		time.AfterFunc(time.Second, w.c.Close)

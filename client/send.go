@@ -34,15 +34,11 @@ type Message struct {
 type Ordering uint8
 
 const (
-	// InOrder keeps the order whether or not the id was sent before. A busy actor's
-	// messages go as one chain of up to a thousand, and the next chain when that is answered.
+	// InOrder keeps the order whether or not the id was sent before. A busy actor
+	// has up to a thousand messages under way, if its turns are quick.
 	InOrder Ordering = iota
 
-	// InOrderNew adds the caller's word that the id is new, or that repeats come
-	// only as a replay does: in their first order, ahead of all that is new. The
-	// next message then waits for no answer, which saves a busy actor up to a round
-	// trip. A message without an ID is always new. One for which this Client has
-	// said [ErrUnknown] may be sent again as it is, and then counts as InOrder.
+	// InOrderNew means the same as InOrder.
 	InOrderNew
 
 	// AnyOrder neither waits for other messages nor holds them up.
@@ -58,7 +54,7 @@ type Ack = api.Ack
 // Send sends m and waits for the answer.
 func (c *Client) Send(ctx context.Context, m Message) (Ack, error) {
 	answer := make(chan result, 1)
-	err := c.submit(ctx, m, true, func(ack Ack, err error) { answer <- result{ack: ack, err: err} })
+	err := c.sends.submit(ctx, m, true, func(ack Ack, err error) { answer <- result{ack: ack, err: err} })
 	if err != nil {
 		return Ack{}, err
 	}
@@ -80,43 +76,43 @@ func (c *Client) Go(ctx context.Context, m Message, done func(Ack, error)) error
 	if done == nil {
 		done = func(Ack, error) {} // within a call, nil means that the caller has left
 	}
-	return c.submit(ctx, m, false, done)
+	return c.sends.submit(ctx, m, false, done)
 }
 
 // submit puts m at the end of its line. A patient caller would rather wait than
 // get ErrBacklog.
-func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(Ack, error)) error {
-	doubted := &c.backlog.doubted
+func (d *dispatcher) submit(ctx context.Context, m Message, patient bool, done func(Ack, error)) error {
+	doubts := &d.backlog.doubts
 	if m.ID == "" {
-		m.ID, m.Ordering, doubted = rand.Text(), max(m.Ordering, InOrderNew), nil
+		m.ID, doubts = rand.Text(), nil
 	}
 	if err := m.check(); err != nil {
 		return err
 	}
-	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubted: doubted}
+	k := &call{Message: m, hash: m.messageID().hash(), done: done, patient: patient, doubts: doubts}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	k.founded.actor, k.founded.slice, k.founded.hash = to, to.Slice(), hashOf(to)
 	e := entry{k, ctx}
-	if ctx.Err() == nil && c.leave(e) {
+	if ctx.Err() == nil && d.leave(e) {
 		return nil
 	}
 
 	began := time.Now()
-	c.lock()
-	defer c.mu.Unlock()
-	k.repeat = c.backlog.repeats(k)
+	d.lock()
+	defer d.mu.Unlock()
+	k.repeat = d.backlog.repeats(k)
 	k.shareDoubt()
-	err := c.admit(ctx, to, k.founded.slice, patient)
-	if k.noteRepeat(c.backlog, began); err != nil { // another may have been taken while this waited
-		if l := c.backlog.ordered.of(&k.founded); l != nil && k.repeat {
+	err := d.admit(ctx, to, k.founded.slice, patient)
+	if k.noteRepeat(d.backlog, began); err != nil { // another may have been taken while this waited
+		if l := d.backlog.ordered.of(&k.founded); l != nil && k.repeat {
 			keep(k.ID, l.tail)
 		}
 		return k.failure(err)
 	}
-	c.wake(c.take(e))
-	c.noteTaken(began)
+	d.wake(d.take(e))
+	d.noteTaken(began)
 	if !patient {
-		c.backlog.room.hold(k)
+		d.backlog.room.hold(k)
 	}
 	return nil
 }
@@ -130,54 +126,52 @@ func (k *call) noteRepeat(b *backlog, made time.Time) {
 }
 
 // take puts a call for which there is room at the end of its line.
-func (c *Client) take(e entry) *line {
+func (d *dispatcher) take(e entry) *line {
 	k, ctx := e.call, e.ctx
-	if k.Ordering == InOrderNew && k.doubted != nil && (k.repeat || k.doubted.mayHave(k.messageID())) {
-		k.Ordering = InOrder
-	}
 	if ctx.Done() != nil {
-		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
+		k.unwatch = context.AfterFunc(ctx, func() { d.abandon(k, ctx.Err()) })
 	}
-	return c.backlog.add(k)
+	return d.backlog.add(k)
 }
 
 // admit waits until there is room for one more message to an actor.
-func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, patient bool) error {
+func (d *dispatcher) admit(ctx context.Context, to ident.Actor, slice ident.Slice, patient bool) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	for !c.closed {
-		if c.backlog.room.plenty() {
+	for !d.closed {
+		if d.backlog.room.plenty() {
 			return nil
 		}
-		l := c.backlog.ordered.find(to, hashOf(to))
+		l := d.backlog.ordered.find(to, hashOf(to))
 		if l != nil && l.blocked {
 			return nil // nothing but a new message can free the room that it holds
 		}
-		stalled := l != nil && l.stalled || c.routing.find(slice).failing()
-		if c.backlog.room.has(stalled) {
+		sh := d.routing.find(slice)
+		stalled := l != nil && l.stalled || sh.failing()
+		if d.backlog.room.has(stalled) || !stalled && d.backlog.room.hasOwn(&sh.sender.share) {
 			return nil
 		}
 		if stalled && !patient {
 			return ErrBacklog
 		}
-		if err := c.awaitRoom(ctx, l, slice, stalled); err != nil {
+		if err := d.awaitRoom(ctx, l, sh, stalled); err != nil {
 			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
 		}
-		if c.emptyInbox() {
-			c.wake()
+		if d.emptyInbox() {
+			d.wake()
 		}
 	}
 	return ErrClosed
 }
 
-func (c *Client) awaitRoom(ctx context.Context, l *line, slice ident.Slice, stalled bool) error {
+func (d *dispatcher) awaitRoom(ctx context.Context, l *line, sh *shard, stalled bool) error {
 	if !stalled {
-		return c.backlog.room.await(ctx)
+		return d.backlog.room.awaitFree(ctx, &sh.sender.share)
 	} else if l == nil || !l.stalled {
-		c.pollLater(c.routing.find(slice)) // which tells when the shard is no longer failing
+		d.pollLater(sh) // which tells when the shard is no longer failing
 	}
-	return c.backlog.room.awaitStalled(ctx, l)
+	return d.backlog.room.awaitStalled(ctx, l)
 }
 
 // maxNameBytes is far more than any type or message name has.
@@ -207,7 +201,7 @@ func errBadKey() error {
 	return api.Errorf(api.CodeInvalid, "a key must be 1 to %d bytes of UTF-8", ident.MaxKeyBytes)
 }
 
-// results are answers that wait for c.mu to be released.
+// results are answers that wait for the lock to be released.
 type results []result
 
 type result struct {
@@ -216,15 +210,15 @@ type result struct {
 	err  error
 }
 
-// unlockAndDeliver releases c.mu, and gives the results to their callers.
-func (c *Client) unlockAndDeliver(rs results) {
-	c.delivering++
-	c.mu.Unlock()
+// unlockAndDeliver releases d.mu, and gives the results to their callers.
+func (d *dispatcher) unlockAndDeliver(rs results) {
+	d.delivering++
+	d.mu.Unlock()
 	for _, r := range rs {
 		r.done(r.ack, r.err)
 	}
-	c.mu.Lock()
-	c.delivering--
-	c.backlog.room.signal()
-	c.mu.Unlock()
+	d.mu.Lock()
+	d.delivering--
+	d.backlog.room.signal()
+	d.mu.Unlock()
 }

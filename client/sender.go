@@ -34,6 +34,9 @@ const (
 	// burst is how far sending may run ahead of an even pace. So a near host's is not paced at all.
 	burst = window.Target / 2
 
+	// refusalMemory is how long a host counts as refusing.
+	refusalMemory = 10 * time.Second
+
 	// slowTrips is how many round trips one actor's batch takes, at least, if the actor is slow.
 	slowTrips = 8
 
@@ -56,6 +59,7 @@ const (
 // answered only when its slowest message is.
 type sender struct {
 	window window.Window
+	share  share
 	waited time.Duration // in the host's queue, by its latest answer
 	trip   time.Duration // the rest of a round trip, smoothed
 	plain  time.Duration // see [sender.plainTrip]
@@ -68,6 +72,11 @@ type sender struct {
 	gaps        []*line // see gap.go
 	hung        bool    // most of the latest batch of first attempts failed; see [sender.popLine]
 	slow        *line   // which had the latest batch to itself, and took long over it; see [sender.done]
+
+	// A chain that overlaps a refused one waits at the host in vain, holds the window, and then backs off too.
+	// So none does while the host refuses anything, or has lately.
+	refusing    bool
+	lastRefusal time.Time
 
 	advanced int // calls that backlogged chains have taken beyond their due, which later turns make up for
 
@@ -91,7 +100,8 @@ type batch struct {
 	retry    bool
 	only     *line // if all the calls are of one
 	left     time.Time
-	inFlight int // in the window, with these
+	attempt  uint64 // its number
+	inFlight int    // in the window, with these
 }
 
 func (b *batch) full() bool {
@@ -119,11 +129,8 @@ func (b *batch) board(k *call) {
 		b.only = nil
 	}
 	k.line.launch(k, b.left)
-	k.boarding, k.link = true, 1
-	if k.prev != nil && k.prev.boarding {
-		k.link += k.prev.link
-	}
-	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
+	k.boarding = true
+	b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)+len(k.moreAfter)*nameBytes
 }
 
 // gather puts each shard's calls together. A busy host begins only a few at a time, and those can share
@@ -379,6 +386,10 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		s.requests--
 		s.hung = 2*f.failed > len(b.calls)
 	}
+	if f.refused {
+		s.lastRefusal = now
+	}
+	s.refusing = now.Sub(s.lastRefusal) < refusalMemory
 	s.slow = nil
 	switch trip := max(now.Sub(b.left)-f.waited, 1); {
 	case !f.worked:

@@ -43,7 +43,7 @@ func TestSender(t *testing.T) {
 				p.queue(d.CmdArgs[0].Key, argument(t, d, "actors", 1), argument(t, d, "each", 1), d.HasArg("retry"))
 			case "follow":
 				l := p.newest[d.CmdArgs[0].Key]
-				l.push(&call{Message: Message{Key: d.CmdArgs[0].Key, ID: "after " + l.tail.ID, Ordering: InOrderNew}})
+				l.push(&call{Message: Message{Key: d.CmdArgs[0].Key, ID: "after " + l.tail.ID}})
 				p.wake(l)
 			case "answer":
 				n, _ := strconv.Atoi(d.CmdArgs[0].Key)
@@ -122,7 +122,7 @@ func TestRefusedMessagesGoAheadOfNewerOnes(t *testing.T) {
 	}
 }
 
-// player does a Client's part. Whatever the answer, it settles a batch's messages.
+// player does a dispatcher's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender
 	byName map[string]*shard
@@ -136,10 +136,10 @@ func (p *player) queue(name string, actors, each int, retry bool) {
 		p.byName[name] = &shard{sender: p.sender}
 	}
 	for range actors {
-		l := &line{shard: p.byName[name], queued: true}
+		l := &line{shard: p.byName[name], queued: true, reach: lineWindow, overlaps: true}
 		p.newest[name] = l
 		for i := range each {
-			l.push(&call{Message: Message{Key: name, ID: strconv.Itoa(i), Ordering: InOrderNew}})
+			l.push(&call{Message: Message{Key: name, ID: strconv.Itoa(i)}})
 		}
 		if retry {
 			l.failures, p.retries = 1, append(p.retries, l)

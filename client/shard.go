@@ -12,19 +12,21 @@ import (
 // shard is where a range of actors lives, and what waits for it.
 type shard struct {
 	start, end ident.Slice
-	host       *node   // nil if it has none
-	routed     *node   // the host by the routes; see moved.go
-	nodes      []*node // the host, and then the other replicas
-	stranded   bool    // the cluster expects it not to work
-	hostFailed bool    // a request by the host has, since one last worked
+	host       *node       // nil if it has none
+	routed     *node       // the host by the routes; see moved.go
+	token      ident.Token // the highest that a host of it has shown
+	nodes      []*node     // the host, and then the other replicas
+	stranded   bool        // the cluster expects it not to work
+	hostFailed bool        // a request by the host has, since one last worked
 	detour     detour
 
 	sender  *sender // its host's or its detour's, which gives it turns while the breaker is closed
 	breaker breaker
 	lines   []*line // that have something to send
 	actors  int     // lines with something in flight
+	reading int     // reads in flight
 	reads   []waitingRead
-	polled  bool // it is in Client.broken
+	polled  bool // it is in dispatcher.broken
 }
 
 // waitingRead is a read that waits for an open breaker.
@@ -48,29 +50,36 @@ func (sh *shard) resumeReads(n int, closed bool) {
 }
 
 // succeeded tells a shard's breaker so.
-func (c *Client) succeeded(sh *shard, now time.Time) {
-	if sh.hostFailed = false; sh.breaker.succeeded(now) {
-		c.resume(sh)
+func (d *dispatcher) succeeded(sh *shard, now time.Time) {
+	sh.hostFailed = false
+	if sh.breaker.succeeded(now) {
+		d.startSlowly(sh)
 	}
 }
 
+// startSlowly resumes a shard whose host may be getting every client's backlog at once.
+func (d *dispatcher) startSlowly(sh *shard) {
+	sh.sender.window.Restart(restartWindow)
+	d.resume(sh)
+}
+
 // failed tells a shard's breaker of a request that left at that time.
-func (c *Client) failed(sh *shard, left time.Time) {
-	if !sh.breaker.failed(left, time.Now(), c.jitter) {
+func (d *dispatcher) failed(sh *shard, left time.Time) {
+	if !sh.breaker.failed(left, time.Now(), d.jitter) {
 		return
 	}
 	sh.sender.suspend(sh)
 	sh.detour = detour{}
-	c.assign(sh)
+	d.routing.assign(sh)
 	for _, l := range sh.lines {
-		c.backlog.room.setStalled(l, true)
+		d.backlog.room.setStalled(l, true)
 	}
-	c.pollLater(sh)
+	d.pollLater(sh)
 }
 
-// resume lets go of all that waited for a breaker, in a slow start. The oldest go first:
+// resume lets go of all that waited for a breaker. The oldest go first:
 // they were in flight when the shard failed, and so have come back last.
-func (c *Client) resume(sh *shard) {
+func (d *dispatcher) resume(sh *shard) {
 	oldest := func(l *line) uint64 {
 		if l.head == nil {
 			return 0
@@ -83,53 +92,52 @@ func (c *Client) resume(sh *shard) {
 	}
 	sh.hostFailed = false
 	sh.resumeReads(len(sh.reads), true)
-	sh.sender.window.Restart(restartWindow)
 	sh.sender.resume(sh)
-	c.stir(sh.sender)
+	d.stir(sh.sender)
 }
 
 // pollLater has a shard's open breaker polled, for as long as something waits for it. One
 // timer serves all, so that their trials share requests. Nodes that are merely overloaded
 // fail every shard alike, and a request for each would keep them so.
-func (c *Client) pollLater(sh *shard) {
+func (d *dispatcher) pollLater(sh *shard) {
 	if sh.polled {
 		return
 	}
 	sh.polled = true
-	if c.broken = append(c.broken, sh); len(c.broken) == 1 {
-		c.after(firstBackoff, c.pollBreakers)
+	if d.broken = append(d.broken, sh); len(d.broken) == 1 {
+		d.after(firstBackoff, d.pollBreakers)
 	}
 }
 
-func (c *Client) pollBreakers() {
-	now, waiting := time.Now(), len(c.broken)
-	c.broken = slices.DeleteFunc(c.broken, func(sh *shard) bool {
+func (d *dispatcher) pollBreakers() {
+	now, waiting := time.Now(), len(d.broken)
+	d.broken = slices.DeleteFunc(d.broken, func(sh *shard) bool {
 		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
-			tell(&c.backlog.room.eased) // see failing
+			tell(&d.backlog.room.eased) // see failing
 			return true
 		}
 		if sh.stranded {
-			c.routing.doubt() // it is the routes that will tell of the heal
+			d.routing.doubt() // it is the routes that will tell of the heal
 		}
-		switch sh.breaker.poll(sh.stranded, waiting, now, c.jitter) {
+		switch sh.breaker.poll(sh.stranded, waiting, now, d.jitter) {
 		case nowClosed:
-			c.resume(sh)
+			d.startSlowly(sh)
 		case makeTrial:
-			c.try(sh)
+			d.try(sh)
 		}
 		return false
 	})
-	if len(c.broken) > 0 {
-		c.after(firstBackoff, c.pollBreakers)
+	if len(d.broken) > 0 {
+		d.after(firstBackoff, d.pollBreakers)
 	}
-	c.refreshRoutes()
-	c.dispatch()
+	d.routing.refreshRoutes()
+	d.dispatch()
 }
 
 // try lets a few of a shard's reads go, and the first message of a few of its lines. Half of
 // those are the next in turn. But all that wait ahead may be stuck actors of a shard that
 // works, so the other half are those that have failed least.
-func (c *Client) try(sh *shard) {
+func (d *dispatcher) try(sh *shard) {
 	sh.resumeReads(trialActors, false)
 	for tried := 0; tried < trialActors && len(sh.lines) > 0; {
 		if tried%2 == 1 {
@@ -146,7 +154,7 @@ func (c *Client) try(sh *shard) {
 			tried++
 		}
 	}
-	c.stir(sh.sender)
+	d.stir(sh.sender)
 }
 
 // promoteLeastTried brings to the front the newest of the lines whose head has had fewest attempts.
@@ -172,20 +180,20 @@ func (sh *shard) promoteLeastTried() {
 
 // awaitBreaker holds back a read that left at that time and failed, if its shard is
 // stranded. It reports whether the shard has come back meanwhile.
-func (c *Client) awaitBreaker(ctx context.Context, slice ident.Slice, left time.Time) bool {
+func (d *dispatcher) awaitBreaker(ctx context.Context, slice ident.Slice, left time.Time) bool {
 	closed := make(chan bool, 1)
-	c.mu.Lock()
-	sh := c.route(slice)
+	d.mu.Lock()
+	sh := d.routing.route(slice)
 	if sh.stranded {
-		c.failed(sh, left)
+		d.failed(sh, left)
 	}
 	if sh.stranded && sh.breaker.open {
 		sh.reads = append(sh.reads, waitingRead{ctx, closed})
-		c.pollLater(sh)
+		d.pollLater(sh)
 	} else {
 		closed <- false
 	}
-	c.mu.Unlock()
+	d.mu.Unlock()
 	select {
 	case back := <-closed:
 		return back

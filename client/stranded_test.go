@@ -149,7 +149,7 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	sends := bytes.Count(body, []byte(`"key"`))
-	if framed, err := api.DecodeSends(body); err == nil {
+	if framed, err := api.DecodeChains(body); err == nil {
 		sends = len(framed)
 	}
 	s.mu.Lock()

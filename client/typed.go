@@ -42,7 +42,9 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	} else if ack.Erased {
 		return reply, ErrErased
 	}
-	if err := decode(ctx, c, c.originOf(nil), ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
+	origin := c.originOf(nil)
+	origin.isReply = true
+	if err := decode(ctx, c, origin, ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return reply, nil

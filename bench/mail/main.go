@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,12 +54,14 @@ var cases = map[string]func(load){
 	},
 	// n actors have timers for one instant, from which the time runs.
 	"timers": func(l load) {
-		due := time.Now().Add(time.Second + time.Duration(l.n)*40*time.Microsecond)
-		if l.sendEach(Do{Due: due.UnixMilli()}); time.Until(due) < 100*time.Millisecond {
-			log.Fatal("the timers were not set in time")
-		}
-		time.Sleep(time.Until(due) - 30*time.Millisecond)
+		l.setTimers()
 		l.time(l.n, func() {})
+	},
+	// The same, and in their first two seconds a thousand of those actors get a send, whose waits are shown.
+	"timers-and-sends": func(l load) {
+		const sends = 1000
+		l.setTimers()
+		l.time(l.n+sends, func() { l.probe(sends, 2*time.Millisecond) })
 	},
 	// Each of n actors calls a service that answers at once, and has its sequel.
 	"calls": func(l load) { l.time(2*l.n, func() { l.sendEach(Do{Call: true}) }) },
@@ -88,6 +91,36 @@ func main() {
 
 func (l load) key(role string, i int) actor.Key[Cell] {
 	return actor.Key[Cell](l.prefix + role + strconv.Itoa(i))
+}
+
+// setTimers returns just before they are due.
+func (l load) setTimers() {
+	due := time.Now().Add(time.Second + time.Duration(l.n)*40*time.Microsecond)
+	l.sendEach(Do{Due: due.UnixMilli()})
+	if time.Until(due) < 100*time.Millisecond {
+		log.Fatal("the timers were not set in time")
+	}
+	time.Sleep(time.Until(due) - 30*time.Millisecond)
+}
+
+// probe sends to some of the n actors at an even pace, and prints how long that took.
+func (l load) probe(sends int, gap time.Duration) {
+	waits, began := make([]time.Duration, sends), time.Now()
+	var all sync.WaitGroup
+	for i := range sends {
+		at := began.Add(time.Duration(i) * gap)
+		time.Sleep(time.Until(at))
+		message := client.Message{Type: "cell", Key: l.prefix + strconv.Itoa(i*l.n/sends), Name: "do", ID: rand.Text(), Body: []byte("{}")}
+		all.Add(1)
+		must(0, l.Go(context.Background(), message, func(ack client.Ack, err error) {
+			must(ack, err)
+			waits[i] = time.Since(at).Round(time.Millisecond)
+			all.Done()
+		}))
+	}
+	all.Wait()
+	slices.Sort(waits)
+	fmt.Printf("sends waited %v at the median, %v at p99 and %v at most\n", waits[sends/2], waits[sends*99/100], waits[sends-1])
 }
 
 func (l load) sendEach(m Do) { l.send(l.n, func(i int) (string, Do) { return strconv.Itoa(i), m }) }

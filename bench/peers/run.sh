@@ -14,6 +14,7 @@
 # Settings: WORK, PORT, SERVER_CPUS, LOAD_CPUS, SECS, FAULT_SECS, POOL (Postgres connections), SHARDS (Keelhaul's),
 # PARCELWISE (the program, with its keelhaul beside it; default bin/parcelwise under the current folder),
 # KEELHAUL (the one that makes the load of a client phase; default that same one),
+# PYTHON (an interpreter with pydantic, restate-sdk and granian: the handlers of Keelhaul and Restate then run in that),
 # BIDI=1 (streaming to the Restate service), RESTATE_VERSION and RESTATE_* for the server.
 set -euo pipefail
 system=${1:?usage: run.sh restate|postgres|batching|floor|keelhaul [PHASE...]}
@@ -23,6 +24,10 @@ here=$(cd "$(dirname "$0")" && pwd)
 all=$(taskset -pc $$ | sed 's/.*: //')
 : "${WORK:=${TMPDIR:-/tmp}/peerbench}" "${PORT:=27100}" "${SERVER_CPUS:=$all}" "${LOAD_CPUS:=$all}"
 : "${SECS:=10}" "${FAULT_SECS:=25}" "${RESTATE_VERSION:=1.8.1}"
+if [ -n "${PYTHON:-}" ]; then
+  : "${PARCELWISE:=$PWD/bin/keelhaul-node}"
+  export PYTHONPATH=$here:$here/../../clients/python/src KEELHAUL_WORKER="$PYTHON $here/../../examples/parcelwise/python/parcelwise.py"
+fi
 export PARCELWISE=${PARCELWISE:-$PWD/bin/parcelwise}
 export KEELHAUL=${KEELHAUL:-${PARCELWISE%/*}/keelhaul}
 mkdir -p "$WORK" && cd "$WORK"
@@ -110,7 +115,11 @@ TOML
     start "restate$n" "$bin" --no-logo --config-file "$data/$n.toml"
     node[n]=$!
   done
-  start service env GOGC=400 "$bench" restate "127.0.0.1:$PORT"
+  if [ -n "${PYTHON:-}" ]; then
+    start service "$PYTHON" -m granian --interface asgi --http 2 --workers 6 --port "$PORT" --log-level error restate_service:app
+  else
+    start service env GOGC=400 "$bench" restate "127.0.0.1:$PORT"
+  fi
   service=$!
   await curl -fsm 5 --noproxy '*' "http://127.0.0.1:$((PORT + 21))/deployments" --json "{\"uri\":\"http://127.0.0.1:$PORT\"}"
   sleep "${SETTLE:-10}" # partition leaders and log sequencers spread over the nodes

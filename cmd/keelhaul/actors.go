@@ -235,21 +235,34 @@ func writeFields(w io.Writer, value json.RawMessage) {
 
 func (c *cli) historyCommand() *cobra.Command {
 	var from uint64
-	var limit int
+	var limit, last int
+	var only turnFlags
 	cmd := &cobra.Command{
 		Use:     "history TYPE/KEY",
 		Short:   "Show an actor's turns, oldest first",
 		Example: "  keelhaul history shipment/box-1 --from 100 --limit 20",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if limit < 1 {
-				return usagef("--limit must be at least 1")
+			filter, err := only.filter()
+			if err != nil {
+				return err
+			} else if limit < 1 || last < 1 && cmd.Flags().Changed("last") {
+				return usagef("--limit and --last must be at least 1")
 			}
 			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
+				if last > 0 {
+					turns, err := lastTurns(ctx, cluster, of, from, last, filter)
+					if err != nil {
+						return err
+					}
+					return c.print(api.History{Turns: turns}, func(w io.Writer) { writeHistory(w, turns) })
+				}
 				history := api.History{Turns: []api.Turn{}}
 				for turn, err := range cluster.History(ctx, of.Type, of.Key, from) {
 					if err != nil {
 						return err
+					} else if !filter.Takes(&turn) {
+						continue
 					}
 					if len(history.Turns) == limit {
 						defer fmt.Fprintf(c.log, "There is more: go on with --from %d\n", turn.Position)
@@ -263,6 +276,9 @@ func (c *cli) historyCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&from, "from", 1, "the first position to show")
 	cmd.Flags().IntVar(&limit, "limit", 1000, "the most turns to show")
+	cmd.Flags().IntVar(&last, "last", 0, "show only the latest `N` turns")
+	cmd.MarkFlagsMutuallyExclusive("last", "limit")
+	only.addTo(cmd, true)
 	return cmd
 }
 
@@ -271,7 +287,7 @@ func writeHistory(w io.Writer, turns []api.Turn) {
 		fmt.Fprintln(w, "No turns.")
 		return
 	}
-	row(w, "POSITION", "TIME (UTC)", "NODE", "TOKEN", "SOURCE", "MESSAGE", "OUTCOME", "BODY")
+	row(w, "POSITION", "TIME (UTC)", "NODE", "BUILD", "TOKEN", "SOURCE", "MESSAGE", "OUTCOME", "BODY")
 	for _, turn := range turns {
 		source := "id " + turn.ID
 		if turn.From != "" {
@@ -286,7 +302,7 @@ func writeHistory(w io.Writer, turns []api.Turn) {
 			outcome += ": " + turn.Reason
 		}
 		when := time.UnixMilli(turn.TimeMs).UTC().Format("2006-01-02 15:04:05.000")
-		row(w, turn.Position, when, turn.Node, turn.Token, printable(source), turn.Message, printable(outcome), clip(string(turn.Body)))
+		row(w, turn.Position, when, turn.Node, turn.Build, turn.Token, printable(source), turn.Message, printable(outcome), clip(string(turn.Body)))
 	}
 }
 

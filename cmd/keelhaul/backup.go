@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -25,7 +24,12 @@ func (c *cli) backupCommand() *cobra.Command {
 		Short: "Copy a running cluster to a folder or to S3",
 		Long: `Backup copies every actor, with its history, ids, timers and mail, while the
 cluster works on. The copy has all that was acknowledged before the command began.
-It reads from every node's own URL, and needs an admin's token.
+It reads from every node's own URL, and needs an admin's token, s3:GetObject and
+s3:PutObject, and 100 MiB of memory for each of --parallel. All rows pass through
+it, and the nodes' disks free no space meanwhile.
+
+It outlasts a node's death and three minutes of throttling, but may fail if a shard
+is unavailable for a minute. Then take it again.
 
 ` + placeHelp,
 		Example: "  keelhaul backup s3://backups/parcelwise/$(date +%F)",
@@ -64,13 +68,17 @@ func (c *cli) restoreCommand() *cobra.Command {
 	var o backup.Options
 	var target backup.Target
 	var wait time.Duration
+	var cut cutFlags
 	cmd := &cobra.Command{
 		Use:   "restore PLACE --nodes N",
-		Short: "Found a cluster from a backup",
+		Short: "Found a cluster from a backup or an archive",
 		Long: `Restore takes the place of init. It verifies the backup, founds a cluster on N
 nodes with empty data folders, and fills it. The cluster may be of any size. It
 does no work until it is full, so if restore is interrupted, run it again.
 Once it has finished, another run changes nothing, and fails.
+
+With --at, PLACE is an archive. The command first rebuilds that cut in --scratch,
+which needs room for twice the cluster's data. To resume, give the time that it printed.
 
 Stop the old cluster first: both would fire the same timers and make the same calls.
 The new one holds its calls to services until "keelhaul calls release".
@@ -90,8 +98,10 @@ The new one holds its calls to services until "keelhaul calls release".
 		return err
 	})
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
+	cut.addAt(flags)
+	cut.addScratch(flags)
 	_ = cmd.MarkFlagRequired("nodes")
-	c.onBackup(cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
+	c.onBackup(cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (m *backup.Manifest, err error) {
 		if target.Shape.Nodes < 1 {
 			return nil, usagef("--nodes must be at least 1")
 		}
@@ -101,7 +111,11 @@ The new one holds its calls to services until "keelhaul calls release".
 			defer cancel()
 			return c.foundUnlessRestoring(ctx, request)
 		}
-		m, err := backup.Restore(ctx, store, target, o)
+		if cut.at.IsZero() {
+			m, err = backup.Restore(ctx, store, target, o)
+		} else {
+			m, err = c.restoreCut(ctx, store, cut, target, o)
+		}
 		if err == nil && !target.ReleaseCalls {
 			fmt.Fprintln(c.log, heldNotice)
 		}
@@ -135,13 +149,9 @@ func (c *cli) onBackup(cmd *cobra.Command, o *backup.Options, did string, work f
 		began := time.Now()
 		m, err := work(cmd.Context(), store)
 		if err != nil {
-			return err
+			return explainArchive(cmd.Context(), store, err)
 		}
-		s := m.Summary()
-		return c.print(s, func(w io.Writer) {
-			fmt.Fprintf(w, "%s backup %s of %s in %v: %s rows, %s in %s.\n", did, s.ID, s.Began.Format(time.RFC3339),
-				time.Since(began).Round(10*time.Millisecond), humanize.Comma(s.Rows), humanize.IBytes(uint64(s.Bytes)), count(s.Files, "file"))
-		})
+		return c.printBackup(did, m, began)
 	}
 }
 

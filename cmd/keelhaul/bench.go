@@ -110,6 +110,7 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&config.Stored, "stored", 0, "how many, over all parts")
+	cmd.Flags().IntVar(&config.StoredEvents, "events", 1, "how many events each gets; from 129 on, its new ids are looked for in the store's files")
 	cmd.Flags().StringVar(&part, "part", "1/1", "this machine's part of them")
 	_ = cmd.MarkFlagRequired("stored")
 	return cmd

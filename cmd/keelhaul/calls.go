@@ -19,7 +19,7 @@ const heldNotice = "Calls to services are held. Have the lost messages sent agai
 
 func (c *cli) callsCommand() *cobra.Command {
 	cmd := c.callsList()
-	cmd.Use, cmd.Short = "calls", "List, end and release the calls that actors make to services"
+	cmd.Use, cmd.Short = "calls", "List, end, hold and release the calls that actors make to services"
 	cmd.Long = `A call is pending from its turn until its service answers. With no command, the
 pending calls are listed.
 
@@ -27,7 +27,7 @@ After a restore or a recovery no call leaves, since the services may remember
 calls whose turns were lost. Have the lost messages sent again, compare the list
 with each service's books, answer or skip the repeats, check the keys that the
 services have had against the cluster's, and then release the rest.`
-	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), c.callsRelease(), c.callsRetry())
+	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), callsHold(c), c.callsRelease(), c.callsRetry(), c.callsSettle())
 	return cmd
 }
 
@@ -81,6 +81,7 @@ func (c *cli) listCalls(ctx context.Context, failing bool, limit int) (all api.C
 			return all, false, api.Errorf(api.CodeUnavailable, "calls were held or released while they were being listed; list them again")
 		}
 		all.Held, all.Hold, all.Unreachable = page.Held, page.Hold, append(all.Unreachable, page.Unreachable...)
+		all.HeldServices = page.HeldServices
 		for _, call := range page.Calls {
 			if id := [2]string{call.Actor, call.ID}; seen[id] {
 				continue
@@ -105,6 +106,10 @@ func writeCalls(w io.Writer, list api.CallList, failing bool) {
 	for _, call := range list.Calls {
 		row(w, printable(call.Actor), call.ID, call.Service, printable(call.Name), printable(fmt.Sprintf("%.100s", call.Request)),
 			stateOfCall(call), call.Attempts, printable(fmt.Sprintf("%.160s", call.LastError)))
+	}
+	for _, hold := range list.HeldServices {
+		fmt.Fprintln(w)
+		writeServiceHold(w, hold)
 	}
 	if list.Held {
 		fmt.Fprintf(w, "\nCalls are held. A call's key is its id up to the ~. Once the repeats are answered or skipped: keelhaul calls release --hold %s --keys FILE\n", list.Hold)

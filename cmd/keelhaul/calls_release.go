@@ -18,13 +18,13 @@ import (
 
 func (c *cli) callsRelease() *cobra.Command {
 	var (
-		yes   bool
-		hold  string
-		files []string
+		yes           bool
+		hold, service string
+		files         []string
 	)
 	cmd := &cobra.Command{
-		Use:   "release (--keys FILE | --yes)",
-		Short: "Let calls leave again, after a restore or a recovery",
+		Use:   "release (--keys FILE | --yes | --service NAME)",
+		Short: "Let calls leave again, after a restore, a recovery or \"calls hold\"",
 		Long: `Release ends the hold, for the calls that wait and for all later ones. It is your
 word that all lost messages have been sent again. A repeat that has no name, or whose
 key the service has forgotten, may then be carried out a second time: so answer or skip
@@ -33,25 +33,35 @@ those before. It is refused while mail that may be a repeat is parked.
 With --keys it lists those that the cluster no longer knows, as "calls check" does,
 counts the calls, and asks. With --yes too, it releases only if it knows them all.
 With --yes alone it releases unchecked, and a payment may stay unaccounted for.
+Unless it knows every key, some later calls are parked until "calls settle".
 
 With --hold it releases only the hold that "calls list" showed under that id, and
-fails if another restore or recovery has followed.`,
+fails if another restore or recovery has followed.
+
+With --service it ends the hold that "calls hold" has put on that service, and no other.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hold == "" && cmd.Flags().Changed("hold") { // as from an unset variable
 				return usagef("--hold is empty; give the id that `keelhaul calls list` has shown")
 			}
 			ctx := cmd.Context()
+			if service != "" {
+				return releaseService(ctx, c, service)
+			}
 			seen, err := c.currentHold(ctx) // first, so that nothing is checked under an earlier one
+			settled := false
 			if err == nil && seen != "" {
-				err = c.agreeToRelease(ctx, files, yes)
+				settled, err = c.agreeToRelease(ctx, files, yes)
 			}
 			hold = cmp.Or(hold, seen)
 			if err == nil && hold != "" {
-				err = c.releaseCalls(ctx, hold)
+				err = c.releaseCalls(ctx, api.ReleaseCalls{Hold: hold, Settled: settled})
 			}
 			if err != nil {
 				return err
+			}
+			if seen != "" && !settled {
+				c.warnOfLateCalls(ctx)
 			}
 			released := map[string]any{"held": false, "released": hold}
 			return c.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
@@ -60,28 +70,46 @@ fails if another restore or recovery has followed.`,
 	cmd.Flags().StringArrayVar(&files, "keys", nil, "a `file` of the keys that a service has had since the backup; may be repeated")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask, and without --keys do not check the services' keys")
 	cmd.Flags().StringVar(&hold, "hold", "", "release only the hold that has this `id`")
+	cmd.Flags().StringVar(&service, "service", "", "end the hold on the service of this `name`")
+	cmd.MarkFlagsMutuallyExclusive("service", "hold")
+	cmd.MarkFlagsMutuallyExclusive("service", "keys")
 	return cmd
 }
 
+// warnOfLateCalls says whether anything guards against a lost call that is made again after an unsettled release.
+func (c *cli) warnOfLateCalls(ctx context.Context) {
+	const risk = "Work from before this release may yet repeat a lost call"
+	switch cluster, err := c.view(ctx); {
+	case err != nil:
+		fmt.Fprintln(c.log, risk+". See in `keelhaul status` whether such calls are parked.")
+	case cluster.Version < api.UnsettledVersion:
+		fmt.Fprintf(c.log, "%s, under another key. This cluster has version %d and parks no such call, not even "+
+			"after its upgrade: look for them in the services' books.\n", risk, cluster.Version)
+	default:
+		fmt.Fprintln(c.log, risk+", so its unnamed calls are parked until `keelhaul calls settle`.")
+	}
+}
+
 // agreeToRelease fails unless the operator has seen what the services' keys show, or has chosen not to.
-func (c *cli) agreeToRelease(ctx context.Context, files []string, yes bool) error {
+// It reports whether the cluster knows them all, so that no lost call is left to repeat.
+func (c *cli) agreeToRelease(ctx context.Context, files []string, yes bool) (settled bool, _ error) {
 	if len(files) == 0 && yes {
-		return nil
+		return false, nil
 	} else if len(files) == 0 {
-		return usagef("calls are still held: give the keys that each service has had since the backup, with --keys FILE " +
+		return false, usagef("calls are still held: give the keys that each service has had since the backup, with --keys FILE " +
 			"(see `keelhaul calls check --help`), or --yes to release without them")
 	}
 	check, err := c.checkKeys(ctx, files)
 	if err != nil {
-		return err
+		return false, err
 	}
 	check.write(c.log)
 	if !yes {
-		return c.askToRelease(ctx, len(check.Unknown))
+		return len(check.Unknown) == 0, c.askToRelease(ctx, len(check.Unknown))
 	} else if err := check.failure(); err != nil {
-		return fmt.Errorf("%w; calls are still held", err)
+		return false, fmt.Errorf("%w; calls are still held", err)
 	}
-	return nil
+	return true, nil
 }
 
 func (c *cli) askToRelease(ctx context.Context, unknownKeys int) error {
@@ -124,13 +152,13 @@ func (c *cli) currentHold(ctx context.Context) (string, error) {
 
 // releaseCalls keeps trying while the hold stands, since a recovery takes a moment to restart its shards,
 // and mail that was just released takes one to have its turns.
-func (c *cli) releaseCalls(ctx context.Context, hold string) error {
+func (c *cli) releaseCalls(ctx context.Context, order api.ReleaseCalls) error {
 	deadline := time.Now().Add(c.timeout)
 	for first := true; ; first = false {
-		err := c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: hold}, nil)
+		err := c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
 		if !transient(err) && !api.HasCode(err, api.CodeConflict) || time.Now().After(deadline) {
 			return err
-		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != hold {
+		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != order.Hold {
 			return err
 		} else if first {
 			fmt.Fprintf(c.log, "Trying for up to %v: %v\n", c.timeout, err)

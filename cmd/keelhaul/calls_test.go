@@ -73,6 +73,61 @@ func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
 	}
 }
 
+func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
+	known, lost := keysFile(t, firstKey), keysFile(t, lostKey)
+	const held, unsettled = `"hold": "1f", "calls_held": "1f"`, `"calls_unsettled": "1f"`
+	for _, c := range []struct {
+		cluster, command, order string
+		code                    int
+	}{
+		{held, "release --yes", `{"hold":"1f"}`, exitOK},
+		{held, "release --keys " + lost, `{"hold":"1f"}`, exitOK},
+		{held, "release --keys " + known, `{"hold":"1f","settled":true}`, exitOK},
+		{held, "release --yes --keys " + known, `{"hold":"1f","settled":true}`, exitOK},
+		{held, "settle --yes", "", 1},
+		{unsettled, "settle", "", exitUsage},
+		{unsettled, "settle --yes", `{"hold":"1f","settled":true}`, exitOK},
+		{`"id": "c1"`, "settle --yes", "", exitOK},
+	} {
+		orders := make(chan string, 1)
+		node := http.NewServeMux()
+		state := saying(200, `{"node": "a", "in_majority": true, `+c.cluster+`}`)
+		node.Handle("GET /v1/calls", state)
+		node.Handle("GET /v1/cluster", state)
+		node.Handle("GET /v1/calls/keys", saying(200, `{"keys": ["`+firstKey+`"]}`))
+		node.HandleFunc("POST /v1/calls/release", func(w http.ResponseWriter, r *http.Request) {
+			orders <- strings.TrimSpace(string(must.Get(io.ReadAll(r.Body))))
+			_, _ = io.WriteString(w, "{}")
+		})
+		var said bytes.Buffer
+		command := &cli{in: strings.NewReader("yes"), out: &said, log: &said}
+		code := command.run(t.Context(), strings.Fields("calls "+c.command+" --url "+scripted(t, node.ServeHTTP)))
+		close(orders)
+		if order := <-orders; code != c.code || order != c.order {
+			t.Errorf("%s exited %d after the order %q, want %d and %q:\n%s", c.command, code, order, c.code, c.order, &said)
+		}
+	}
+}
+
+func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
+	for cluster, says := range map[string]string{
+		`{"node": "n1", "in_majority": true, "version": 12}`: "parks no such call",
+		`{"node": "n1", "in_majority": true, "version": 13}`: "are parked until",
+		`no answer`: "whether such calls are parked",
+	} {
+		node := http.NewServeMux()
+		node.Handle("GET /v1/calls", saying(200, `{"hold": "1f"}`))
+		node.Handle("GET /v1/cluster", saying(200, cluster))
+		node.Handle("POST /v1/calls/release", saying(200, "{}"))
+		var said bytes.Buffer
+		command := &cli{out: &said, log: &said}
+		code := command.run(t.Context(), strings.Fields("calls release --yes --url "+scripted(t, node.ServeHTTP)))
+		if code != exitOK || !strings.Contains(said.String(), says) {
+			t.Errorf("given %s it exited %d, and did not say %q:\n%s", cluster, code, says, &said)
+		}
+	}
+}
+
 func TestKeysAreReadAsPeopleSaveThem(t *testing.T) {
 	url, _ := heldCluster(t)
 	plain := firstKey + "\n" + lostKey + "\n" + laterKey + "\n"

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ func (c *cli) feedCommand() *cobra.Command {
 	var o client.FeedOptions
 	var cursorFile string
 	var follow bool
+	var only turnFlags
 	cmd := &cobra.Command{
 		Use:   "feed TYPE...",
 		Short: "Print every turn of some types, as JSON Lines",
@@ -39,6 +41,10 @@ that it has printed, so if it is killed it may print that page again, and never 
 				return usagef("--limit must be at least 1")
 			} else if cursorFile == "" && cmd.Flags().Changed("cursor-file") { // as from "$FILE", with that variable unset
 				return usagef("--cursor-file is empty")
+			}
+			filter, err := only.filter()
+			if err != nil {
+				return err
 			}
 			if cursorFile != "" {
 				saved, err := os.ReadFile(cursorFile)
@@ -59,7 +65,7 @@ that it has printed, so if it is killed it may print that page again, and never 
 				}
 			}
 			o.UntilCaughtUp = !follow
-			return c.printFeed(cmd.Context(), types, o, cursorFile)
+			return c.printFeed(cmd.Context(), types, o, cursorFile, filter)
 		},
 	}
 	flags := cmd.Flags()
@@ -69,10 +75,11 @@ that it has printed, so if it is killed it may print that page again, and never 
 	flags.BoolVar(&o.States, "states", false, "add its actor's latest state to each turn")
 	flags.BoolVar(&follow, "follow", false, "wait for more turns, and outlast any outage")
 	flags.IntVar(&o.Limit, "limit", api.MaxFeedLimit, "the most records in a page")
+	only.addTo(cmd, true)
 	return cmd
 }
 
-func (c *cli) printFeed(interrupted context.Context, types []string, o client.FeedOptions, cursorFile string) error {
+func (c *cli) printFeed(interrupted context.Context, types []string, o client.FeedOptions, cursorFile string, filter api.TurnFilter) error {
 	if err := c.read(interrupted, "/healthz", nil, 0); err != nil { // see withActor
 		return err
 	}
@@ -93,6 +100,7 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 		} else if err != nil {
 			return err
 		}
+		page.Turns = slices.DeleteFunc(page.Turns, func(t api.FeedTurn) bool { return !filter.Takes(&t.Turn) })
 		lines, err := linesOf(page)
 		if err == nil && cursorFile != "" && o.Cursor == "" {
 			err = keepFirstPage(cursorFile, page.Cursor, lines)

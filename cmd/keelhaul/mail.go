@@ -132,6 +132,9 @@ func (c *cli) mailCommand() *cobra.Command {
 					if f.Judged > 0 {
 						n += fmt.Sprintf(" (less those that you skipped, of %d that had been parked as possible repeats)", f.Judged)
 					}
+					if f.ListedBefore {
+						n += " (may have been listed before: see in the receiver's history what you have made up for)"
+					}
 					row(w, f.Kind, printable(cmp.Or(f.From, "any")), printable(cmp.Or(f.To, "any")), cmp.Or(f.Message, "-"), n)
 				}
 				if all.More {

@@ -39,8 +39,10 @@ var (
 	verbatim = []string{"id", "prefix", "key-prefix", "after", "cursor", "eq", "gt", "gte", "lt", "lte", "reply", "refuse",
 		"key-field", "id-field", "ignore", "rename", "as", "node-arg", "machines", "variant"}
 	// Without one of these a command acts elsewhere, on more, or under another id.
-	neverEmpty = []string{"id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output"}
-	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part"}
+	neverEmpty = []string{"id", "id-field", "key-field", "type", "message", "hold", "history", "cursor-file", "part", "output", "service",
+		"build", "outcome", "since", "until", "except"}
+	neverTwice = []string{"id", "prefix", "eq", "gt", "gte", "lt", "lte", "key-field", "hold", "history", "part", "service",
+		"build", "outcome", "since", "until", "except"}
 )
 
 // cli is what all commands share: the global flags and the standard streams.
@@ -77,6 +79,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.initCommand(),
 		c.statusCommand(),
 		c.doctorCommand(),
+		topCommand(c),
 		c.sendCommand(),
 		c.sendAllCommand(),
 		c.importCommand(),
@@ -85,6 +88,8 @@ func (c *cli) commands() []*cobra.Command {
 		c.historyCommand(),
 		c.watchCommand(),
 		c.feedCommand(),
+		turnsCommand(c),
+		redoCommand(c),
 		c.eraseCommand(),
 		c.listCommand(),
 		c.itemsCommand(),
@@ -99,10 +104,12 @@ func (c *cli) commands() []*cobra.Command {
 		c.schemaCommand(),
 		c.nodeCommand(),
 		c.backupCommand(),
+		c.archiveCommand(),
 		c.restoreCommand(),
 		c.recoverCommand(),
 		c.vouchCommand(),
 		c.setCommand(),
+		usageCommand(c),
 		c.diskCommand(),
 		c.keysCommand(),
 		c.tokenCommand(),

@@ -19,6 +19,7 @@ const withdrawalVersion = 12
 
 func (c *cli) setCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change a setting of the cluster"}
+	cmd.AddCommand(setRetentionCommand(c))
 	cmd.AddCommand(&cobra.Command{
 		Use:   "disks-never-restored true|false",
 		Short: "State that " + neverRestoredUsage,

@@ -148,11 +148,20 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 		row(w, "Version:", cluster.Version)
 		row(w, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", shards.Total, shards.Unavailable, shards.UnderReplicated))
 	}
+	if cluster.RetentionMs != 0 {
+		row(w, "Retention:", showDays(cluster.RetentionMs))
+	}
 	if cluster.DisksNeverRestored {
 		row(w, "Disks:", "never restored")
 	}
 	if cluster.CallsHeld != "" {
 		row(w, "Calls:", "held since a restore or a recovery; see `keelhaul calls --help`")
+	}
+	if cluster.CallsUnsettled != "" {
+		row(w, "Calls:", "released, but those that may repeat a lost one are parked; see `keelhaul calls settle --help`")
+	}
+	for _, hold := range cluster.HeldServices {
+		row(w, "Calls:", "to "+printable(hold.Service)+" are held by an operator")
 	}
 	if cluster.Shards.Stalled > 0 {
 		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")

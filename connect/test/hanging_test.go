@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/connect/internal/topics"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -324,6 +325,58 @@ func TestSinkStopsIfAnAbortedPageCannotBeWrittenAgain(t *testing.T) {
 		h.sink.start()
 		h.wantRefill()
 	})
+}
+
+// The feed would bring the page again, so a sink that cannot tell whether it was committed must not go on.
+func TestPageWhoseCursorHangsIsWrittenOnce(t *testing.T) {
+	t.Parallel()
+	for name, noted := range map[string]bool{"with the decision noted": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			h := hangAPage(t, hanging{cursor: true})
+			h.startBroker()
+			h.abort() // the page that follows has a true turn, and the cursor behind that
+			h.pay("b", 1)
+			topicID, saved, _ := strings.Cut(string(h.cursor.Value), " ")
+			turn, cursor, reader := record("shipment/b", "{}"), with(h.cursor), h.client()
+			defer reader.Close()
+			for page, err := range reader.Feed(t.Context(), []string{"shipment"}, client.FeedOptions{Cursor: saved, Part: "1/1", States: true}) {
+				must.Do(t, err)
+				if len(page.Turns) > 0 {
+					cursor.Value = []byte(topicID + " " + page.Cursor)
+					break
+				}
+			}
+			turn.Topic, cursor.Topic = h.out, h.cursors
+			h.commitWithoutALeader(turn, cursor)
+			if noted {
+				h.note("")
+			} else {
+				h.fence()
+			}
+			h.startBroker()
+			h.sink.start()
+			if !noted {
+				h.sink.says("has lost the end of a transaction")
+				h.sink.stop()
+				h.sink.start() // nothing hangs any more, and only the note is left
+				h.wantRefill()
+				h.sink.start()
+			}
+			h.sink.says("ready\n")
+			h.pay("c", 1)
+			out := h.followTopic(h.out)
+			count := func(key string) int {
+				return len(slices.DeleteFunc(slices.Clone(out()), func(r *kgo.Record) bool {
+					isCopy := r.Value == nil || header(r, "keelhaul-sink") != "" && !strings.Contains(string(r.Value), `"message"`)
+					return string(r.Key) != key || isCopy
+				}))
+			}
+			eventually(t, 1, func() any { return count("shipment/c") })
+			if n := count("shipment/b"); n != 1 {
+				t.Errorf("the topic has the turn %d times", n)
+			}
+		})
+	}
 }
 
 func TestRefillAbortsWhatHangsOfAnyPart(t *testing.T) {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -422,4 +423,38 @@ func TestLetterFromBeforeASourceBeganCountsAfterAChangeOfItsRule(t *testing.T) {
 	w.run()
 	w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
 	w.wantState("gate/north", "trucks", 1)
+}
+
+// A letter of 5002eb52 is like this release's, but for keelhaul-retry-id.
+func TestCopiesOfARefusalsLetterCountOnce(t *testing.T) {
+	t.Parallel()
+	for name, old := range map[string]bool{"of this release": false, "of 5002eb52": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.configure(servers + "sources:\n" + tollsBy("in"))
+			w.run()
+			w.produce(record("k", "{}", "in", "north"))
+			letter := w.wantDead("k:refused")[0]
+			retryID := header(letter, "keelhaul-retry-id")
+			letter.Headers = slices.DeleteFunc(letter.Headers, func(h kgo.RecordHeader) bool { return old && h.Key == "keelhaul-retry-id" })
+			w.keelhaul("send", "gate/north", "open", "{}")
+			w.produce(withoutID(letter), withoutID(letter))
+			w.wantCommitted(3)
+			if old {
+				letters := w.wantDead("k:refused", "k:invalid", "k:invalid")
+				if got := header(letters[1], "keelhaul-id"); got != retryID {
+					t.Errorf("the new letter has the id %q, and this release's own would be retried under %q", got, retryID)
+				}
+				w.produce(with(letters[1]), with(letters[2]))
+				w.wantCommitted(5)
+			}
+			reader := w.client()
+			defer reader.Close()
+			var gate struct{ Trucks int }
+			must.Do(t, json.Unmarshal(must.Get(reader.Read(t.Context(), "gate", "north")).State, &gate))
+			if gate.Trucks != 1 {
+				t.Errorf("the refused record has counted %d times", gate.Trucks)
+			}
+		})
+	}
 }

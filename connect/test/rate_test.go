@@ -35,7 +35,7 @@ func (w *world) sendDirectly(records []*kgo.Record) {
 	c := must.Get(client.New(client.Config{URLs: w.urls(), MaxPendingBytes: 16 << 20}))
 	defer c.Close()
 	for i, r := range records {
-		m := client.Message{Type: "shipment", Key: string(r.Key), Name: "customs_fee", Body: r.Value, ID: strconv.Itoa(i), Ordering: client.InOrderNew}
+		m := client.Message{Type: "shipment", Key: string(r.Key), Name: "customs_fee", Body: r.Value, ID: strconv.Itoa(i)}
 		must.Do(w, c.Go(context.Background(), m, func(_ client.Ack, err error) { fatalOn(err) }))
 	}
 	must.Do(w, c.Flush(w.Context()))

@@ -143,14 +143,46 @@ groups:
           description: Its receivers are unavailable, overloaded or have a message parked. Run `keelhaul doctor`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmailstuck
 
+      - alert: KeelhaulTimersLate
+        expr: max by (job) (keelhaul_host_timers_late_seconds) > 15
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Timers run over 15 s late.
+          description: More are due than the nodes can run. Run `keelhaul doctor`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaultimerslate
+
       - alert: KeelhaulHandlersFailing
         expr: sum by (job) (rate(keelhaul_host_handler_failures_total[2m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Handlers keep panicking, overrunning or failing.
-          description: Search the logs for "a handler failed".
+          description: Run `keelhaul top`, and search the logs for "a handler failed".
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulhandlersfailing
+
+      - alert: KeelhaulMailRefused
+        expr: sum by (job, type, message) (increase(keelhaul_handler_refused_mail_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Actors have refused mail, and its senders are not told.
+          description: "`keelhaul parked list --refused` has the reasons."
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulmailrefused
+
+      - alert: KeelhaulRefusalsJumped
+        expr: |
+          sum by (job, type, message) (rate(keelhaul_handler_outcomes_total{outcome="refused"}[5m]))
+          / sum by (job, type, message) (rate(keelhaul_handler_outcomes_total[5m]))
+          > 0.01 + 2 * sum by (job, type, message) (rate(keelhaul_handler_outcomes_total{outcome="refused"}[6h] offset 1h))
+          / sum by (job, type, message) (rate(keelhaul_handler_outcomes_total[6h] offset 1h))
+          and sum by (job, type, message) (increase(keelhaul_handler_outcomes_total{outcome="refused"}[5m])) >= 10
+          and on (job) min by (job) (keelhaul_node_build_age_seconds) < 3600
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Since a deploy, a handler refuses over twice its former share of messages.
+          description: A refusal is final. Run `keelhaul top`, and go back if the release is wrong.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulrefusalsjumped
 
       - alert: KeelhaulCallsFailing
         expr: |
@@ -172,6 +204,15 @@ groups:
           description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsheld
 
+      - alert: KeelhaulServiceHeld
+        expr: max by (job, service) (keelhaul_host_service_held) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: An operator has held a service's calls, and has not released them.
+          description: Run `keelhaul calls release --service NAME` once the wrong calls are skipped.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulserviceheld
+
       - alert: KeelhaulCertificateExpiring
         expr: max by (job) (keelhaul_node_certificate_expiring) > 0
         for: 15m
@@ -180,3 +221,12 @@ groups:
           summary: A node's api.crt is about to expire, and then no client can connect.
           description: Renew it. `keelhaul doctor` names the nodes and the date.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcertificateexpiring
+
+      - alert: KeelhaulArchiveBehind
+        expr: min by (job) (keelhaul_archive_cut_age_seconds - (keelhaul_archive_cut_interval_seconds > 0)) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive has no recent cut, so a restore would lose more than it should.
+          description: '`keelhaul doctor` says what holds it up.'
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaularchivebehind

@@ -160,12 +160,46 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_host_timers_late_seconds{job="ill",instance="n1"}', values: "0x37 20x3"}
+      - {series: 'keelhaul_host_timers_late_seconds{job="well",instance="n1"}', values: "10x39 20"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulTimersLate"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_host_handler_failures_total{job="ill",instance="n1"}', values: "0+1x40"}
       - {series: 'keelhaul_host_handler_failures_total{job="well",instance="n1"}', values: "0x38 1x2"}
     promql_expr_test:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{job="ill",alertname="KeelhaulHandlersFailing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_handler_refused_mail_total{type="a",message="m",job="ill",instance="n1"}', values: "0x20 1x20"}
+      - {series: 'keelhaul_handler_refused_mail_total{type="a",message="m",job="well",instance="n1"}', values: "3x40"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulMailRefused"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="ill",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="ill",instance="n1"}', values: "0+1x110 130+20x9"}
+      - {series: 'keelhaul_node_build_age_seconds{job="ill",instance="n1"}', values: "90000+60x110 0+60x9"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="always",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="always",instance="n1"}', values: "0+20x120"}
+      - {series: 'keelhaul_node_build_age_seconds{job="always",instance="n1"}', values: "90000+60x110 0+60x9"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="applied",job="undeployed",instance="n1"}', values: "0+100x120"}
+      - {series: 'keelhaul_handler_outcomes_total{type="a",message="m",outcome="refused",job="undeployed",instance="n1"}', values: "0+1x110 130+20x9"}
+      - {series: 'keelhaul_node_build_age_seconds{job="undeployed",instance="n1"}', values: "90000+60x120"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 120m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulRefusalsJumped"}', value: 1}]
 
   - interval: 1m
     input_series:
@@ -189,6 +223,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_host_service_held{service="payments",job="ill",instance="n1"}', values: "1x40"}
+      - {series: 'keelhaul_host_service_held{service="payments",job="well",instance="n1"}', values: "1x20 0x20"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulServiceHeld"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_node_certificate_expiring{job="ill",instance="n1"}', values: "1x40"}
       - {series: 'keelhaul_node_certificate_expiring{job="ill",instance="n2"}', values: "0x40"}
       - {series: 'keelhaul_node_certificate_expiring{job="well",instance="n1"}', values: "1x5 0x35"}
@@ -196,3 +239,18 @@ tests:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{job="ill",alertname="KeelhaulCertificateExpiring"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_archive_cut_age_seconds{job="ill",instance="n1"}', values: "1+60x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="n1"}', values: "1x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="ill",instance="joining"}', values: "0x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="joining"}', values: "0x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="well",instance="n1"}', values: "290x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="n1"}', values: "300x40"}
+      - {series: 'keelhaul_archive_cut_age_seconds{job="well",instance="cut-off"}', values: "1+60x40"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="cut-off"}', values: "300x40"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulArchiveBehind"}', value: 1}]

@@ -21,6 +21,7 @@ import (
 func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`, which settle posts charges to")
+	rate := flags.Int("payments-rate", 0, "the most `requests` that all nodes send the payment provider in a second (default: any number)")
 	feed := flags.Bool("feed", false, "give shipments, accounts and bookings a feed, which other programs can follow")
 	index := flags.Bool("index", false, "give shipments the index status, which finds them by their last carrier's code")
 	keelhaul.App{
@@ -30,7 +31,7 @@ func main() {
 			if u, err := url.Parse(*provider); *provider != "" && (err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "") {
 				return errors.New("--payments-url must be like https://pay.example.com") // it is not quoted, since it may hold a key
 			}
-			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
+			n.Services = []actor.Provider{payments.Paced(*provider, http.DefaultTransport, *rate)}
 			if *feed {
 				n.Types = []actor.Definition{freight.Shipments.WithFeed(), freight.Accounts.WithFeed(), freight.Bookings.WithFeed()}
 			}

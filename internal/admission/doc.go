@@ -20,7 +20,7 @@
 //     token among the nodes by which they came in. One that waits too long is refused.
 //   - Promised work, such as mail and timers, gets at least three quarters, shared equally among
 //     its kinds. A turn may send several messages, so this work must outrun the clients'.
-//   - Background work, such as compaction and catching up, gets a small slice of each round.
+//   - Background work, such as merges and catching up, gets the idle moments, and a share once it is overdue.
 //
 // The parts are these:
 //

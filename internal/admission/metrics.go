@@ -1,6 +1,9 @@
 package admission
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -9,6 +12,8 @@ import (
 
 type metrics struct {
 	rounds   prometheus.Histogram
+	step     prometheus.Histogram
+	requests atomic.Uint64 // of clients, that have started
 	waits    [classes]prometheus.Observer
 	refusals map[*api.Error]prometheus.Counter
 }
@@ -36,6 +41,7 @@ func newMetrics(registry *prometheus.Registry, q *Queue) *metrics {
 		rounds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "round_seconds", Help: "Scheduling delay: the time that the processors took to finish what could run.", Buckets: []float64{.001, .003, .01, .03, .1},
 		}),
+		step:     NewStep(registry, "admission"),
 		refusals: map[*api.Error]prometheus.Counter{},
 	}
 	for refusal, cause := range map[*api.Error]string{ErrProcessors: "processors", ErrMemory: "memory", ErrDisks: "disks", ErrWindow: "window"} {
@@ -57,6 +63,13 @@ func newMetrics(registry *prometheus.Registry, q *Queue) *metrics {
 			locked(func(s *scheduler) float64 { return float64(s.waiting[class]) }))
 	}
 	return m
+}
+
+// started samples the waits of clients' tasks, including those that had none.
+func (m *metrics) started(t *Task, waited time.Duration) {
+	if t.Class == Client && m.requests.Add(1)%SampleEvery == 0 {
+		m.step.Observe(waited.Seconds())
+	}
 }
 
 func (m *metrics) refused(refusal *api.Error) {

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // pullBatch is how many items one task pays for. A loop that waited for each would get
 // only one a round.
@@ -28,24 +25,4 @@ func (p *Puller) Next(ctx context.Context) bool {
 	}
 	p.paid--
 	return true
-}
-
-// slice is how long background work runs between two turns in the queue. Left alone, Go
-// would give it 10 ms, which each step of a commit would wait for.
-const slice = time.Millisecond
-
-// Slicer paces a loop of background work. It is for one goroutine.
-type Slicer struct {
-	Queue *Queue
-	began time.Time
-}
-
-// Step yields if the loop has had its slice. Call it often, and not under a lock.
-func (s *Slicer) Step() {
-	if s.began.IsZero() {
-		s.began = time.Now()
-	} else if time.Since(s.began) >= slice {
-		s.Queue.Yield()
-		s.began = time.Now()
-	}
 }

@@ -88,6 +88,7 @@ func (q *Queue) pass(t *Task) bool {
 	if q.scheduler.needsRound() {
 		wake.Up(q.wake)
 	}
+	q.metrics.started(t, 0)
 	return true
 }
 
@@ -133,10 +134,6 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 	}
 	return time.Since(began), refusal
 }
-
-// Yield waits for background work's next turn. Such work calls it about once a
-// millisecond, and holds no lock that other work needs. See [Slicer].
-func (q *Queue) Yield() { _, _ = q.Wait(context.Background(), Task{Flow: Flow{Class: Background}}) }
 
 // Charge takes from the round the cost of work that has turned out larger than its task said.
 func (q *Queue) Charge(cost int) {
@@ -235,7 +232,7 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 	defer q.mu.Unlock()
 	s := &q.scheduler
 	refused := s.endRound(r)
-	tasks := []*Task{s.nextBackground()}
+	tasks := s.takeBackground(nil, r.now)
 	for {
 		if q.closed {
 			s.credit = math.Inf(1) // to empty the queue
@@ -273,12 +270,12 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 	}
 	for _, t := range tasks {
 		switch {
-		case t == nil:
 		case closed:
 			end(t, ErrStopping)
 		case t.expired(now):
 			end(t, ErrProcessors)
 		default:
+			q.metrics.started(t, now.Sub(t.queued))
 			end(t, nil)
 			started++
 		}

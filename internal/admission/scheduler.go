@@ -137,16 +137,6 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 
 func (t *Task) expired(now time.Time) bool { return !t.Deadline.IsZero() && !now.Before(t.Deadline) }
 
-// nextBackground takes a slice of background work, if any waits. Each round has one, and
-// rounds are quick while a processor is idle.
-func (s *scheduler) nextBackground() *Task {
-	if s.background.head == nil {
-		return nil
-	}
-	s.waiting[Background]--
-	return s.background.pop()
-}
-
 // next takes the next task that this round has credit for, or nil. One that has expired
 // costs nothing, and is to be refused.
 func (s *scheduler) next(now time.Time) *Task {

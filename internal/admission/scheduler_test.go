@@ -15,7 +15,7 @@ import (
 
 // TestScheduler plays the transcripts in testdata. Run it with -rewrite to renew their output.
 //
-//	submit CALLER [n=1] [nodes=1] [cost=1] [promised] [background] [unparsed] [within=DURATION]
+//	submit CALLER [n=1] [nodes=1] [cost=1] [promised] [background] [unparsed] [within=DURATION] [due=DURATION]
 //	round [busy=3ms] [debt=0] [times=1]
 //
 // A round prints the tasks that it starts and refuses, in order, or with times their sums.
@@ -56,6 +56,7 @@ func (p *player) submit(d *datadriven.TestData) string {
 		if d.HasArg("within") {
 			t.Deadline = p.now.Add(argument(d, "within", 0, time.ParseDuration))
 		}
+		t.Due = p.now.Add(argument(d, "due", 0, time.ParseDuration))
 		if p.pass(t) {
 			passed++
 		} else if p.hopeless(t, p.now) {
@@ -80,7 +81,7 @@ func (p *player) rounds(d *datadriven.TestData) string {
 		for _, t := range p.endRound(round{now: p.now, busy: busy, elapsed: busy, debt: argument(d, "debt", 0, strconv.Atoi)}) {
 			refused.add(t)
 		}
-		if t := p.nextBackground(); t != nil {
+		for _, t := range p.takeBackground(nil, p.now) {
 			started.add(t)
 		}
 		for t := p.next(p.now); t != nil; t = p.next(p.now) {

@@ -14,7 +14,7 @@ type Class uint8
 const (
 	Client     Class = iota // requests, which can be refused
 	Promised                // mail and timers, which are on a disk and must be done
-	Background              // compaction, catching up, copying, checking
+	Background              // flushes, merges, followers' applying, copying, checking
 	classes
 )
 
@@ -41,6 +41,8 @@ type Task struct {
 	Unparsed bool
 	// Deadline, unless zero, is when the work is no longer wanted.
 	Deadline time.Time
+	// Due is for how long background work may be put off: see background.go.
+	Due time.Time
 	// Start is called once, with the time that the task has waited, and perhaps with why it
 	// was refused. It must not block.
 	Start func(waited time.Duration, refusal *api.Error)

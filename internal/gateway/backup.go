@@ -39,7 +39,11 @@ func (g *Gateway) markShard(x *exchange) error {
 	}
 	// A command drops what it does not know from its manifest. So it says which version's origin it keeps.
 	keepsOrigin, _ := strconv.Atoi(x.r.URL.Query().Get("origin"))
-	if keepsOrigin < api.OriginVersion {
+	needed := api.OriginVersion
+	if g.Speaks != nil && !g.Speaks(api.OriginVersion) {
+		needed = api.EarlierOriginVersion
+	}
+	if keepsOrigin < needed {
 		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, and would leave out what a restore needs; "+
 			"use the command of the nodes' release")
 	}

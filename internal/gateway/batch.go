@@ -21,8 +21,11 @@ func (g *Gateway) batch(x *exchange) error {
 		return err
 	}
 	parse, respond := parseBatch, x.respondWithResults
-	if x.r.Header.Get("Content-Type") == api.FrameType {
-		parse, respond = parseFrame, x.respondWithFrame
+	switch x.r.Header.Get("Content-Type") {
+	case api.FrameType:
+		parse, respond = parseFrame(api.DecodeSends), x.respondWithFrame
+	case api.ChainsType:
+		parse, respond, x.chained = parseFrame(api.DecodeChains), x.respondWithFrame, true
 	}
 	sends, results, err := parse(body)
 	if err != nil {
@@ -44,7 +47,7 @@ func (g *Gateway) batch(x *exchange) error {
 			held += len(s.Body)
 		}
 	}
-	order := g.chainsOf(sends) // only now, since an id or a key may have come from a body
+	order := g.chainsOf(sends, x.numbered()) // only now, since an id or a key may have come from a body
 	for i := range sends {
 		if results[i].Err != nil {
 			sends[i] = nil
@@ -58,6 +61,7 @@ func (g *Gateway) batch(x *exchange) error {
 	g.dispatch(x, sends, order, results)
 	g.metrics.countSends(results...)
 	x.nameHosts(results)
+	g.announce(x, false)
 	respond(results)
 	return nil
 }
@@ -73,7 +77,8 @@ func (g *Gateway) admitBatch(x *exchange) (body []byte, err *api.Error) {
 		err = g.admit(x, len(body))
 	}
 	if err != nil && (err.Code == api.CodeOverloaded || err.Code.Uncertain()) {
-		x.turnedAway = &unparsedBatch{outcome: err.Code, packed: packed, frame: x.r.Header.Get("Content-Type") == api.FrameType}
+		kind := x.r.Header.Get("Content-Type")
+		x.turnedAway = &unparsedBatch{outcome: err.Code, packed: packed, frame: kind == api.FrameType || kind == api.ChainsType}
 		_, _ = x.turnedAway.Write(body) // cannot fail
 	}
 	return body, err
@@ -82,19 +87,34 @@ func (g *Gateway) admitBatch(x *exchange) (body []byte, err *api.Error) {
 var typeFrame = []string{api.FrameType}
 
 // parseFrame is [parseBatch] for a binary frame, none of whose entries can have the wrong shape.
-func parseFrame(frame []byte) ([]*api.Send, []api.Result, *api.Error) {
-	sends, err := api.DecodeSends(frame)
-	return sends, make([]api.Result, len(sends)), err
+func parseFrame(decode func([]byte) ([]*api.Send, *api.Error)) func([]byte) ([]*api.Send, []api.Result, *api.Error) {
+	return func(frame []byte) ([]*api.Send, []api.Result, *api.Error) {
+		sends, err := decode(frame)
+		return sends, make([]api.Result, len(sends)), err
+	}
 }
 
+// numbered reports whether the sends' requests go by their places, so that a later batch can name them: see [api.Sent].
+// Only the attempt's stamp tells those from another batch's.
+func (x *exchange) numbered() bool { return x.chained && x.r.Header.Get(api.HeaderAttempt) != "" }
+
 func (x *exchange) respondWithFrame(results []api.Result) {
-	p := parts{last: api.BeginFrame(make([]byte, 0, (len(results)+1)*ackBytes/2), len(results))}
+	if x.status != 0 {
+		x.finishEarly(results)
+		return
+	}
+	x.write(http.StatusOK, typeFrame, frameOf(nil, results)...)
+}
+
+// frameOf returns a body that has a frame of results after the given bytes.
+func frameOf(before []byte, results []api.Result) [][]byte {
+	p := parts{last: api.BeginFrame(slices.Grow(before, (len(results)+1)*ackBytes/2), len(results))}
 	for i := range results {
 		var last []byte
 		p.last, last = results[i].AppendFrame(p.last)
 		p.addJSON(last)
 	}
-	x.write(http.StatusOK, typeFrame, append(p.done, p.last)...)
+	return append(p.done, p.last)
 }
 
 // parseBatch returns a send for each entry. One with an error in its result is only what

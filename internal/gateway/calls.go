@@ -65,15 +65,17 @@ func (g *Gateway) endCall(answer bool) func(*exchange) error {
 // releaseCalls serves POST /v1/calls/release.
 func (g *Gateway) releaseCalls(x *exchange) error {
 	var order api.ReleaseCalls
-	if err := x.readOrder(&order, `{"hold": ID}`); err != nil {
+	if err := x.readOrder(&order, `{"hold": ID, "settled": false}, or {"service": NAME, "since_ms": DATE}`); err != nil {
 		return err
+	} else if order.Service != "" || order.SinceMs != 0 {
+		return releaseService(x, g.Operator, order)
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
 	if err := refuseDoubtfulMail(ctx, g.Calls, g.Parking, order.Hold); err != nil {
 		return err
 	}
-	if err := g.Operator.ReleaseCalls(ctx, order.Hold); err != nil {
+	if err := g.Operator.ReleaseCalls(ctx, order); err != nil {
 		return err
 	}
 	return x.respond(struct{}{})

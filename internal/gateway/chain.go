@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -14,10 +15,14 @@ import (
 // its request. If that very request took the predecessor's turn, then all ahead of it have had
 // theirs. If not, the host says so, and the send is handed on again with more names.
 //
+// The same holds across batches, if the client says where it has sent the predecessor: see [api.Sent].
+//
 // A nil *chains is a request in which no send comes after another.
 type chains struct {
 	entries []chainEntry // beside the sends
 	bytes   int
+
+	numbered bool // see [exchange.numbered]
 }
 
 type chainEntry struct {
@@ -30,14 +35,14 @@ type chainEntry struct {
 }
 
 // maxNamed is the most that one send may have to wait for: a whole batch, and what one send can name outside it.
-const maxNamed = api.MaxBatchSends + api.MaxAfter
+const maxNamed = api.MaxBatchSends + api.MaxChainedAfter
 
 // chainsOf must be given the sends that will be rejected too, for their ids may be known all the same.
-func (g *Gateway) chainsOf(sends []*api.Send) *chains {
+func (g *Gateway) chainsOf(sends []*api.Send, numbered bool) *chains {
 	if !slices.ContainsFunc(sends, func(s *api.Send) bool { return s != nil && s.After != "" }) {
 		return nil
 	}
-	c := &chains{entries: make([]chainEntry, len(sends))}
+	c := &chains{entries: make([]chainEntry, len(sends)), numbered: numbered}
 	// Most entries have one predecessor or none, and as many successors. These have room for that.
 	ids, places := make([]string, len(sends)), make([]int, 2*len(sends))
 	for i, s := range sends {
@@ -56,7 +61,10 @@ func (g *Gateway) chainsOf(sends []*api.Send) *chains {
 			k := find(i, id)
 			if k >= 0 {
 				p := &c.entries[k]
-				if p.next = append(p.next, i); len(p.after) > 0 {
+				p.next = append(p.next, i)
+				if len(p.after) > 0 && numbered {
+					p.request = api.RequestAt(uint64(k))
+				} else if len(p.after) > 0 {
 					p.request = (drawn + 2*uint64(k)) | 1
 				}
 			}
@@ -115,7 +123,13 @@ func (c *chains) mark(i int, s *api.Send) {
 	if c == nil {
 		return
 	}
-	s.Request = s.Attempt.Stamp(c.entries[i].request)
+	s.Request = cmp.Or(s.Request, s.Attempt.Stamp(c.entries[i].request))
+	inBatch := func(k int) bool { return k >= 0 }
+	if sent := s.AfterSent; c.numbered && sent.Attempt != 0 && !slices.ContainsFunc(c.entries[i].before, inBatch) {
+		earlier := api.Attempt{Sender: s.Attempt.Sender, Number: sent.Attempt}
+		s.MoreAfter, s.AfterRequests = nil, []uint64{earlier.Stamp(api.RequestAt(sent.Place))}
+		return
+	}
 	for n, k := range c.entries[i].before {
 		if k >= 0 && c.entries[k].request != 0 {
 			if s.AfterRequests == nil {

@@ -45,6 +45,7 @@ func (g *Gateway) vouch(x *exchange) error {
 // status serves GET /v1/cluster.
 func (g *Gateway) status(x *exchange) error {
 	if x.r.URL.Query().Get("brief") == "true" {
+		g.announce(x, true)
 		return x.respond(g.Cluster.Standing())
 	}
 	status := g.Cluster.Status()
@@ -61,7 +62,7 @@ func (g *Gateway) shardRoutes(x *exchange) error {
 		return err
 	}
 	routes.Frames = api.FrameType
-	return x.respond(routes)
+	return x.respond(api.ChainedRoutes{Routes: routes, Chains: g.Speaks == nil || g.Speaks(api.ChainsVersion)})
 }
 
 // health is the body of a passed check.

@@ -25,16 +25,22 @@ func (g *Gateway) vouchAll(x *exchange) error {
 
 // changeSettings serves POST /v1/cluster/settings.
 func (g *Gateway) changeSettings(x *exchange) error {
-	const form = `{"disks_never_restored": true or false}`
+	const form = `{"disks_never_restored": true or false}, or {"retention_ms": N}`
 	var request api.Settings
 	if err := x.readOrder(&request, form); err != nil {
 		return err
-	} else if request.DisksNeverRestored == nil {
+	} else if (request.DisksNeverRestored == nil) == (request.RetentionMs == nil) {
 		return invalid("%s takes %s", x.r.URL.Path, form)
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	if err := g.Disks.SetDisksNeverRestored(ctx, *request.DisksNeverRestored); err != nil {
+	var err error
+	if request.RetentionMs != nil {
+		err = g.Operator.SetRetention(ctx, *request.RetentionMs)
+	} else {
+		err = g.Disks.SetDisksNeverRestored(ctx, *request.DisksNeverRestored)
+	}
+	if err != nil {
 		return err
 	}
 	return g.status(x)

@@ -47,6 +47,8 @@ type exchange struct {
 	sends    int           // that it has
 	shed     int           // of those, refused for overload
 
+	chained    bool           // it is a batch of [api.ChainsType]
+	answered   []bool         // which of its sends have been, early
 	turnedAway *unparsedBatch // is shown what is discarded of the body
 
 	actor      ident.Actor // from the path, and not yet checked
@@ -180,10 +182,7 @@ var (
 
 // write answers with a body that may be in parts, so that a large one need not be copied.
 func (x *exchange) write(status int, contentType []string, body ...[]byte) {
-	size := 0
-	for _, part := range body {
-		size += len(part)
-	}
+	size := sizeOf(body)
 	x.status = status
 	x.advise(x.shed > 0 || status == http.StatusTooManyRequests)
 	header := x.w.Header()
@@ -200,6 +199,13 @@ func (x *exchange) write(status int, contentType []string, body ...[]byte) {
 	}
 	x.w.WriteHeader(status)
 	x.writeBody(body)
+}
+
+func sizeOf(body [][]byte) (size int) {
+	for _, part := range body {
+		size += len(part)
+	}
+	return size
 }
 
 // writeBody gives the client more time for each piece that it has taken, so that a slow link can carry any answer.

@@ -66,6 +66,10 @@ type Config struct {
 	Indexes  Indexes
 	Stored   Stored
 	Calls    Calls
+	// Speaks reports whether every node knows a cluster version. If nil, all do.
+	Speaks func(version uint32) bool
+	// Hosting returns an [api.HeaderHosting] with all the node's shards, or with its latest takeovers. It may be nil.
+	Hosting func(all bool) string
 	// Histories returns the cluster's history, or 0, and those that forced recoveries have given up for it. It may be nil.
 	Histories func() (ident.History, []ident.History)
 	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
@@ -75,6 +79,7 @@ type Config struct {
 	Browser    Browser
 	Monitor    Monitor
 	Backups    Backups
+	Archive    Archive
 	// Retention is the cluster's, or zero until the node knows it. If nil, no id expires.
 	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.

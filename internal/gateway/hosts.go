@@ -25,3 +25,13 @@ func (x *exchange) nameHosts(results []api.Result) {
 		x.w.Header()[api.HeaderHosts] = []string{string(header[1:])}
 	}
 }
+
+// announce tells the caller of all the shards that this node hosts, or of those that it has just taken over.
+func (g *Gateway) announce(x *exchange, all bool) {
+	if g.Hosting == nil {
+		return
+	}
+	if hosting := g.Hosting(all); hosting != "" {
+		x.w.Header()[api.HeaderHosting] = []string{hosting}
+	}
+}

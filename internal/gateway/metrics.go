@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -24,6 +26,7 @@ type metrics struct {
 	applied, duplicate prometheus.Counter
 	overloaded         prometheus.Counter
 	exporter, runtime  http.Handler
+	withSteps          http.Handler
 }
 
 func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budget) *metrics {
@@ -52,8 +55,9 @@ func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budg
 			Name: "keelhaul_http_sends_total",
 			Help: "Sends answered, alone or in batches, by outcome: applied, duplicate or an error's code.",
 		}, []string{"outcome"}),
-		exporter: promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
-		runtime:  promhttp.HandlerFor(stock, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
+		exporter:  promhttp.HandlerFor(withoutSteps(registry), promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
+		withSteps: promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
+		runtime:   promhttp.HandlerFor(stock, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
 	}
 	m.applied, m.duplicate = m.sends.WithLabelValues("applied"), m.sends.WithLabelValues("duplicate")
 	m.overloaded = m.sends.WithLabelValues(string(api.CodeOverloaded))
@@ -63,7 +67,19 @@ func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budg
 	return m
 }
 
-func (g *Gateway) scrape(x *exchange) error { return g.export(x, g.metrics.exporter) }
+func withoutSteps(all prometheus.Gatherer) prometheus.GathererFunc {
+	return func() ([]*dto.MetricFamily, error) {
+		families, err := all.Gather()
+		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool { return f.GetName() == admission.StepMetric }), err
+	}
+}
+
+func (g *Gateway) scrape(x *exchange) error {
+	if x.r.URL.Query().Get("steps") == "true" {
+		return g.export(x, g.metrics.withSteps)
+	}
+	return g.export(x, g.metrics.exporter)
+}
 
 func (g *Gateway) scrapeRuntime(x *exchange) error { return g.export(x, g.metrics.runtime) }
 

@@ -12,7 +12,11 @@ import (
 type Operator interface {
 	ChangeNode(context.Context, api.NodeChange) error
 	Recover(context.Context, api.Recover) (api.Recovery, error)
-	ReleaseCalls(ctx context.Context, hold string) error
+	ReleaseCalls(context.Context, api.ReleaseCalls) error
+	SetRetention(ctx context.Context, ms int64) error
+	// HoldService holds one or, if the order has a date, ends the hold that began then.
+	// It returns the date of the hold that is in force afterwards.
+	HoldService(context.Context, api.ServiceHold) (api.HeldService, error)
 }
 
 const maxOrderBytes = 4 << 10

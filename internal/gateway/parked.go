@@ -9,6 +9,7 @@ import (
 
 // Parking reaches the cluster's parked and refused messages. Its errors are [*api.Error].
 type Parking interface {
+	Redos
 	ListStuck(ctx context.Context, refused bool, after string) (api.StuckList, error)
 	Parked(ctx context.Context, a ident.Actor, id string) (api.Stuck, error)
 	Unpark(ctx context.Context, a ident.Actor, id string, skip bool) (api.Unparked, error)

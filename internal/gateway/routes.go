@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
+	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // route is one operation of the API. An error from serve becomes the response.
@@ -70,6 +71,8 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/backup/mark":       post("backup_mark", g.markShard),
 			"/v1/backup/hold":       post("backup_hold", g.holdCuts),
 			"/v1/backup/rows":       post("backup_rows", g.readCut),
+			"/v1/archive/start":     post("archive_start", startArchive(g.Archive)),
+			"/v1/archive/stop":      post("archive_stop", stopArchive(g.Archive)),
 			"/v1/restore/rows":      post("restore_rows", g.loadRows),
 			"/v1/restore/finish":    post("restore_finish", g.finishRestore),
 			"/v1/mail":              get("mail", g.listForgotten).to(readers),
@@ -82,8 +85,12 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/calls/keys":        get("calls_keys", g.callKeys),
 			"/v1/calls/answer":      post("calls_answer", g.endCall(true)),
 			"/v1/calls/skip":        post("calls_skip", g.endCall(false)),
+			"/v1/calls/hold":        post("calls_hold", holdService(g.Operator)),
 			"/v1/calls/release":     post("calls_release", g.releaseCalls),
+			"/v1/turns":             get("turns", redoRoutes{g}.search).to(readers),
+			"/v1/redo":              post("redo", redoRoutes{g}.redo),
 			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
+			"/v1/usage":             get("usage", countUsage(g.Stored)).to(readers),
 			"/v1/values":            get("values", g.census).to(readers),
 			"/v1/values/old":        get("values_old", g.leftovers).to(readers),
 			"/healthz":              get("healthz", healthz).to(anyone),
@@ -91,7 +98,7 @@ func (g *Gateway) newRoutes() routes {
 			"/metrics":              get("metrics", g.scrape).to(scrapers),
 			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(scrapers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
-			members.Path:            get("outlines", outlines(g.Types)).to(anyToken),
+			members.Path:            get("outlines", outlines(g.Types, g.Speaks)).to(anyToken),
 			"/v1/schemas":           get("schemas", g.schemas).to(readers),
 			"/v1/schemas/forget":    post("schemas_forget", g.forgetSchema),
 			"/v1/keys":              get("keys", g.keys),
@@ -218,9 +225,13 @@ func describe(types app.Registry) func(*exchange) error {
 }
 
 // outlines serves GET /v1/outlines.
-func outlines(types app.Registry) func(*exchange) error {
+func outlines(types app.Registry, speaks func(version uint32) bool) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
-	return func(x *exchange) error { return x.respond(program()) }
+	return func(x *exchange) error {
+		p := program()
+		p.Gated = speaks == nil || speaks(gate.ClientsVersion)
+		return x.respond(p)
+	}
 }
 
 func noSuchRoute(x *exchange) error {

@@ -81,11 +81,15 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	if order != nil {
 		p.again = make(chan int, len(sends))
 	}
+	numbered := x.numbered()
 	for i, s := range sends {
 		if s != nil && bad != nil {
 			results[i].Err = bad
 		} else if s != nil {
 			s.Attempt, s.History, s.IfState = attempt, history, ifState
+			if numbered {
+				s.Request = attempt.Stamp(api.RequestAt(uint64(i)))
+			}
 			results[i].Err = errTimedOut // until we hear better
 			if s.Rejection != nil {
 				results[i].Err = errNotLookedUp
@@ -95,6 +99,12 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	}
 	if p.missing == 0 {
 		return
+	}
+	var early <-chan time.Time
+	if x.chained && p.missing > 1 {
+		p.early.due = time.NewTimer(maxTimeout)
+		defer p.early.due.Stop()
+		early = p.early.due.C
 	}
 	g.handOn(x, p, order, sends)
 
@@ -106,6 +116,8 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 			g.sendAgain(x, p, order, i, sends[i])
 		case <-p.complete:
 			over = true
+		case <-early:
+			g.answerEarly(x, p)
 		case <-timer.C:
 			p.abandon()
 			over = true
@@ -194,6 +206,7 @@ type pendingResults struct {
 
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
+	early   earlyAcks
 	missing int
 	replies int // the bytes of those in results
 	shed    int // how many were refused for overload
@@ -216,7 +229,9 @@ func (p *pendingResults) record(i int, r api.Result) {
 	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
 		p.shed++
 	}
-	if p.missing--; p.missing == 0 {
+	p.missing--
+	p.early.note(i, &r, p.missing)
+	if p.missing == 0 {
 		close(p.complete)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 // Stored tells of the cluster's stored values. Its errors are [*api.Error].
 type Stored interface {
+	Usage
 	Census(ctx context.Context, refs [][]byte) (api.Values, error)
 	Leftovers(ctx context.Context, after string) (api.Leftovers, error)
 }

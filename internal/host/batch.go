@@ -23,15 +23,16 @@ type Batch struct {
 	// Done, unless nil, is called after the last of those. Neither may block.
 	Done func()
 
-	client *client
-	open   atomic.Int32
+	client  *client
+	open    atomic.Int32
+	arrived time.Time // zero unless one of its sends is timed
 }
 
 // SendBatch applies each message whose id has not been applied already. It never blocks.
 func (h *Host) SendBatch(b *Batch) {
 	b.client = h.clients.Of(b.Sends[0].Caller)
 	b.open.Store(int32(len(b.Sends)))
-	h.requests.Add(uint64(len(b.Sends)))
+	first := h.requests.Add(uint64(len(b.Sends))) - uint64(len(b.Sends))
 
 	type part struct {
 		slices ident.Range
@@ -50,7 +51,12 @@ func (h *Host) SendBatch(b *Batch) {
 			}
 			at, parts = len(parts), append(parts, part{slices: sh.session.Range(), shard: sh})
 		}
-		parts[at].jobs.push(b.job(i))
+		j := b.job(i)
+		j.timed = (first+uint64(i))%admission.SampleEvery == 0
+		if j.timed && b.arrived.IsZero() {
+			b.arrived = time.Now()
+		}
+		parts[at].jobs.push(j)
 	}
 	b.Sends = nil // or one job in a slow mailbox would keep all their bodies
 	for _, p := range parts {

@@ -33,6 +33,7 @@ func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) 
 		for i, t := range pending.Timers {
 			if t.Service != "" {
 				pending.Timers[i].DueMs = h.dateOfAge(s, t.DueMs)
+				pending.Timers[i].Held = t.Held || h.holdOf(s, t.Service).Held
 			}
 		}
 		if err == nil {

@@ -73,3 +73,16 @@ func TestSmallActorsPassLargeSlowOnesOfTheSameHandler(t *testing.T) {
 		}
 	}
 }
+
+// An actor that is kept in line waits for the rest of a slow run, here a second or more. One that passes waits for none.
+func TestAForecastMakesNoSmallActorWaitForASlowRun(t *testing.T) {
+	for _, lead := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		t.Run(fmt.Sprint(lead), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				if late := lateAfter(w, lead, 300*time.Millisecond, 1, 0); late > 250*time.Millisecond {
+					t.Errorf("a timer fired %v late", late)
+				}
+			})
+		})
+	}
+}

@@ -37,12 +37,16 @@ func endingJob(due journal.Firing) *job {
 			return nil
 		}
 		_, underWay := sh.calls.underWay.Load(callID{a.actor, due.Name})
-		hold := sh.session.Hold()
+		hold := sh.holdOf(sh.session, call.Service)
 		switch _, reached := sh.Time(); {
 		case stopped && !underWay:
 			return a.conclude(j, call)
-		case stopped, hold.Held:
+		case stopped:
 			return errLater
+		case hold.Held:
+			sh.calls.held.pass(sh, call.Service, due)
+			a.answerWhenSaved(j, api.Ack{}, nil)
+			return nil
 		case hold.Undated(call):
 			doubts, err := doubtsOf(sh, a.actor, due.Name, call)
 			if err != nil || underWay || !slices.Contains(doubts, pb.Doubt_UNDATED_HOLD) {

@@ -39,7 +39,7 @@ func (h *Host) CallKeys(ctx context.Context, from journal.Cursor) (keys []string
 
 // showCall leaves out the request.
 func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
-	hold := s.Hold()
+	hold, own := s.Hold(), h.holdOf(s, c.Service)
 	// A turn may stand in for a lost one if it was taken under the hold. So may one that a forced recovery has kept,
 	// since it need never have been committed.
 	mayStandIn := c.Call.GetMadeHeld() || hold.MayRepeat(c.Timer) && s.MayHaveKeptTurns()
@@ -47,13 +47,13 @@ func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 		Actor: c.Actor.String(), ID: callIDOf(c.Name, c.Timer), Service: c.Service, Key: app.KeyOf(app.ExchangeOf(c.Name)),
 		Name: c.Call.GetName(), Global: c.Call.GetGlobal(), Sequel: c.Message, MadeMs: c.Call.GetMadeMs(),
 		Attempts: int(c.Attempts), LastError: c.Call.GetLastError(), FailingSinceMs: c.Call.GetFailingSinceMs(),
-		Held: hold.Held, Parked: c.Parked, Ending: c.Call.GetStop() != nil,
+		Held: own.Held, Parked: c.Parked, Ending: c.Call.GetStop() != nil,
 		MayRepeat: hold.MayRepeat(c.Timer), KeyMayDiffer: mayStandIn && c.Call.GetName() == "",
 	}
 	if c.Parked {
 		shown.ParkedID = journal.ParkedID("", c.Name, c.SetAt)
 	}
-	if deadlineMs := hold.ShownDeadlineMs(c.Timer); deadlineMs != journal.Never {
+	if deadlineMs := own.ShownDeadlineMs(c.Timer); deadlineMs != journal.Never {
 		shown.DeadlineMs = deadlineMs
 	}
 	if !shown.Held && !shown.Parked && !shown.Ending {

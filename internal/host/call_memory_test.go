@@ -29,7 +29,7 @@ func timerRowsInHeap() (bytes int64) {
 		for frames, more := runtime.CallersFrames(r.Stack()), true; more; {
 			var f runtime.Frame
 			f, more = frames.Next()
-			read = read || strings.HasSuffix(f.Function, "journal.(*Session).Timer")
+			read = read || strings.HasSuffix(f.Function, "journal.(*Reader).Timer")
 			decoded = decoded || strings.Contains(f.Function, "Unmarshal") // the store's cache is filled by those reads too
 		}
 		if read && decoded {

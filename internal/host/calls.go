@@ -55,6 +55,7 @@ func (h *Host) service(name string) service {
 type calls struct {
 	*shard
 	failing failingCalls
+	held    heldEndings
 
 	// underWay has each call from before its attempt reads it until what that found is journaled.
 	// So once a Stop is committed, a call that is not here has had its last attempt.
@@ -150,9 +151,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		ended()
 		return
 	}
-	select {
-	case c.service.slots <- struct{}{}:
-	case <-c.session.Context().Done():
+	if !c.takeSlot(c.session.Context(), string(c.agenda), c.service) {
 		ended()
 		return
 	}
@@ -195,6 +194,19 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			ended()
 		})
 	}()
+}
+
+// takeSlot waits for one of a service's slots, and then for its rate. In the other order, slots that
+// came free together would let out a burst. It reports false, and has no slot, if ctx ends first.
+func (c *Config) takeSlot(ctx context.Context, name string, s service) bool {
+	if !acquire(ctx, s.slots) {
+		return false
+	}
+	if s.Service != nil && s.PerSecond > 0 && c.AwaitCallRate != nil && !c.AwaitCallRate(ctx, name, s.PerSecond) {
+		<-s.slots
+		return false
+	}
+	return true
 }
 
 // tryUnlessInDoubt is [shard.try] for a call that no operator has sent.
@@ -245,7 +257,7 @@ func awaits(call *pb.Timer, dueMs int64) bool {
 
 // mayLeave reports whether a call, as it was read, may have another attempt.
 func (sh *shard) mayLeave(call *pb.Timer) bool {
-	hold := sh.session.Hold()
+	hold := sh.holdOf(sh.session, call.Service)
 	now, _ := sh.Time()
 	return !hold.Held && call.Call.GetStop() == nil && now.UnixMilli() < hold.DeadlineMs(call)
 }
@@ -272,7 +284,7 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 		found.untried = true
 	} else {
 		ctx := ctx
-		if deadlineMs := sh.session.Hold().DeadlineMs(call); deadlineMs != journal.Never {
+		if deadlineMs := sh.holdOf(sh.session, call.Service).DeadlineMs(call); deadlineMs != journal.Never {
 			now, _ := sh.Time()
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, time.UnixMilli(deadlineMs).Sub(now))
@@ -353,7 +365,7 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 		return a.saveResult(j, call, found.result)
 	}
 	now, _ := sh.Time()
-	hold, retry := sh.session.Hold(), journal.RetryOf(call)
+	hold, retry := sh.holdOf(sh.session, call.Service), journal.RetryOf(call)
 	journal.NoteFailure(call, asFailure(found.err).ForLog, now.UnixMilli(), !found.unsent)
 	switch {
 	case call.Call.Stop != nil:
@@ -367,7 +379,11 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 		if found.untried { // There is no count to back off by, so it waits for as long as it has been failing.
 			wait = min(max(wait, now.Sub(time.UnixMilli(call.Call.FailingSinceMs))), longestUntriedWait)
 		}
-		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(wait).Milliseconds()
+		wait = sh.Env.Jitter(wait)
+		if asked := asFailure(found.err).RetryAfter; asked > 0 { // and a little more, or all would come back at once
+			wait = max(wait, asked+time.Millisecond+sh.Env.Jitter(asked/10))
+		}
+		call.DueMs = sh.session.AgeMs() + wait.Milliseconds()
 		return a.saveCall(j, call)
 	}
 	return a.conclude(j, call) // this attempt counts as under way until that is saved, so no other can begin

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -41,6 +43,7 @@ type commit struct {
 	writes []*pendingWrite
 	room   []pendingWrite // for those to come
 	drafts journal.Group
+	times  *journal.Times // nil unless one of its jobs is timed
 }
 
 func newCommit(sh *shard, writes int) *commit {
@@ -63,12 +66,18 @@ func (c *commit) add(d *journal.Draft, next pendingWrite) {
 func (c *commit) begin() {
 	c.shard.appends.unsaved.Add(int64(len(c.writes)))
 	c.noteUnsaved(+1)
+	if slices.ContainsFunc(c.writes, func(w *pendingWrite) bool { return w.job.timed }) {
+		c.times = c.drafts.Time()
+	}
 	c.drafts.Append(c.settle)
 }
 
 func (c *commit) noteUnsaved(sign int64) {
 	var bytes int64
 	for i, w := range c.writes {
+		if w.job.kind == timerJob {
+			c.shard.unsavedTimers.Add(sign)
+		}
 		bytes += w.bytes
 		if client := w.job.client(); i+1 == len(c.writes) || c.writes[i+1].job.client() != client {
 			c.shard.noteUnsaved(client, sign*bytes)
@@ -104,6 +113,9 @@ func (c *commit) settle(err error) {
 			w.saved()
 		default:
 			w.release()
+			if w.job.timed {
+				sh.metrics.steps.observe(w.job, c.times)
+			}
 		}
 	}
 

@@ -36,3 +36,18 @@ func Singly(deliver DeliverFunc) func([]*Delivery) {
 func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 	h.ReceiveBatch([]*Delivery{d}, func(_ int, r Receipt, err error) { done(r, err) })
 }
+
+// HoldReads takes every place for a read of the disk, as a slow device would.
+func (h *Host) HoldReads() (release func()) {
+	for range cap(h.reads) {
+		h.reads <- struct{}{}
+	}
+	return func() {
+		for range cap(h.reads) {
+			<-h.reads
+		}
+	}
+}
+
+// Firing is how many timers have been taken from the disk, and are not yet answered.
+func (h *Host) Firing() int64 { return h.nFiring.Load() }

@@ -152,7 +152,7 @@ func (f *firing) deliver(timer journal.Firing, j *job, ended func(error)) {
 		f.nFiring.Add(-1)
 		f.Memory.Wake() // the job's memory went back while pull still counted it
 		ended(err)      // first, or a scan might pass the failed one over as still under way
-		if err != nil {
+		if _, comesBack := err.(unpaid); err != nil && !comesBack {
 			f.retry(timer)
 		}
 	}

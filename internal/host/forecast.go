@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 )
 
 const (
@@ -43,8 +44,12 @@ type forecast struct {
 	encoders chan struct{}
 	// pacing has a place for each run that waits in the admission queue, about as many as one round can let out.
 	pacing chan struct{}
+	// timerPacing has as many for the timers that wait outside their mailboxes, so that no job in one waits behind them all.
+	timerPacing chan struct{}
 	// passes let one run for each processor begin with neither a place nor a turn in that queue.
 	passes chan struct{}
+
+	outcomes *outcomes.Handler
 
 	tried     chan struct{} // closed when a run has ended
 	markTried func()
@@ -59,6 +64,7 @@ func newForecast(places int) *forecast {
 	return &forecast{
 		places: make(chan struct{}, places), encoders: make(chan struct{}, places), passes: make(chan struct{}, runtime.GOMAXPROCS(0)), born: time.Now(),
 		pacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)), tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
+		timerPacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -133,8 +139,8 @@ func beyondQuick(cost *atomic.Int64) bool { return int(cost.Load()) > admission.
 
 // beginRun waits until a run may begin. Every run has a place, a turn in the admission queue, or one of a few passes.
 // Else all who waited could share the processors until each had overrun: a quick run says nothing of the next.
-func (sh *shard) beginRun(f *forecast) run {
-	paced := sh.pace(f)
+func (sh *shard) beginRun(f *forecast, paid bool) run {
+	paced := paid || sh.pace(f)
 	r := f.begin(sh.TurnTimeout)
 	if !r.placed && !paced {
 		r.hasPass = sh.passOrQueue(f)
@@ -145,11 +151,14 @@ func (sh *shard) beginRun(f *forecast) run {
 
 // pace has a costly handler's run wait for a round of its own, and reports whether it has. Jobs that were
 // admitted one by one gather behind a lock or a read of the disk, and would otherwise all run at once.
-func (sh *shard) pace(f *forecast) bool {
-	if !f.costly() || !acquire(sh.session.Context(), f.pacing) {
+func (sh *shard) pace(f *forecast) bool { return f.costly() && sh.awaitRun(f, f.pacing) }
+
+// awaitRun is that wait, with one of some places.
+func (sh *shard) awaitRun(f *forecast, places chan struct{}) bool {
+	if !acquire(sh.session.Context(), places) {
 		return false
 	}
-	defer func() { <-f.pacing }()
+	defer func() { <-places }()
 	if !f.costly() { // thousands must not pay by a forecast that the first of them has put right
 		return false
 	}
@@ -196,6 +205,7 @@ func (r run) end(bytes int) {
 	}
 	now := time.Since(f.born)
 	took := now - r.began
+	f.outcomes.Ran(took)
 	f.noteCost(r.began, now)
 	if took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
 		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))

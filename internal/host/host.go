@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -35,6 +36,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -60,7 +62,9 @@ type Config struct {
 	DB         disk.Reader
 	// TokenFloor, unless nil, is the least token of a new fence.
 	TokenFloor func() ident.Token
-	Retention  func() time.Duration
+	Retention  func() time.Duration // as the cluster was founded
+	// RetentionNow, unless nil, is the retention as an operator has set it, and the least that it has ever been.
+	RetentionNow func() (now, least time.Duration)
 	// Time gives the time of day, and one no later that has surely been reached. Timers fire
 	// by the second. By default both are Env.Now.
 	Time func() (now, reached time.Time)
@@ -72,6 +76,10 @@ type Config struct {
 	ClusterVersion func() uint32
 	// CallHold says whether a shard's calls may leave. By default they always may.
 	CallHold func(replication.Descriptor) journal.CallHold
+	// ServiceHolds, unless nil, gives the holds that an operator has put on single services.
+	ServiceHolds func() api.ServiceHolds
+	// AwaitCallRate waits until a service's rate allows an attempt, unless ctx ends first. If it is nil, rates are ignored.
+	AwaitCallRate func(ctx context.Context, service string, perSecond int) bool
 	// Deliver gets a batch of one kind of mail to its receivers' hosts. It never blocks.
 	Deliver func([]*Delivery)
 	// Peers reaches [Host.Answer] on any node. By default there is only this one.
@@ -83,8 +91,9 @@ type Config struct {
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.
-	RoomFor func(ident.Shard) Room
-	Tracer  *tracing.Tracer // nil if there is none
+	RoomFor  func(ident.Shard) Room
+	Tracer   *tracing.Tracer // nil if there is none
+	Outcomes *outcomes.Table // likewise
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 
@@ -120,19 +129,21 @@ type Host struct {
 	callComplaint rate.Sometimes // and a failing service
 	services      map[string]service
 
-	workspace workspace
-	forecasts map[*app.Handler]*forecast
-	views     map[string]*views // by type
-	clients   admission.Accounts[api.Caller, client]
-	refusals  admission.Accounts[string, admission.LastRefusal] // by token
-	reads     chan struct{}                                     // see [journal.Config]
+	workspace    workspace
+	forecasts    map[*app.Handler]*forecast
+	views        map[string]*views       // by type
+	timerWindows map[string]*timerWindow // likewise
+	clients      admission.Accounts[api.Caller, client]
+	refusals     admission.Accounts[string, admission.LastRefusal] // by token
+	reads        chan struct{}                                     // see [journal.Config]
 
-	shards      atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	nFiring     atomic.Int64             // timers that have been taken from the disk
-	requests    atomic.Uint64            // for any shard, but for queries of indexes
-	routed      atomic.Uint64            // through this node, wherever to
-	nAllowances atomic.Int64             // actors that have timers firing
-	relay       *relay
+	shards             atomic.Pointer[[]*shard] // by range; replaced whole, under mu
+	nFiring            atomic.Int64             // timers that have been taken from the disk
+	requests           atomic.Uint64            // for any shard, but for queries of indexes
+	routed             atomic.Uint64            // through this node, wherever to
+	unsavedTimersLimit int                      // over all shards
+	nAllowances        atomic.Int64             // actors that have timers firing
+	relay              *relay
 
 	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
 	crashWindow                    crashWindow
@@ -176,6 +187,9 @@ func New(c Config) *Host {
 			return reached
 		}
 	}
+	if c.RetentionNow == nil {
+		c.RetentionNow = func() (now, least time.Duration) { return c.Retention(), c.Retention() }
+	}
 	if c.Lineage == nil {
 		c.Lineage = func() ident.Cluster { return 0 }
 	}
@@ -203,11 +217,14 @@ func New(c Config) *Host {
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
+	h.timerWindows, h.unsavedTimersLimit = map[string]*timerWindow{}, unsavedTimersPerCore*runtime.GOMAXPROCS(0)
 	for _, typ := range c.Types {
+		h.timerWindows[typ.Name] = &timerWindow{memory: c.Memory}
 		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
 		for message, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 			h.forecasts[handler].name = typ.Name + "/" + message
+			h.forecasts[handler].outcomes = c.Outcomes.Of(typ.Name, message)
 		}
 	}
 	forCalls := newCallBudget(c.Memory.Limit(), len(c.Services))
@@ -251,13 +268,18 @@ func (h *Host) Lead(log journal.Log) {
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
 	for {
+		desc := log.Descriptor() // once, since it takes Raft's lock, and each turn asks for the hold
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads,
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
-			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(log.Descriptor()) },
+			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(desc) },
 			Checker: h.IndexChecker,
-			Spend:   func(bytes int) bool { return h.RoomFor(log.Descriptor().Shard).spend(bytes, true) },
+			RetentionNow: func() time.Duration {
+				now, _ := h.RetentionNow()
+				return now
+			},
+			Spend: func(bytes int) bool { return h.RoomFor(desc.Shard).spend(bytes, true) },
 		})
 		if err != nil {
 			return

@@ -10,8 +10,8 @@ import (
 const activationOverhead = 624
 
 // maxUnpacked is how many small idle actors a host keeps as activations, which Go's collector must mark.
-// The rest are packed: see [journal.Actor.Pack].
-const maxUnpacked = 32 << 10
+// The rest are packed: see [journal.Actor.Pack]. Answers are slow for as long as marking lasts, and 32,768 were two thirds of that.
+const maxUnpacked = 4 << 10
 
 // idlers is the activations that have nothing to do. They are a cache, since all that they know is on the disk.
 // The shard's lock guards it.

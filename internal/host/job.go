@@ -34,6 +34,8 @@ type job struct {
 	slow    bool // its handler overran, now or on an earlier try, or is held by the quarantine
 	onTrial bool // work has less room than its handler's forecast asks for
 	pulled  bool // from an agenda, by a [firing] that has waited for room
+	paid    bool // a timer whose run has had its turn in the admission queue: see [unpaid]
+	timed   bool // see [sendSteps]
 	next    *job // in its [jobList]
 	message string
 	body    []byte
@@ -77,6 +79,7 @@ type job struct {
 	// errand is all that the job does, in place of a turn. Unless it returns an error, it sees to the answer.
 	errand func(*activation, *job) error
 
+	step  *app.Step            // that a worker has been asked for, ahead of its turn
 	now   time.Time            // of its turn
 	crash string               // how its handler crashed a sandbox, if it did
 	held  admission.Claim      // what it was admitted at

@@ -64,6 +64,97 @@ func TestLostMailThatWasJudgedIsToldApart(t *testing.T) {
 	})
 }
 
+// The ledger loses x and y. An operator makes up for them and releases, and z comes. Then the ledger goes back again.
+func TestReleasedLossIsListedAgainOnlyIfItsMakingUpMayBeLost(t *testing.T) {
+	const unlisted, listed, halfMadeUp, madeUp, released = 0, 1, 2, 3, 4
+	for name, c := range map[string]struct {
+		ledger   int
+		shopToo  bool // goes back to before the release
+		lost     uint64
+		isMarked bool
+	}{
+		"with the release":           {ledger: released, lost: 1},
+		"with the making up":         {ledger: madeUp, lost: 1},
+		"with half of it":            {ledger: halfMadeUp, lost: 3, isMarked: true},
+		"with the list":              {ledger: listed, lost: 3, isMarked: true},
+		"from before the first loss": {ledger: unlisted, lost: 3, isMarked: true},
+		"both ends miss the release": {ledger: madeUp, shopToo: true, lost: 2, isMarked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				wantListed := func(pieces uint64, isMarked bool) {
+					s.forgotten(pb.ScanQuestion_LIST) // which waits for the scans
+					question := &pb.ScanQuestion{For: pb.ScanQuestion_LIST, Cursor: journal.CursorAt(s.ranges[ledger].Start)}
+					list, err := s.host.Load().Answer(s.t.Context(), question)
+					s.Must(err)
+					if rows := list.Forgotten; len(rows) != 1 || rows[0].Pieces != pieces || rows[0].ListedBefore != isMarked {
+						t.Errorf("the list has %v, and not %d that were listed before: %v", rows, pieces, isMarked)
+					}
+				}
+				s.set("a: x; b: y; c: z")
+				copies := []replica{s.copyOf(ledger)}
+				s.play("a b")
+				s.recover(copies[unlisted])
+				wantListed(2, false)
+				copies = append(copies, s.copyOf(ledger))
+				for _, id := range []string{"for x", "for y"} {
+					s.retry(func() error { return <-s.post(s.at("1"), "task", id, task{s.t.Name(), "amends"}) })
+					copies = append(copies, s.copyOf(ledger))
+				}
+				survivors := []replica{s.copyOf(shop)}
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				copies = append(copies, s.copyOf(ledger))
+				s.play("c")
+				if !c.shopToo {
+					survivors = nil
+				}
+				s.recover(append(survivors, copies[c.ledger])...)
+				wantListed(c.lost, c.isMarked)
+
+				s.forgotten(pb.ScanQuestion_RELEASE)
+				s.recover(s.copyOf(ledger))
+				s.wantForgotten("after another release", 0, 0, 0)
+			})
+		})
+	}
+}
+
+// Another turn has the position at which the release came, so the replica may lack the making up.
+func TestReleaseIsTakenOverOnlyWithItsVeryTurn(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x")
+		empty := s.copyOf(ledger)
+		s.play("a")
+		s.recover(empty)
+		s.wantForgotten("at first", 0, 0, 1)
+		listed := s.copyOf(ledger)
+		s.retry(func() error { return <-s.post(s.at("1"), "task", "for x", task{s.t.Name(), "amends"}) })
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		s.recover(listed)
+		s.retry(func() error { return <-s.post(s.at("1"), "task", "news", task{s.t.Name(), "news"}) })
+		s.recover(s.copyOf(ledger))
+		s.wantForgotten("without the making up", 0, 0, 1)
+	})
+}
+
+func TestLossIsNotReleasedUntilItsSenderHasNotedThat(t *testing.T) {
+	inStory(t, func(s *story) {
+		s.set("a: x")
+		empty := s.copyOf(ledger)
+		s.play("a")
+		s.recover(empty)
+		s.wantForgotten("at first", 0, 0, 1)
+		s.askHook.Store(new(func(*pb.ScanQuestion) error { return errors.New("no answer") }))
+		at := s.ranges[ledger].Start
+		_, history := s.recovered(at)
+		release := &pb.ScanQuestion{For: pb.ScanQuestion_RELEASE, Cursor: journal.CursorAt(at), History: uint64(history)}
+		if _, err := s.host.Load().Answer(s.t.Context(), release); !api.HasCode(err, api.CodeUnavailable) {
+			t.Errorf("the release gets %v", err)
+		}
+		s.wantForgotten("after it", 0, 0, 1)
+	})
+}
+
 func TestMailThatIsParkedAgainIsNotLost(t *testing.T) {
 	inStory(t, func(s *story) {
 		s.set("a: x y; x: panic")

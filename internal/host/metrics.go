@@ -19,6 +19,8 @@ type metrics struct {
 	attempts, callsEnded                                        *prometheus.CounterVec
 	lateAnswers, abandoned, rejected, rewritten, handedOn       prometheus.Counter
 	timerDelay                                                  prometheus.Histogram
+	lateness                                                    *timerLateness
+	steps                                                       sendSteps
 }
 
 func newMetrics(h *Host) metrics {
@@ -62,7 +64,20 @@ func newMetrics(h *Host) metrics {
 		}
 		return 0
 	})
+	for name := range h.Services {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keelhaul_host_service_held", Help: "1 while an operator holds a service's calls, on a node that hosts.",
+			ConstLabels: prometheus.Labels{"service": name},
+		}, func() float64 {
+			if h.ServiceHolds == nil || len(*h.shards.Load()) == 0 {
+				return 0
+			}
+			return float64(min(h.ServiceHolds().Since(name), 1))
+		})
+	}
 	m := metrics{
+		lateness: new(timerLateness),
+		steps:    newSendSteps(h.Env.Metrics),
 		callsEnded: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "keelhaul_host_calls_unanswered_total", Help: "Calls that ended without their service's answer: deadline, cancelled, gave_up, skipped or answered_by_operator.",
 		}, []string{"service", "why"}),
@@ -85,6 +100,9 @@ func newMetrics(h *Host) metrics {
 		abandoned:   counter("turns_abandoned_total", "Turns still unsaved when this node lost their shard."),
 		rejected:    counter("turns_rejected_total", "Turns that the journal rejected for their token or position."),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_host_timers_late_seconds", Help: "The most by which a timer has run late in the last 5 s, or 0 if that is under a second.",
+	}, m.lateness.seconds)
 	for name := range h.Services {
 		for _, outcome := range endings {
 			m.attempts.WithLabelValues(name, outcome) // Prometheus misses the first rise of a series that is new

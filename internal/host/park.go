@@ -121,6 +121,9 @@ func (a *activation) turnAway(j *job, why error) {
 			sh.answer(j, api.Ack{}, err)
 		}
 		return
+	} else if j.redo() != nil && ok { // its operator is told, so it is never parked
+		a.answerWhenConfirmed(j, why)
+		return
 	} else if a.callOffTimeout(j, why) {
 		return
 	} else if ok && failure.Code == api.CodeInvalid && j.kind == sendJob {
@@ -167,8 +170,10 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 }
 
-// order is what is to be done with a parked message.
+// order is what is to be done with a parked message, or else a redo.
 type order struct {
+	redo *redo
+
 	id    string
 	skip  bool
 	begun atomic.Bool // it has left the mailbox
@@ -201,6 +206,9 @@ func (a *activation) returnForLeave(j *job, p *pb.Stuck) error {
 
 // screenOrder turns an order into the job of the message that it names.
 func (a *activation) screenOrder(j *job) (owed bool, err error) {
+	if redo := j.order.redo; redo != nil {
+		return redo.screen(a, j)
+	}
 	j.order.begun.Store(true)
 	p, err := a.journal.Parked(j.order.id)
 	if err != nil {

@@ -32,7 +32,7 @@ var errCalledOff = api.Errorf(api.CodeUnavailable, "the call was not tried, sinc
 
 var errCrashesThis = errors.New("it has crashed this executable, and is not tried again until another is deployed; see the log of the node that died")
 
-var errCallsHeld = api.Errorf(api.CodeConflict, "the call was not tried, since calls are held after a restore or a recovery; see `keelhaul calls`")
+var errCallsHeld = api.Errorf(api.CodeConflict, "the call was not tried, since its service's calls are held; see `keelhaul calls`")
 
 // retryCall begins an attempt at the parked call that an order names. The caller must be the actor's worker.
 func (sh *shard) retryCall(j *job) {
@@ -97,7 +97,7 @@ func (sh *shard) tryParked(waiting context.Context, j *job, crashed bool, end *f
 	if !acquire(waiting, s.nextParked) {
 		return nil, errCalledOff
 	}
-	acquired := acquire(waiting, s.slots)
+	acquired := sh.takeSlot(waiting, j.service, s)
 	if <-s.nextParked; !acquired {
 		return nil, errCalledOff
 	}
@@ -114,7 +114,7 @@ func (sh *shard) tryParked(waiting context.Context, j *job, crashed bool, end *f
 	}
 	*end = begun
 	call, _ = sh.session.Timer(j.to.actor, j.timer)
-	if sh.session.Hold().Held {
+	if sh.holdOf(sh.session, j.service).Held {
 		return nil, errCallsHeld
 	} else if !journal.IsCall(call) || call.SetAt != j.number {
 		return nil, errCalledOff

@@ -155,7 +155,7 @@ func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err e
 	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, a, err)
 }
 
-var outcomes = map[pb.Outcome]api.Outcome{
+var shownOutcomes = map[pb.Outcome]api.Outcome{
 	pb.Outcome_APPLIED: api.Applied, pb.Outcome_REFUSED: api.Refused, pb.Outcome_SKIPPED: api.Skipped,
 }
 
@@ -179,8 +179,9 @@ func (h *Host) History(ctx context.Context, a ident.Actor, from ident.Position, 
 func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	t := api.Turn{
 		Position: position, Token: ident.Token(r.Token), Node: r.Node, TimeMs: r.TimeMs,
-		Message: r.Message, Body: app.Unstamped(r.Body), Outcome: outcomes[r.Outcome], Reason: r.Reason,
+		Message: r.Message, Body: app.Unstamped(r.Body), Outcome: shownOutcomes[r.Outcome], Reason: r.Reason,
 		ID: r.Id, SentBy: r.SentBy, From: r.From, Timer: r.Timer, Exchange: r.Exchange, Erased: r.Erased, Erases: r.Erases,
+		Build: showBuild(r.Build), RedoOf: ident.Position(r.RedoOf),
 	}
 	switch {
 	case r.Service != "":

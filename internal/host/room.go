@@ -91,7 +91,7 @@ func (a *activation) allowedAt(room ident.Room, j *job, out *app.Output, refused
 		return true, nil
 	}
 	stored, growth := len(a.journal.State().Data), a.overhead(j)
-	if j.kind == sendJob { // any other message only moves to the history
+	if j.kind == sendJob || j.redo() != nil { // any other message only moves to the history
 		growth += len(j.body)
 	}
 	deletes := out.Ends && stored > 0

@@ -142,6 +142,29 @@ func TestReplicaCatchesUpOnlyAsFarAsItsDiskHasRoom(t *testing.T) {
 	})
 }
 
+// The shards need the late node, and their logs are far more than it has room for.
+func TestNeededReplicaCatchesUpOnlyAsFarAsItsDiskHasRoom(t *testing.T) {
+	runThreeAttics(t, 3, func(a *attics, disks []smalldisk.FS) {
+		late := a.Nodes[2]
+		a.Must(late.Stop())
+		for _, d := range disks[:2] {
+			d.Resize(1 << 30) // so that they keep their logs
+		}
+		a.hoard(16)
+		disks[2].Resize(disks[2].Used() + 10<<20)
+		late.Start()
+		time.Sleep(5 * time.Second)
+		a.Nodes[1].Kill()
+		time.Sleep(time.Minute)
+		if status, body := late.Get("/healthz"); status != http.StatusOK {
+			a.t.Fatalf("the late node answers %d %.200s", status, body)
+		}
+		disks[2].Resize(atticDisk)
+		time.Sleep(15 * time.Second)
+		a.hoard(17)
+	})
+}
+
 // Each copy is small enough to go through the log. Together they are far more than is free.
 func TestManySmallCopiesDoNotFillADisk(t *testing.T) {
 	runThreeAttics(t, 32, func(a *attics, disks []smalldisk.FS) {

@@ -30,7 +30,7 @@ func newScan(sh *shard) *scan {
 
 // run lets the shard's mail leave as soon as it may, and returns when the session ends.
 func (s *scan) run() {
-	scanner := journal.Scanner{Session: s.session, Peers: s.peers(), Waits: s.noteWait, Withdraw: s.withdraw}
+	scanner := journal.Scanner{Of: s.session.MailRecovery, Peers: s.peers(), Waits: s.noteWait, Withdraw: s.withdraw}
 	forgotten, err := scanner.List()
 	if err != nil {
 		return
@@ -125,7 +125,7 @@ func (h *Host) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, 
 	if sh.session.Epoch() > 0 && (reviews && !sh.scan.complete.Load() || readsNotes && !sh.scan.listed.Load()) {
 		return nil, journal.ErrScanning
 	}
-	answer, err := sh.session.Answer(ctx, q)
+	answer, err := sh.session.AnswerAmong(ctx, q, sh.scan.peers())
 	if err == journal.ErrEnded {
 		err = ErrNotHost
 	}

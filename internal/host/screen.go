@@ -132,12 +132,13 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
+	if err := a.checkPaid(j, timer.Message); err != nil {
+		a.shard.answer(j, api.Ack{}, err)
+		return false, nil
+	}
 	if next, err := a.keepOrder(j, timer.DueMs); !next {
 		return false, err
 	}
 	j.resume(timer)
-	if j.exchange == "" {
-		a.shard.metrics.timerDelay.Observe(float64(now.UnixMilli()-timer.DueMs) / 1000)
-	}
 	return true, nil
 }

@@ -33,7 +33,8 @@ type shard struct {
 	turns    atomic.Uint64 // committed
 	appends  *progress
 
-	unconfirmed unconfirmed
+	unconfirmed   unconfirmed
+	unsavedTimers atomic.Int64 // see [shard.awaitTimerRoom]
 
 	over atomic.Bool // set under the lock
 

@@ -22,7 +22,7 @@ type sweeper struct {
 func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
-	build, check := journal.IndexJobs(sh.session, sh.index)
+	build, check := sh.session.IndexJobs(sh.index)
 	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step), sh.session.NewSweep(build, s.step), sh.session.NewSweep(check, s.step)}
 	return s
 }
@@ -32,7 +32,7 @@ func (s *sweeper) run() {
 	for _, sweep := range s.sweeps {
 		all.Go(sweep.Run)
 	}
-	all.Go(journal.NewIDExpiry(s.session, s.stepThatFrees).Run)
+	all.Go(s.session.NewIDExpiry(s.stepThatFrees).Run)
 	all.Wait()
 }
 

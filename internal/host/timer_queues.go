@@ -46,9 +46,7 @@ func (l *lateTimers) fewSoFar(lap int, dueMs int64) bool {
 func fireTimers(sh *shard) {
 	q := &timerQueues{firing: newFiring(sh.timers)}
 	f := q.firing
-	f.begin = func(timer journal.Firing, ended func()) {
-		f.deliver(timer, &job{kind: timerJob, timer: timer.Name, setAt: timer.SetAt}, func(error) { ended() })
-	}
+	f.begin = func(timer journal.Firing, ended func()) { f.fireTimer(timer, false, ended) }
 	f.retry = func(timer journal.Firing) { q.lateOf(timer).fail(timer) }
 	if sh.session.FirstDue(f.expect) == nil {
 		f.watch(q.due)
@@ -67,6 +65,7 @@ func (q *timerQueues) lateOf(timer journal.Firing) *lateTimers {
 	f.catchingUp.Go(func() {
 		late.watch(func(timer journal.Firing) {
 			if timer.Actor.Type == typ {
+				f.awaitTimerRoom(typ)
 				f.due(timer, pace)
 			} else {
 				pace.passing.Step()

@@ -43,6 +43,8 @@ func (m windUp[S]) Apply(t *actor.Turn[S]) error {
 func (m ring[S]) Apply(t *actor.Turn[S]) error {
 	if strings.HasPrefix(string(t.Key()), "failing") {
 		panic("a bad release")
+	} else if strings.HasPrefix(string(t.Key()), "costly") {
+		time.Sleep(5 * time.Millisecond)
 	}
 	rings.Store(string(t.Key()), append(ringsOf(string(t.Key())), rung{m.Due, t.Now()}))
 	return nil
@@ -172,4 +174,74 @@ func TestABurstOfTimersDelaysOnlyItself(t *testing.T) {
 			t.Errorf("the burst took only %v", worst)
 		}
 	})
+}
+
+// The starved queue lets out about 12 of these runs a second.
+func TestABurstOfCostlyTimersHoldsNoActorAndShowsAsLate(t *testing.T) {
+	inTimerWorld(t, func(t *testing.T, w timerWorld) {
+		const actors = 400
+		w.wind("crowd", "costly, to be known as such", -8*time.Second, -7*time.Second, -6*time.Second, -5*time.Second,
+			-4*time.Second, -3*time.Second, -2*time.Second, -time.Second)
+		for i := range actors {
+			w.wind("crowd", fmt.Sprint("costly ", i), 0, time.Duration(1+i%2)*time.Millisecond)
+		}
+		time.Sleep(time.Until(w.midnight.Add(20 * time.Second)))
+		if late := w.node.Metric("keelhaul_host_timers_late_seconds"); late < 19 {
+			t.Errorf("timers are 20 s late, and the metric has %v", late)
+		}
+		held := 0
+		for i := range 20 {
+			answered := make(chan error, 1)
+			send := &api.Send{Type: "crowd", Key: fmt.Sprint("costly ", i*actors/20), Message: "wind", ID: "send", Body: []byte("{}")}
+			began := time.Now()
+			w.host.Load().Send(send, 2, began.Add(time.Hour), func(_ api.Ack, err error) { answered <- err })
+			w.Must(<-answered)
+			if time.Since(began) > 2*time.Second {
+				held++
+			}
+		}
+		if held > 0 {
+			t.Errorf("%d of 20 sends waited for other actors' timers", held)
+		}
+		time.Sleep(2 * time.Minute)
+		for key, timers := range w.set {
+			if all := ringsOf(key); len(all) != timers || !slices.IsSortedFunc(all, func(a, b rung) int { return a.due.Compare(b.due) }) {
+				t.Fatalf("%q has set %d timers, and fired %v", key, timers, all)
+			}
+		}
+		if late := w.node.Metric("keelhaul_host_timers_late_seconds"); late != 0 {
+			t.Errorf("all have fired, and the metric has %v", late)
+		}
+	})
+}
+
+func TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits(t *testing.T) {
+	for name, stall := range map[string]func(timerWorld) (end func()){
+		"for reads": func(w timerWorld) func() { return w.host.Load().HoldReads() },
+		"for commits": func(w timerWorld) func() {
+			w.node.DelaySyncs(3 * time.Second)
+			return func() { w.node.DelaySyncs(0) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTimerWorld(t, func(t *testing.T, w timerWorld) {
+				for i := range 4000 {
+					w.wind("crowd", fmt.Sprint(i), 0)
+				}
+				time.Sleep(time.Until(w.midnight.Add(500 * time.Millisecond)))
+				end := stall(w)
+				time.Sleep(2 * time.Second)
+				if firing := w.host.Load().Firing(); firing > 500 {
+					t.Errorf("%d timers have left the disk", firing)
+				}
+				end()
+				time.Sleep(10 * time.Second)
+				for key := range w.set {
+					if all := ringsOf(key); len(all) != 1 {
+						t.Fatalf("%q fired %v", key, all)
+					}
+				}
+			})
+		})
+	}
 }

@@ -114,7 +114,7 @@ func (t *timers) byAge() bool { return t.agenda != journal.Timers && t.agenda !=
 // nowMs is how far the agenda is due. Under a hold no attempt is, and no ending but those of stopped calls.
 func (t *timers) nowMs() int64 {
 	switch held := t.agenda != journal.Timers && t.session.Hold().Held; {
-	case held && t.byAge():
+	case t.byAge() && t.holdOf(t.session, string(t.agenda)).Held:
 		return -lookEvery.Milliseconds()
 	case held:
 		return 0

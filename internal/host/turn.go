@@ -34,7 +34,10 @@ func (w *worker) try(a *activation, j *job, now clockReading) error {
 		if j.timer != "" {
 			now.wall = a.shard.TimerTime()
 		}
+		window := a.windowOf(j)
+		window.enter()
 		owed, err := a.screen(w, j, now)
+		window.leave()
 		if j.began = now.local; owed && !a.retell(j) {
 			err = w.turn(a, j, now.wall)
 		}
@@ -85,11 +88,17 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
 		t.Producer = j.send.Producer
 	}
+	if redo := j.redo(); redo != nil {
+		if refused := redo.complete(j, t, err); refused != nil {
+			return refused
+		}
+	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
 	} else if err := a.objection(j, &t.Output, err); err != nil {
 		return err
 	}
+	a.shard.metrics.noteTimer(j)
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
 	}
@@ -124,7 +133,10 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	} else if forecast.latelySlow() {
 		a.lane.stepAside()
 	}
-	j.run = sh.beginRun(forecast)
+	window := a.windowOf(j)
+	window.enter()
+	j.run = sh.beginRun(forecast, j.paid)
+	window.leave()
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
 	if err := a.reserveForRun(j, given+swelling, expected); err != nil {
 		j.run.cancel()
@@ -137,7 +149,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.workspace.settle(&j.work, &a.working, given+swelling)
 	}
 	in := app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.kind != sendJob, State: a.journal.State(), Rows: a.journal,
+		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.hasStoredBody(), State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
 	j.setTime(&in, now)
@@ -221,6 +233,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	} else if err != nil {
 		return err
 	}
+	j.run.countOutcome(j, t.Record)
 	if t.Output.Erases {
 		sh.failures.forget(a.actor)
 	}
@@ -246,6 +259,7 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 func (a *activation) failed(j *job, err error) error {
 	sh := a.shard
 	sh.metrics.failures.Inc()
+	sh.Outcomes.Of(a.actor.Type, j.message).Failed()
 	failure := asFailure(err)
 	if failure.Kind == sandbox.Crashed {
 		j.crash = failure.Stack

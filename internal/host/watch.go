@@ -80,8 +80,8 @@ func (h *Host) PositionAt(ctx context.Context, a ident.Actor, then time.Time) (i
 			return 0, err
 		}
 		outlived := len(page.Turns) == 0 || page.Turns[0].Position != at
-		switch {
-		case outlived && time.Since(then) > h.Retention():
+		switch _, retention := h.RetentionNow(); {
+		case outlived && time.Since(then) > retention:
 			return 0, errStartUnknown(a, "its turns since may have outlived the retention")
 		case outlived || page.Turns[0].Token != sh.session.Token() || page.Turns[0].TimeMs <= thenMs:
 			low = at

@@ -179,6 +179,9 @@ func (w *worker) countHung(delta int) {
 
 // handle runs a job's handler.
 func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error) {
+	if a.typ.Remote != nil {
+		return a.handleInWorker(j, in)
+	}
 	hangs, resting := a.shard.hung.look(a.actor, j)
 	if j.slow = resting && j.parked == nil; j.slow { // a parked one is seldom tried, and must get its chance
 		return app.Output{}, errors.New("it is still running from an earlier try")

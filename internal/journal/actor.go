@@ -2,6 +2,9 @@ package journal
 
 import (
 	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -17,7 +20,7 @@ import (
 //
 // It is for one goroutine at a time.
 type Actor struct {
-	s *Session
+	s *Activator
 	owner
 	activation uint64
 	follows    uint64
@@ -28,6 +31,7 @@ type Actor struct {
 	absent     *absences   // nil while there are none, as for most idle actors
 	erased     *pb.Erasure // nil until it is needed
 	parted     bool        // if the state has a schema, its row has it parted
+	timerless  bool        // the agenda of timers surely has no row of it
 	bars       bars
 	ahead      map[rowName]*rowAhead // see [LookAhead]
 
@@ -38,7 +42,7 @@ type Actor struct {
 // absences is what an actor has been found not to have, so that it need not look again.
 type absences struct {
 	stranger string      // a sender that has no count, until the next draft is staged
-	timers   *TimerOrder // nil until a timer comes to its turn
+	timers   *TimerOrder // nil until a timer comes to its turn, or is the actor's first
 }
 
 func (a *Actor) absences() *absences {
@@ -56,24 +60,39 @@ func (b *absences) bytes() int {
 	return b.timers.bytes()
 }
 
+// Activator gives out a shard's [Actor]s, and keeps those that are packed.
+type Activator struct {
+	access
+	activations  atomic.Uint64
+	packed       packedActors
+	coldness     coldness
+	afterErasure func(error)    // runs when a turn that erases is settled, before it is answered
+	oldValues    *sweepProgress // reopened by a turn that writes one
+}
+
 // Activate reads an actor's head. That is all there is to recover.
-func (s *Session) Activate(a ident.Actor) (*Actor, error) {
+func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
 	if packed := s.unpack(o); packed != nil {
 		return packed, s.checked(nil)
 	}
+	began := time.Now()
 	head, err := s.head(o)
+	s.coldness.note(time.Since(began))
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
 		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
-		parted: parted, names: namesOf(head),
+		parted: parted, names: namesOf(head), timerless: head.Activation == 0,
 	}, s.checked(err)
 }
 
 // advance has the actor go on from a draft.
 func (a *Actor) advance(d *Draft) {
+	if a.timerless && slices.ContainsFunc(d.turn.Writes, isOfAgenda) {
+		a.TimerOrder()
+	}
 	if a.absent != nil && a.absent.timers != nil {
 		a.absent.stranger = ""
 		a.absent.timers.follow(d.turn.Writes)
@@ -90,7 +109,7 @@ func (a *Actor) advance(d *Draft) {
 }
 
 // head is empty for an actor that has never been written. Its state is still parted.
-func (s *Session) head(o owner) (*pb.Head, error) {
+func (s *Reader) head(o owner) (*pb.Head, error) {
 	head := new(pb.Head)
 	_, err := s.get(o.key(kindHead, nil, nil), head)
 	return head, err

@@ -71,7 +71,7 @@ func (a Agenda) place(dueMs int64) (kind, []byte) {
 }
 
 // from spans the agenda's rows in a slice, from a due time on. Each bound is as long as
-// a row's key up to the end of its due time, which [Session.Due] relies on.
+// a row's key up to the end of its due time, which [Agendas.Due] relies on.
 func (a Agenda) from(slice ident.Slice, dueMs int64) replication.Span {
 	k, first := a.place(dueMs)
 	_, last := a.place(Never)
@@ -80,10 +80,13 @@ func (a Agenda) from(slice ident.Slice, dueMs int64) replication.Span {
 
 // AgeMs is the shard's age, the clock that attempts are due by. Each entry records it,
 // and the next host carries on from there.
-func (s *Session) AgeMs() int64 { return s.age().Milliseconds() }
+func (s *tenure) AgeMs() int64 { return s.age().Milliseconds() }
+
+// Agendas reads what is due in a shard's slices.
+type Agendas struct{ *Reader }
 
 // FirstCalls visits the earliest call of each agenda in each slice.
-func (s *Session) FirstCalls(visit func(service Agenda, slice ident.Slice, dueMs int64)) error {
+func (s *Agendas) FirstCalls(visit func(service Agenda, slice ident.Slice, dueMs int64)) error {
 	return s.checked(walk(s.DB, span(kindCallDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
 			service, dueEnd, err := agendaOfKey(it.Key())
@@ -132,7 +135,7 @@ func firingAt(it *disk.Iterator, dueEnd int) (f Firing, ageMs int64, err error) 
 }
 
 // FirstDue visits the earliest timer of each slice that has one.
-func (s *Session) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
+func (s *Agendas) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
 	return s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.SeekGE(sliceSpan(kindDue, sliceOf(it.Key())).End) {
 			f, _, err := firingAt(it, sliceKeyLen+8)
@@ -151,7 +154,7 @@ func (s *Session) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
 // What is set after the call has begun is left for the next call, even if it is due.
 // Otherwise timers that set themselves again in the past could stay ahead of the scan
 // for ever, and it would reach neither the later timers nor the other slices.
-func (s *Session) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fire func(Firing)) (nextMs int64, err error) {
+func (s *Agendas) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fire func(Firing)) (nextMs int64, err error) {
 	const page = 256
 	rest, began := agenda.from(slice, fromMs), s.AgeMs()
 	nextMs = Never

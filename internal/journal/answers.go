@@ -59,6 +59,9 @@ func (b *batch) answer() {
 			err = cmp.Or(err, v.Turns[first+i])
 		}
 		first += len(p.turns)
+		if t := p.of.times; t != nil {
+			t.Proposed, t.Committed, t.Applied = b.proposed, v.began, b.applied
+		}
 		p.settle(err)
 	}
 	for _, done := range b.awaited {

@@ -11,7 +11,11 @@ import (
 
 const barMark = "\xff"
 
-func barName(id string, at api.Attempt) string { return barMark + at.Sender + " " + id }
+func barName(id string, at api.Attempt) string { return string(appendBarName(nil, id, at)) }
+
+func appendBarName(b []byte, id string, at api.Attempt) []byte {
+	return append(append(append(append(b, barMark...), at.Sender...), ' '), id...)
+}
 
 // bars spares a busy actor, which has outgrown its [names], a second search for each message. Few actors have any bar.
 type bars struct {
@@ -33,7 +37,8 @@ func Bar(id string, upTo api.Attempt) Aside {
 
 // Barred reports whether this copy of a message must not be applied.
 func (a *Actor) Barred(id string, at api.Attempt) (bool, error) {
-	if at.Number == 0 {
+	var room [128]byte
+	if at.Number == 0 || a.names.lacks(kindReceipt, appendBarName(room[:0], id, at)) {
 		return false, nil
 	}
 	if err := a.surveyBars(); err != nil || a.bars.none {

@@ -19,13 +19,16 @@ const (
 	maxPending = 100 // timers, and pieces of mail
 )
 
+// Browser answers what clients and operators ask about a shard's rows, beyond an actor's state.
+type Browser struct{ *Reader }
+
 // Actors reads a page of the shard's actors that have state, and whose addresses begin like one, if they
 // are [api.Visible]. It says where the next begins.
 //
 // There is no index by type, which every new actor would have to pay for. But a
 // slice's heads sort by the length of the address and then by the address, so a
 // type has one run of them for each length, and seeks skip the rest.
-func (s *Session) Actors(ctx context.Context, like ident.Actor, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
+func (s *Browser) Actors(ctx context.Context, like ident.Actor, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	var prefixes [][]byte
 	for _, like.Key = range api.Visible(ctx).Under(like.Key) {
@@ -71,7 +74,7 @@ func (s *Session) Actors(ctx context.Context, like ident.Actor, from Cursor, lim
 
 // Pending reads an actor's first timers, by name, and the first of its outbox. A
 // call's due time is an age; see [Agenda].
-func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
+func (s *Browser) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
 	p := api.Pending{Timers: []api.PendingTimer{}, Outbox: []api.PendingMail{}}
 	timers := ownerOf(a).all(kindTimer)
 	listTimers := func(it *disk.Iterator) error {

@@ -15,14 +15,30 @@ type CallHold struct {
 	HoldsMs []int64
 	// AfterLoss says that the cluster has had a restore or a recovery. A lost message may be sent again at any time.
 	AfterLoss bool
+	// Unsettled says that the hold is over, and a service may still have a lost call's key for which nobody has accounted.
+	Unsettled bool
 }
 
 // Hold is the hold as it is now.
-func (s *Session) Hold() CallHold {
+func (s *tenure) Hold() CallHold {
 	if s.CallHold == nil {
 		return CallHold{}
 	}
 	return s.CallHold()
+}
+
+// markOfNews is the [pb.Scope.AfterReleaseMs] of a client's message that comes now. A release is the operator's word
+// that all lost messages have been sent again, so the work of a later one repeats nothing.
+func (h CallHold) markOfNews() int64 {
+	if !h.Unsettled {
+		return 0
+	}
+	return h.ReleasedMs
+}
+
+// covers reports whether a call that is made now, by work of that scope, may stand in for a lost one.
+func (h CallHold) covers(work *pb.Scope) bool {
+	return h.Held || h.Unsettled && work.GetAfterReleaseMs() != h.ReleasedMs
 }
 
 // DeadlineMs is the date from which a call must not leave by itself, or [Never]. The time that it had left

@@ -22,7 +22,7 @@ const callsPage, callsPageBytes = 256, 256 << 10
 
 // Calls reads a page of the shard's pending calls, or of those that are failing, and says where the next begins.
 // It goes by the agendas, in which a call only ever moves on. So none is missed, but one may be listed again.
-func (s *Session) Calls(ctx context.Context, failing bool, from Cursor) (page []ListedCall, next Cursor, err error) {
+func (s *Agendas) Calls(ctx context.Context, failing bool, from Cursor) (page []ListedCall, next Cursor, err error) {
 	if err := s.read(ctx, func() error { return nil }); err != nil {
 		return nil, nil, err
 	}
@@ -64,7 +64,7 @@ func firstAgenda(call *pb.Timer) (first Agenda) {
 
 // FailingCalls counts the shard's failing calls up to a limit, and returns the one of those that has failed for longest.
 // Its Timer is nil if there is none, or it has just ended.
-func (s *Session) FailingCalls(limit int) (count int, oldest ListedCall, err error) {
+func (s *Agendas) FailingCalls(limit int) (count int, oldest ListedCall, err error) {
 	var first Firing
 	err = s.walkCalls(true, CursorAt(s.desc.Range.Start), func(row agendaRow) bool {
 		if count++; count == 1 || row.DueMs < first.DueMs {
@@ -89,7 +89,7 @@ type agendaRow struct {
 }
 
 // walkCalls visits the rows of all agendas of calls, or of [Failing] alone, until visit returns false.
-func (s *Session) walkCalls(failing bool, from Cursor, visit func(agendaRow) bool) error {
+func (s *Agendas) walkCalls(failing bool, from Cursor, visit func(agendaRow) bool) error {
 	return s.checked(walk(s.DB, span(kindCallDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.SeekGE(append([]byte{byte(kindCallDue)}, from...)); ok; {
 			agenda, dueEnd, err := agendaOfKey(it.Key())

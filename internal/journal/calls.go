@@ -62,13 +62,13 @@ func StopCall(call *pb.Timer, ending app.Result) {
 }
 
 // MayHaveKeptTurns reports whether the shard has rows that went through a forced recovery, in this cluster or before its backup.
-func (s *Session) MayHaveKeptTurns() bool {
+func (s *tenure) MayHaveKeptTurns() bool {
 	return s.desc.Epoch%api.RecoveriesPerRestore != 0 || s.scan().GetRootsAt() != 0
 }
 
 // MayHaveActed reports whether a call may have reached its service, attempts under way aside.
 // Only the host that has had it from its turn on can know that it has not, and only if no lost turn can have made it too.
-func (s *Session) MayHaveActed(call *pb.Timer) bool {
+func (s *tenure) MayHaveActed(call *pb.Timer) bool {
 	return call.Call.GetUnsentUnder() != uint64(s.token) || s.Hold().AfterLoss
 }
 
@@ -142,7 +142,7 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 	s, call, nowMs := c.d.actor.s, timer.Call, c.t.Record.TimeMs
 	row.DueMs, row.Service, row.Request = s.AgeMs(), call.Service, call.Request
 	row.Call = &pb.Call{
-		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().Held, UnsentUnder: uint64(s.token),
+		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().covers(row.Scope), UnsentUnder: uint64(s.token),
 		MostAttempts: call.Retry.Attempts, FirstWaitMs: call.Retry.FirstWait.Milliseconds(), LongestWaitMs: call.Retry.LongestWait.Milliseconds(),
 	}
 	if !call.Cancel && !call.Independent {

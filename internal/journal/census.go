@@ -19,9 +19,9 @@ const censusRows, censusBytes = 16 << 10, 8 << 20
 
 // Census counts the values in some slices, by place and schema, and says where the shard's part of those ends.
 // Given references to schemas, it counts only their values, and brings samples.
-func (s *Session) Census(ctx context.Context, in ident.Range, refs [][]byte) (_ api.Values, end ident.Slice, err error) {
+func (s *Browser) Census(ctx context.Context, in ident.Range, refs [][]byte) (_ api.Values, end ident.Slice, err error) {
 	in.End = min(in.End, s.desc.Range.End)
-	c := &census{s: s, refs: refs, pace: admission.Slicer{Queue: s.Queue}}
+	c := &census{s: s.Reader, refs: refs, pace: admission.Slicer{Queue: s.Queue}}
 	if err := s.barrier(ctx); err != nil {
 		return api.Values{}, 0, err
 	}
@@ -44,7 +44,7 @@ func (s *Session) Census(ctx context.Context, in ident.Range, refs [][]byte) (_ 
 
 type census struct {
 	api.Values
-	s           *Session
+	s           *Reader
 	refs        [][]byte
 	pace        admission.Slicer
 	rows, bytes int

@@ -87,7 +87,18 @@ type cut struct {
 	users    int // the list of cuts, and each read
 }
 
-func (c *cut) serves(epoch uint64) bool { return c.from < epoch && epoch <= c.to }
+// newCut describes a shard before an entry of that age.
+func newCut(d *replication.Descriptor, meta *pb.Meta, ageMs uint64) *cut {
+	return &cut{era: meta.Era, Cut: api.Cut{
+		Start: d.Range.Start, End: d.Range.End, Token: ident.Token(meta.Token), Recoveries: d.Epoch,
+		AgeMs: max(meta.AgeMs, ageMs), ErasuresMarkedFrom: ident.Token(meta.ErasuresMarkedFrom),
+	}}
+}
+
+func (c *cut) serves(epoch uint64) bool {
+	epoch = BackupEpochFrom(epoch)
+	return c.from < epoch && epoch <= c.to
+}
 
 func (c *cut) leave() {
 	if c.users--; c.users == 0 {
@@ -102,10 +113,12 @@ func NewCuts(db *disk.Store, fail func(error)) *Cuts {
 
 // take runs on the shard's applier, before e has written anything.
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
-	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, era: meta.Era, view: cs.db.NewSnapshot(), users: 1, Cut: api.Cut{
-		Start: d.Range.Start, End: d.Range.End, Token: ident.Token(meta.Token), Recoveries: d.Epoch,
-		AgeMs: max(meta.AgeMs, e.AgeMs), ErasuresMarkedFrom: ident.Token(meta.ErasuresMarkedFrom),
-	}}
+	if BackupEpochFrom(meta.BackupEpoch+1) > e.BackupEpoch { // only a tick
+		return
+	}
+	c := newCut(d, meta, e.AgeMs)
+	c.from, c.to, c.users = meta.BackupEpoch, e.BackupEpoch, 1
+	c.view = cs.db.NewSnapshot(Machine{}.Spans(*d)...)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c.expiry = time.AfterFunc(cutLife, func() { cs.drop(func(other *cut) bool { return other == c }) })
@@ -212,20 +225,28 @@ func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
 		return nil, ErrNoCut
 	}
 	defer done()
-	from := append(slices.Clone(p.After), 0)
-	if len(p.After) > 0 { // most shards that need a second page fill it
+	if rows, err = c.page(c.view, p.After); err != nil {
+		cs.fail(err)
+		return nil, err
+	}
+	return rows, nil
+}
+
+func (c *cut) page(view disk.Reader, after []byte) (rows api.Rows, err error) {
+	from := append(slices.Clone(after), 0)
+	if len(after) > 0 { // most shards that need a second page fill it
 		rows = make(api.Rows, 0, limits.PageFull+limits.PageFull/16)
 	}
 	for _, k := range kinds {
 		if byte(k) < from[0] || len(rows) >= limits.PageFull || err != nil {
 			continue
 		}
-		stored := span(c.storedKind(k), ident.Range{Start: p.Cut.Start, End: p.Cut.End})
+		stored := span(c.storedKind(k), ident.Range{Start: c.Start, End: c.End})
 		start := stored.Start
 		if byte(k) == from[0] {
 			start = slices.Concat(start[:1], from[1:])
 		}
-		err = walk(c.view, stored, func(it *disk.Iterator) error {
+		err = walk(view, stored, func(it *disk.Iterator) error {
 			var key []byte
 			for ok := it.SeekGE(start); ok && len(rows) < limits.PageFull; ok = it.Next() {
 				value, err := it.Value()
@@ -239,9 +260,5 @@ func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
 			return nil
 		})
 	}
-	if err != nil {
-		cs.fail(err)
-		return nil, err
-	}
-	return rows, nil
+	return rows, err
 }

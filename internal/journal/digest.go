@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -17,12 +18,24 @@ type Digest [2]uint64
 
 // digest is that of head and then rest. It is part of the disk format.
 func digest(head, rest []byte) Digest {
-	var sum [sha256.Size]byte
-	h := sha256.New()
-	h.Write(head)
+	var room [512]byte
+	if len(head)+len(rest) <= len(room) {
+		return digestOf(append(append(room[:0], head...), rest...))
+	}
+	h := sha256.New() // which allocates, and takes all that it is given to the heap
+	h.Write(bytes.Clone(head))
 	h.Write(rest)
-	b := h.Sum(sum[:0])
-	return Digest{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])}
+	return cutDigest(h.Sum(nil))
+}
+
+// digestOf allocates nothing.
+func digestOf(data []byte) Digest {
+	sum := sha256.Sum256(data)
+	return cutDigest(sum[:])
+}
+
+func cutDigest(sum []byte) Digest {
+	return Digest{binary.BigEndian.Uint64(sum), binary.BigEndian.Uint64(sum[8:])}
 }
 
 // Fingerprint tells a repeat of a message from another one under the same id.

@@ -8,12 +8,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// fewTimers is how many of one actor's timers [Session.DueBefore] reads, and [TimerOrder.Before] lists.
+// fewTimers is how many of one actor's timers [Agendas.DueBefore] reads, and [TimerOrder.Before] lists.
 const fewTimers = 16
 
 // DueBefore lists the committed timers that the actor of one has ahead of it in [Timers], from a time on
 // and in order. It lists none, and reports false, if the actor has more than a few or the session has ended.
-func (s *Session) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool) {
+func (s *Agendas) DueBefore(f Firing, fromMs int64) (earlier []Firing, all bool) {
 	rows, read := ownerOf(f.Actor).all(kindTimer), 0
 	err := s.walk(rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok && read <= fewTimers; ok, read = it.Next(), read+1 {

@@ -51,12 +51,14 @@ func (d *Draft) noteEnd(t *Turn) {
 
 // IDExpiry forgets the ids of one shard's ended actors.
 type IDExpiry struct {
-	s     *Session
+	s     *access
 	visit func([]*Visit) error // as for a [Sweep]
 }
 
 // NewIDExpiry readies that work.
-func NewIDExpiry(s *Session, visit func([]*Visit) error) IDExpiry { return IDExpiry{s, visit} }
+func (s *Maintenance) NewIDExpiry(visit func([]*Visit) error) IDExpiry {
+	return IDExpiry{&s.access, visit}
+}
 
 // Run returns when the session ends, or at once if no type asks for it.
 func (e IDExpiry) Run() {
@@ -75,8 +77,10 @@ func (e IDExpiry) Run() {
 func (e IDExpiry) pass(actorType string) error {
 	s := e.s
 	// Clients take it that every id outlasts the retention, and speak of their doubts only beyond it.
-	before := s.age() - s.slack() - min(max(s.Keeping[actorType].IDsAfterEnd, s.Retention), s.age())
-	if before.Milliseconds() <= int64(s.restored.GetAgeMs()) { // a backup's rows have the ages of other shards
+	before := s.age() - s.slack() - min(max(s.Keeping[actorType].IDsAfterEnd, s.retention()), s.age())
+	if s.retentionIsNew() {
+		return nil
+	} else if before.Milliseconds() <= int64(s.restored.GetAgeMs()) { // a backup's rows have the ages of other shards
 		return nil
 	}
 	for from := s.desc.Range.Start; ; {

@@ -69,13 +69,10 @@ func (d *Draft) history(t *Turn) []byte {
 	return d.forHistory(r)
 }
 
-// afterErasure returns done, with what an erasure's commit must first set off.
-func (s *Session) afterErasure(done func(error)) func(error) {
-	return func(err error) {
-		s.tail.clear()
-		wake.Up(s.erased)
-		done(err)
-	}
+// noteErasure is what an erasure's commit must set off before it is answered.
+func (s *Maintenance) noteErasure(error) {
+	s.forget()
+	wake.Up(s.erased)
 }
 
 // DropSomePending makes way for the erasure of an actor that has more timers, calls and parked mail than one turn can change.

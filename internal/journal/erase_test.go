@@ -322,7 +322,7 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 
 // The log of a quiet shard is too short to be worth truncating, and has the turns as they were proposed.
 func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
-	for _, story := range []string{"plain", "after a split", "with a replica away"} {
+	for _, story := range []string{"plain", "after a split", "with a replica away", "away as the rows are purged"} {
 		t.Run(story, func(t *testing.T) {
 			inWorld(t, 3, func(t *testing.T, w world) {
 				actor := actorIn(upperHalf, 0)
@@ -335,14 +335,21 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 				w.Nodes[1].Crash() // so that its entries are in tables
 				w.Nodes[1].Restart()
 				time.Sleep(2 * time.Minute)
+				if story == "away as the rows are purged" { // which is then due before the logs are given up
+					time.Sleep(disk.PurgeEvery - 10*time.Minute)
+				}
 				w.Nodes[2].Crash()
-				if story != "with a replica away" {
+				if story == "plain" || story == "after a split" {
 					w.Nodes[2].Restart()
 				}
 				go s.Maintain()
 				w.Must(<-w.begin(w.activate(s, actor), erasing()))
-				if story == "with a replica away" { // for which the others keep their logs beyond the purge of their rows
+				switch story {
+				case "with a replica away": // for so long that the others give up their logs
 					time.Sleep(disk.PurgeEvery + time.Minute)
+					w.Nodes[2].Restart()
+				case "away as the rows are purged": // which moves the kept entries into tables, so they need their own purge
+					time.Sleep(15 * time.Minute)
 					w.Nodes[2].Restart()
 				}
 				time.Sleep(disk.PurgeEvery + time.Minute)
@@ -354,6 +361,23 @@ func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestErasedBytesLeaveALogThatIsKeptForAnAbsentReplica(t *testing.T) {
+	inWorld(t, 3, func(t *testing.T, w world) {
+		actor, absent := actorIn(upperHalf, 0), w.Nodes[2]
+		s, _ := w.feedingHost(w.Nodes[0], week)
+		absent.Crash()
+		w.Must(<-w.begin(w.activate(s, actor), &journal.Turn{Record: &pb.Record{Id: "1", Body: secret("body")}}))
+		go s.Maintain()
+		w.Must(<-w.begin(w.activate(s, actor), erasing()))
+		time.Sleep(disk.PurgeEvery * 3 / 2)
+		for _, n := range w.Nodes[:2] {
+			if found := w.secretsInFiles(n, "/data"); found != nil {
+				t.Errorf("%s still has %v", n.IP, found)
+			}
+		}
+	})
 }
 
 func TestErasureIsFinishedThoughLaterOnesOvertakeIt(t *testing.T) {

@@ -61,7 +61,7 @@ func recordFeeds(meta *pb.Meta, f *pb.Fence) {
 }
 
 // feeds reports whether an actor's turns go into the feed.
-func (s *Session) feeds(o owner) bool { return hasType(s.meta.Load().Feeds, o.address) }
+func (s *tenure) feeds(o owner) bool { return hasType(s.meta.Load().Feeds, o.address) }
 
 func hasType(types []string, address string) bool {
 	return slices.ContainsFunc(types, func(typ string) bool {
@@ -79,15 +79,23 @@ func (a *appender) feed(o owner, position uint64) {
 	a.set(owner{slice: o.slice}, historyRing.at(m.Era), nil, be64(m.Fed), a.value)
 }
 
+// Feed serves the readers of a shard's feed.
+type Feed struct {
+	*Reader
+	tail feedTail
+}
+
+func (s *Feed) accepted(b *batch, v *Verdict) { s.tail.settle(b, v, s.FeedBudget) }
+
 // FeedBounds passes the log's barrier, and so counts every turn that was acknowledged before the call.
-func (s *Session) FeedBounds(ctx context.Context) (api.FeedBounds, error) {
+func (s *Feed) FeedBounds(ctx context.Context) (api.FeedBounds, error) {
 	s.tail.want()
 	err := s.barrier(ctx)
 	return s.feedBounds(), err
 }
 
 // AwaitFeed returns the feed's bounds once they differ from the known ones, or ctx has ended. It asks no other replica.
-func (s *Session) AwaitFeed(ctx context.Context, known api.FeedBounds) (api.FeedBounds, error) {
+func (s *Feed) AwaitFeed(ctx context.Context, known api.FeedBounds) (api.FeedBounds, error) {
 	grown := s.tail.want() // first, so that a turn is either counted below or closes it
 	if s.feedBounds().SameEnd(known) {
 		select {
@@ -99,7 +107,7 @@ func (s *Session) AwaitFeed(ctx context.Context, known api.FeedBounds) (api.Feed
 	return s.feedBounds(), s.checked(nil)
 }
 
-func (s *Session) feedBounds() api.FeedBounds {
+func (s *Feed) feedBounds() api.FeedBounds {
 	meta := s.meta.Load()
 	return api.FeedBounds{
 		End: s.desc.Range.End, Recoveries: s.desc.Epoch, Types: meta.Feeds,
@@ -114,13 +122,13 @@ func keptEras(meta *pb.Meta, oldest uint32) []*pb.FeedEra {
 }
 
 // ReadFeed returns committed turns that follow a place, in order, and the number to go on from. A page may be short,
-// or empty, with more to come. It is for a reader who has just passed [Session.FeedBounds], and so sees every erasure.
+// or empty, with more to come. It is for a reader who has just passed [Feed.FeedBounds], and so sees every erasure.
 //
 // It calls pace often, which may wait. So it takes none of [Config.Reads], and the caller must bound how many are under way.
 //
 // It reads only those of the place's slices that this shard has. For the others, as after a split, the same
 // place must be taken to their shards.
-func (s *Session) ReadFeed(q api.FeedRead, pace func()) (turns []Fed, next uint64, err error) {
+func (s *Feed) ReadFeed(q api.FeedRead, pace func()) (turns []Fed, next uint64, err error) {
 	r := feedRead{FeedRead: q, next: q.From.Next, pace: pace}
 	r.From.Range.End = min(q.From.Range.End, s.desc.Range.End)
 	switch bounds := s.feedBounds(); {
@@ -172,7 +180,7 @@ func (r *feedRead) add(turn Fed) {
 // How many numbers one page looks for on the disk. It costs a seek in each slice to look for any at all.
 const minFeedWindow, maxFeedWindow = 1 << 10, 1 << 16
 
-func (r *feedRead) readDisk(s *Session) error {
+func (r *feedRead) readDisk(s *Feed) error {
 	// The order matters. The iterator has every turn that meta counts. An erasure that is
 	// no longer listed is finished in it. And it has lost no era that is still kept after.
 	meta, span := s.meta.Load(), r.From.Range
@@ -250,5 +258,5 @@ func (r *feedRead) rows(it *disk.Iterator, partition kind, below uint64) (rows [
 	return rows, nil
 }
 
-// CursorOf is the place of an actor in the list of [Session.Actors].
+// CursorOf is the place of an actor in the list of [Browser.Actors].
 func CursorOf(a ident.Actor) Cursor { return ownerOf(a).key(kindHead, nil, nil)[1:] }

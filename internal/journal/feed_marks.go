@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// FeedMarksLast is how far back [Session.FeedNextAt] can look, and markEvery how exactly.
+// FeedMarksLast is how far back [Feed.FeedNextAt] can look, and markEvery how exactly.
 const FeedMarksLast, markEvery = 15 * time.Second, 50 * time.Millisecond
 
 // feedMarks say when a session has committed its latest fed turns, by the monotonic clock. A reader
@@ -28,7 +28,7 @@ func (m *feedMarks) note(number uint64) {
 }
 
 // FeedNextAt returns the number of the first turn that this session has fed since a time, or 0 if it has fed none.
-func (s *Session) FeedNextAt(then time.Time) uint64 {
+func (s *Feed) FeedNextAt(then time.Time) uint64 {
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
 	if i := slices.IndexFunc(s.tail.marks, func(m feedMark) bool { return m.at.After(then) }); i >= 0 {

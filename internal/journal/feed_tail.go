@@ -112,7 +112,7 @@ func (t *feedTail) find(number uint64) []*feedRun {
 }
 
 // KeepsUp reports whether the turns that a reader wants next are in memory, and at most so old.
-func (s *Session) KeepsUp(next uint64, age time.Duration) bool {
+func (s *Feed) KeepsUp(next uint64, age time.Duration) bool {
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
 	runs := s.tail.find(next)
@@ -120,7 +120,7 @@ func (s *Session) KeepsUp(next uint64, age time.Duration) bool {
 }
 
 // FeedBytes is the memory that the shard's feed takes.
-func (s *Session) FeedBytes() int64 { return s.tail.bytes.Load() }
+func (s *Feed) FeedBytes() int64 { return s.tail.bytes.Load() }
 
 func (r *feedRead) readTail(runs []*feedRun) error {
 	for _, run := range runs {

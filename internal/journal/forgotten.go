@@ -75,7 +75,7 @@ type Peers func(context.Context, *pb.ScanQuestion) (*pb.ScanAnswer, error)
 
 // Forgotten is a shard's list of forgotten mail, once that is complete. It is nil for a shard that was never recovered.
 type Forgotten struct {
-	s      *Session
+	s      *MailRecovery
 	peers  Peers
 	series map[ident.Slice]uint64
 	blind  bool        // it had rows of tagBlind when the session began
@@ -115,7 +115,7 @@ const runBytes = 32 << 10
 // repeats that would clear it may wait behind it, so it first checks the mail from one number up to another.
 func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
 	for first < end {
-		run, _, err := f.s.Outbox(r, first, MaxMails, runBytes)
+		run, _, err := f.s.outboxes.Outbox(r, first, MaxMails, runBytes)
 		if err != nil || len(run) == 0 {
 			return false, err
 		}
@@ -124,7 +124,7 @@ func (f *Forgotten) Clears(r Route, oldest, first, end uint64) (bool, error) {
 			return false, err
 		}
 	}
-	run, _, err := f.s.Outbox(r, oldest, 1, 0)
+	run, _, err := f.s.outboxes.Outbox(r, oldest, 1, 0)
 	if err != nil || len(run) == 0 {
 		return false, err
 	}
@@ -272,7 +272,7 @@ func (f *Forgotten) NoteDecided(r Route, saved []*pb.Mail) error {
 }
 
 // firstKey is nil if a span has no row.
-func (s *Session) firstKey(rows replication.Span) (key []byte, err error) {
+func (s *MailRecovery) firstKey(rows replication.Span) (key []byte, err error) {
 	err = s.walk(rows, func(it *disk.Iterator) error {
 		if it.First() {
 			key = bytes.Clone(it.Key())
@@ -283,7 +283,7 @@ func (s *Session) firstKey(rows replication.Span) (key []byte, err error) {
 }
 
 // commitScan returns once a step is applied.
-func (s *Session) commitScan(step *pb.ScanStep) error {
+func (s *MailRecovery) commitScan(step *pb.ScanStep) error {
 	saved := make(chan *pb.Meta, 1)
 	s.enqueue(func(b *batch) (size int) {
 		b.entry.ScanSteps, b.awaited = append(b.entry.ScanSteps, step), append(b.awaited, saved)

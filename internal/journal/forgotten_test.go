@@ -25,7 +25,7 @@ func charge(number uint64) *journal.Turn {
 func (w world) scanned(s *journal.Session) *journal.Session {
 	w.Must(w.Nodes[0].Store.Recover(rig.Shard, s.Range(), 2, 1))
 	s, _ = w.host(w.Nodes[0], week)
-	scanner := journal.Scanner{Session: s, Peers: s.Answer, Waits: func(ident.Slice, error) {}}
+	scanner := journal.Scanner{Of: s.MailRecovery, Peers: s.Answer, Waits: func(ident.Slice, error) {}}
 	_, err := scanner.List()
 	w.Must(err)
 	w.Must(scanner.ListLosses())

@@ -63,7 +63,7 @@ const (
 )
 
 // gather takes note of turns that have joined the waiting entries, and proposes those that are due. It needs the lock.
-func (s *Session) gather(turns int) {
+func (s *Appender) gather(turns int) {
 	s.tempo.note(turns)
 	if r, ok := s.Log.(Rounds); ok && r.Gathers() && !s.awaitsRound {
 		s.awaitsRound = true
@@ -72,12 +72,12 @@ func (s *Session) gather(turns int) {
 	s.propose()
 }
 
-func (s *Session) mayPropose() bool {
+func (s *Appender) mayPropose() bool {
 	thick := len(s.waiting) > 1 || s.waiting[0].bytes >= thickEntry
 	return s.inFlight < s.tempo.window() && (thick || !s.awaitsRound)
 }
 
-func (s *Session) round() {
+func (s *Appender) round() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if underWay := len(s.opened) - len(s.waiting); len(s.waiting) == 1 && s.waiting[0].bytes < thickEntry {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -15,11 +16,13 @@ type Group struct{ *staged }
 
 // staged is a group's drafts, from the first until all are settled.
 type staged struct {
-	s      *Session
+	s      *Appender
 	bytes  codec.Buffer // the turns as their entry will have them, until they are appended
 	turns  []stagedTurn
 	extras []extra
 	after  []func(error) // run before done
+
+	times *Times // nil unless somebody wants them
 
 	done func(error)
 	// These two belong to whoever answers for the session.
@@ -57,7 +60,7 @@ func (g *Group) Stage(d *Draft) {
 	a, t := d.actor, d.turn
 	if g.staged == nil {
 		g.staged = spareGroups.Get().(*staged)
-		g.s = a.s
+		g.s = a.s.Appender
 	}
 	a.advance(d)
 	turn := stagedTurn{size: appendTurn(&g.bytes, t, d.encoded), weight: d.Weight(), fed: t.Feed, headless: t.Headless}
@@ -68,7 +71,7 @@ func (g *Group) Stage(d *Draft) {
 		g.after = append(g.after, a.unsavedItems.remember(d.items, t.DropsItems))
 	}
 	if d.erases {
-		g.after = append(g.after, a.s.afterErasure(func(error) {}))
+		g.after = append(g.after, a.s.afterErasure)
 	}
 	if waiver := d.waiver; waiver != 0 {
 		g.needs(func(b *batch) int {
@@ -79,15 +82,24 @@ func (g *Group) Stage(d *Draft) {
 		})
 	}
 	for _, known := range d.schemas {
-		if !a.s.hasSaved(known, a.slice) {
+		if !a.s.schemas.hasSaved(known, a.slice) {
 			g.needs(func(b *batch) int { return known.carry(b, a.slice) })
 		}
 	}
 	if d.keepsOld && !d.sweeps { // what the sweep leaves, it has listed
-		g.needs(func(b *batch) int { return a.s.progressOf(sweepOldValues).reopen(b, a.slice) })
+		g.needs(func(b *batch) int { return a.s.oldValues.reopen(b, a.slice) })
 	}
 	g.turns = append(g.turns, turn)
 	d.recycle()
+}
+
+// Times are when a group reached each step, in the last of its entries. Committed is when this replica began to apply that.
+type Times struct{ Appended, Proposed, Committed, Applied time.Time }
+
+// Time is for a group that is about to be appended. The times are complete when it is answered without an error.
+func (g *Group) Time() *Times {
+	g.times = &Times{Appended: time.Now()}
+	return g.times
 }
 
 // needs adds an extra for the turn that is being staged.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 )
@@ -23,11 +24,14 @@ func IdentityOf(message string, of app.Identity) Identity {
 	if !of.Known() {
 		return b
 	}
-	d := Fingerprint(message, of.Digest[:])
+	var room [128]byte
+	d := digestOf(append(appendText(room[:0], message), of.Digest[:]...))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, of.Schema), d[0]), d[1])
 }
 
-func nameSum(message string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(message))) }
+func nameSum(message string) uint16 {
+	return uint16(crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(message), len(message)))) // a copy would go to the heap
+}
 
 // OtherName reports whether the message surely had another name.
 func (i Identity) OtherName(message string) bool {

@@ -28,6 +28,13 @@ import (
 // catalogName is that of a slice's catalog, among its rows of progress.
 var catalogName = []byte{byte(sweepIndexes), 'c'}
 
+// Indexing builds and checks a shard's indexes, and says which of them may be read. Turns keep them up without it.
+type Indexing struct {
+	access
+	sweeps    *Sweeps
+	indexWork indexWork
+}
+
 // indexWork is what a session's fence has found unfinished, in any of its slices.
 type indexWork struct {
 	unbuilt []uint64 // of the declared indexes
@@ -47,7 +54,7 @@ func (w *indexWork) add(c *pb.Catalog) {
 }
 
 // declareIndexes is the last part of a fence. It commits nothing if the last host declared the same.
-func (s *Session) declareIndexes(ctx context.Context) error {
+func (s *Indexing) declareIndexes(ctx context.Context) error {
 	check, ahead := &s.indexWork.check, s.Checker.takeOver(s.desc.Shard)
 	for _, v := range ahead {
 		context.AfterFunc(s.ctx, v.stop)
@@ -82,11 +89,11 @@ func (s *Session) declareIndexes(ctx context.Context) error {
 		if changed && occupied == s.desc.Range.End { // so a new cluster answers at once
 			finishCatalog(c)
 		} else if changed {
-			rows = append(rows, g.put(s.progressOf(sweepIndexes).name(), nil))
+			rows = append(rows, g.put(s.sweeps.progressOf(sweepIndexes).name(), nil))
 		}
 		if c.Program != s.Program && len(c.Indexes) > 0 {
 			if c.Program, changed = s.Program, true; inherited {
-				rows, g.unchecked = append(rows, g.put(s.progressOf(sweepIndexChecks).name(), nil)), true
+				rows, g.unchecked = append(rows, g.put(s.sweeps.progressOf(sweepIndexChecks).name(), nil)), true
 			}
 		}
 		if g.unchecked {
@@ -107,11 +114,11 @@ func keeps(c *pb.Catalog, index uint64) bool {
 	return slices.ContainsFunc(c.Indexes, func(x *pb.Catalog_Index) bool { return x.Id == index && x.Stage != pb.Catalog_VOID })
 }
 
-func (s *Session) declares(index uint64) bool {
+func (s *Indexing) declares(index uint64) bool {
 	return slices.ContainsFunc(s.Indexes, func(x app.Index) bool { return x.ID == index })
 }
 
-func (s *Session) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) error {
+func (s *Appender) commitSliceRows(ctx context.Context, rows []*pb.SliceRow) error {
 	if len(rows) > 0 && s.commit(ctx, func(e *pb.Entry) { e.SliceRows = append(e.SliceRows, rows...) }) == nil {
 		s.Close()
 		return ErrEnded
@@ -139,8 +146,8 @@ func (g catalogGroup) put(name, value []byte) *pb.SliceRow {
 }
 
 // catalogs covers the shard's slices. It is empty if neither they nor the host know of any index.
-func (s *Session) catalogs() (groups []catalogGroup, _ error) {
-	all, progressName, checkName := s.desc.Range, s.progressOf(sweepIndexes).name(), s.progressOf(sweepIndexChecks).name()
+func (s *Indexing) catalogs() (groups []catalogGroup, _ error) {
+	all, progressName, checkName := s.desc.Range, s.sweeps.progressOf(sweepIndexes).name(), s.sweeps.progressOf(sweepIndexChecks).name()
 	err := walk(s.DB, span(kindSweep, all), func(it *disk.Iterator) error {
 		ok, last := it.First(), ""
 		if !ok && len(s.Indexes) == 0 {
@@ -214,7 +221,7 @@ type Indexer func(ctx context.Context, _ ident.Actor, _ ident.Position, _ app.St
 
 // mendingJob gives the actors that it picks the entries that they should have, and no others. A state that the
 // program cannot index keeps the job from ending, since a query would otherwise leave its actor out.
-func mendingJob(s *Session, id sweepID, index Indexer, picks func(sweptRow) bool) *SweepJob {
+func mendingJob(s *Indexing, id sweepID, index Indexer, picks func(sweptRow) bool) *SweepJob {
 	return &SweepJob{
 		id: id, kinds: []kind{kindHead}, onDemand: true, picks: picks,
 		revise: func(a *Actor, _ []sweptRow, v *Visit) (Aside, error) {

@@ -25,7 +25,7 @@ const surveyPatience = time.Second
 
 // indexCheck is a session's check.
 type indexCheck struct {
-	s       *Session
+	s       *Indexing
 	open    []ident.Slice      // that have not passed it, in ascending order
 	indexes []app.Index        // all but those that this session builds from nothing
 	surveys map[string]*survey // of their types
@@ -33,7 +33,7 @@ type indexCheck struct {
 }
 
 // start goes on with the surveys that the replica has begun, and adds any others.
-func (c *indexCheck) start(s *Session, ahead map[string]*survey) {
+func (c *indexCheck) start(s *Indexing, ahead map[string]*survey) {
 	c.s, c.surveys = s, map[string]*survey{}
 	slices.Sort(c.open)
 	for _, x := range c.indexes {
@@ -56,7 +56,7 @@ func (c *indexCheck) start(s *Session, ahead map[string]*survey) {
 }
 
 // IndexJobs are the one that builds a session's indexes, and the one that mends what the check has found.
-func IndexJobs(s *Session, index Indexer) (build, check *SweepJob) {
+func (s *Indexing) IndexJobs(index Indexer) (build, check *SweepJob) {
 	c := &s.indexWork.check
 	build = mendingJob(s, sweepIndexes, index, func(r sweptRow) bool { return hasType(s.indexWork.types, r.address) })
 	check = mendingJob(s, sweepIndexChecks, index, c.picks)
@@ -93,7 +93,7 @@ func (c *indexCheck) noteFindings() error {
 		}
 		group.slices = append(group.slices, uint32(slice))
 	}
-	name := c.s.progressOf(sweepIndexChecks).name()
+	name := c.s.sweeps.progressOf(sweepIndexChecks).name()
 	rows := []*pb.SliceRow{sound.put(name, codec.Encode(&pb.Swept{Passed: true})), suspect.put(name, nil)}
 	err := c.s.commitSliceRows(c.s.ctx, slices.DeleteFunc(rows, func(r *pb.SliceRow) bool { return len(r.Slices) == 0 }))
 	c.noted.Store(err == nil)
@@ -135,7 +135,7 @@ func (c *indexCheck) await(ctx context.Context, index uint64) error {
 
 // checkMended looks only at the index's own suspects, so that a state of another type cannot hold it up.
 func (c *indexCheck) checkMended(x app.Index) error {
-	progress := c.s.progressOf(sweepIndexChecks)
+	progress := c.s.sweeps.progressOf(sweepIndexChecks)
 	if status := progress.status(); status.Ended() && status.Unreadable == 0 {
 		return nil
 	}

@@ -56,29 +56,29 @@ type IndexReader struct {
 	// Slices are those that were asked for and that the shard has.
 	Slices ident.Range
 
-	s     *Session
+	s     *Reader
 	index uint64
 	keys  api.KeyPrefixes // it sees no other actor's entries
 	pace  func() error
 }
 
 // ReadIndex fails unless the index is built in all of the shard.
-func (s *Session) ReadIndex(ctx context.Context, index uint64, in ident.Range, pace func() error) (*IndexReader, error) {
+func (s *Indexing) ReadIndex(ctx context.Context, index uint64, in ident.Range, pace func() error) (*IndexReader, error) {
 	if err := s.barrier(ctx); err != nil { // first, so that a deposed host gives no verdict
 		return nil, err
 	} else if err := s.checkBuilt(ctx, index); err != nil {
 		return nil, err
 	}
 	in.End = min(in.End, s.desc.Range.End)
-	return &IndexReader{in, s, index, api.Visible(ctx), pace}, nil
+	return &IndexReader{in, s.Reader, index, api.Visible(ctx), pace}, nil
 }
 
-func (s *Session) checkBuilt(ctx context.Context, index uint64) error {
+func (s *Indexing) checkBuilt(ctx context.Context, index uint64) error {
 	if !s.declares(index) {
 		return ErrNoIndex
 	}
 	if slices.Contains(s.indexWork.unbuilt, index) {
-		if err := s.checkEnded(s.progressOf(sweepIndexes)); err != nil {
+		if err := s.checkEnded(s.sweeps.progressOf(sweepIndexes)); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func (s *Session) checkBuilt(ctx context.Context, index uint64) error {
 }
 
 // checkEnded returns [Unbuilt] while a job has work left.
-func (s *Session) checkEnded(progress *sweepProgress) error {
+func (s *Indexing) checkEnded(progress *sweepProgress) error {
 	status := progress.status()
 	unbuilt := Unbuilt{Slices: status.Slices}
 	switch {

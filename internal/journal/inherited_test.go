@@ -160,7 +160,7 @@ func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
 		s, err := journal.Fence(t.Context(), config)
 		w.Must(err)
 		defer s.Close()
-		go journal.NewIDExpiry(s, w.visitor(s, func([]*journal.Visit) {})).Run()
+		go s.NewIDExpiry(w.visitor(s, func([]*journal.Visit) {})).Run()
 		w.Must(<-w.begin(w.activate(s, box), &journal.Turn{KeepID: true, Record: &pb.Record{Id: "end"}, Output: app.Output{Ends: true}}))
 		ids := []string{"end"}
 		for e := 4; e <= oldEras; e++ {

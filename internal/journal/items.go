@@ -40,7 +40,7 @@ func (a *Actor) items(costlyUpTo *string) app.Rows {
 	if u.drops > 0 {
 		return u.changes.Over(nil)
 	}
-	return u.changes.Over(savedItems{a.s, a.owner, costlyUpTo})
+	return u.changes.Over(savedItems{a.s.Reader, a.owner, costlyUpTo})
 }
 
 // Get implements [app.Rows].
@@ -104,7 +104,7 @@ func (u *unsavedItems) bytes() int {
 // savedItems is an actor's rows on the disk. Each read first makes sure of the
 // session, because a handler that overran may have outlived the disk itself.
 type savedItems struct {
-	s *Session
+	s *Reader
 	owner
 	costlyUpTo *string // a scan sets it to the name that it has just reached, if that took [manySteps]
 }
@@ -203,7 +203,7 @@ func (u *unsavedItems) forget(changes []*app.Row, drop bool) {
 
 // Items reads a page of a collection, after a key. One iterator reads the
 // position, the length and the items, so all three are as of the same turn.
-func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error) {
+func (s *Browser) Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error) {
 	o, page := ownerOf(a), api.Items{Items: []api.Item{}}
 	headKey, lengthKey := o.key(kindHead, nil, nil), o.key(kindItem, nil, []byte(app.LengthRow(collection)))
 	prefix := o.key(kindItem, nil, []byte(app.ItemRow(collection, "")))

@@ -349,7 +349,7 @@ func TestMailIsTakenInOrderAndOnce(t *testing.T) {
 		want(a, 5, false, journal.Early)
 		turn := fee("after")
 		w.Must(<-w.begin(w.activate(recovered, box), turn))
-		forgotten, err := journal.Scanner{Session: recovered, Peers: recovered.Answer, Waits: func(ident.Slice, error) {}}.List()
+		forgotten, err := journal.Scanner{Of: recovered.MailRecovery, Peers: recovered.Answer, Waits: func(ident.Slice, error) {}}.List()
 		w.Must(err)
 		want(a, forgotten.Series(charges)+turn.Mail[0].Number, true, journal.Next)
 		if recovered.Token() < 1<<32 {

@@ -16,7 +16,7 @@ type Leftover = pb.Leftover
 
 // Leftovers lists every old value in the slices that the sweep has come to and not left clean, and says where the next page begins.
 // It reads the values' own rows, since a row of progress has room for only a few names.
-func (s *Session) Leftovers(ctx context.Context, from Cursor, limit int) (page []*Leftover, next Cursor, err error) {
+func (s *Sweeps) Leftovers(ctx context.Context, from Cursor, limit int) (page []*Leftover, next Cursor, err error) {
 	l := leftoverList{db: s.DB, limit: limit}
 	err = s.read(ctx, func() (failure error) {
 		err := s.progressOf(sweepOldValues).each(ident.Range{Start: from.Slice(), End: s.desc.Range.End}, func(slice ident.Slice, row *pb.Swept) bool {

@@ -25,8 +25,8 @@ type Listed struct {
 	*pb.Stuck
 }
 
-// ReadList is [Session.Scan] for a reader, who must not be shown an old list.
-func (s *Session) ReadList(ctx context.Context, l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
+// ReadList is [Browser.Scan] for a reader, who must not be shown an old list.
+func (s *Browser) ReadList(ctx context.Context, l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
 	if err := s.read(ctx, func() error { return nil }); err != nil {
 		return nil, nil, err
 	}
@@ -34,7 +34,7 @@ func (s *Session) ReadList(ctx context.Context, l List, from Cursor, limit int) 
 }
 
 // Scan reads a page of the shard's part of a list, and says where the next begins.
-func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
+func (s *Browser) Scan(l List, from Cursor, limit int) (page []Listed, next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	actorAt := sliceKeyLen
 	if l == RefusedList {

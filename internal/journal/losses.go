@@ -22,10 +22,11 @@ import (
 
 // What a row of tagNumbers says, after the pair's digest.
 const (
-	noteHad     = 'a' // the number before the first, and the last → Pair
-	noteDropped = 'd' // a number
-	noteJudged  = 'j' // a number
-	noteLost    = 'l' // the number before the first, and the last → Loss
+	noteHad      = 'a' // the number before the first, and the last → Pair
+	noteDropped  = 'd' // a number
+	noteJudged   = 'j' // a number
+	noteLost     = 'l' // the number before the first, and the last → Loss
+	noteReleased = 'r' // the number up to which, and the receiver's epoch → Release
 )
 
 func pairDigest(from, to string) []byte { return likeness(from, to, "", 0, nil) }
@@ -83,7 +84,7 @@ func noteTraces(pairs []*pb.Pair, found []*pb.Forgotten) (rows []*pb.Row) {
 }
 
 // abandoned describes a page of the pairs that have such numbers. A sender may have forgotten that it ever wrote to the receiver.
-func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
 	noteAt := len(forgottenKey(0, tagNumbers, pairDigest("", "")))
 	a.Next, err = s.eachTagged(q.Cursor, []byte{tagNumbers}, scanItems, func(it *disk.Iterator) (_ []byte, err error) {
@@ -105,7 +106,7 @@ func (s *Session) abandoned(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 }
 
 // readNotes adds them to a pair.
-func (s *Session) readNotes(from owner, pair *pb.Pair) error {
+func (s *MailWitness) readNotes(from owner, pair *pb.Pair) error {
 	prefix := forgottenKey(from.slice, tagNumbers, pairDigest(pair.From, pair.To))
 	return s.checked(s.walk(prefixed(prefix), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
@@ -122,6 +123,12 @@ func (s *Session) readNotes(from owner, pair *pb.Pair) error {
 					return err
 				}
 				pair.Losses = append(pair.Losses, loss)
+			case len(note) == 17 && note[0] == noteReleased:
+				release := new(pb.Release)
+				if err := current(it, release); err != nil {
+					return err
+				}
+				pair.Releases = append(pair.Releases, release)
 			default:
 				return malformed(it.Key())
 			}
@@ -214,7 +221,7 @@ func piecesBetween(pair *pb.Pair, after, last uint64) *pb.Loss {
 
 // losses lists what the receivers of a page's pairs have lost, beyond what has been made up for.
 func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
-	s := sc.Session
+	s := sc.Of
 	for _, pair := range page.Pairs {
 		to, _ := ident.ParseActor(pair.To)
 		var count pb.Count
@@ -225,13 +232,21 @@ func (sc Scanner) losses(page *pb.ScanAnswer, step *pb.ScanStep) error {
 			continue
 		}
 		digest, listed, settled := pairDigest(pair.From, pair.To), new(pb.Forgotten), new(pb.Forgotten)
-		_, noList := s.get(forgottenKey(to.Slice(), tagLost, digest), listed)
-		_, noSum := s.get(forgottenKey(to.Slice(), tagSettled, digest), settled)
-		if err := s.checked(cmp.Or(noList, noSum)); err != nil {
+		listKey, sumKey := forgottenKey(to.Slice(), tagLost, digest), forgottenKey(to.Slice(), tagSettled, digest)
+		_, noList := s.get(listKey, listed)
+		_, noSum := s.get(sumKey, settled)
+		missed, err := s.missedRelease(ownerOf(to), pair, listed)
+		if err := s.checked(cmp.Or(noList, noSum, err)); err != nil {
 			return err
-		} else if row := unsettled(pair, &count, listed, settled); anyLost(row) {
+		}
+		if missed != nil {
+			listed, settled = new(pb.Forgotten), missed
+			step.Rows = append(step.Rows, &pb.Row{Key: listKey}, &pb.Row{Key: sumKey, Value: codec.Encode(settled)})
+		}
+		if row := unsettled(pair, &count, listed, settled); anyLost(row) {
 			row.Number = max(pair.Number, listed.Number, settled.Number)
-			step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(to.Slice(), tagLost, digest), Value: codec.Encode(row)})
+			s.dateLoss(row, listed, pair.Releases)
+			step.Rows = append(step.Rows, &pb.Row{Key: listKey, Value: codec.Encode(row)})
 		}
 	}
 	return nil
@@ -251,20 +266,20 @@ func unsettled(pair *pb.Pair, count *pb.Count, listed, settled *pb.Forgotten) *p
 	return row
 }
 
-// settleLoss gives the row that records the release of a listed loss. It reads by the iterator
+// settleLoss gives the sum that records the release of a listed loss, and its key. It reads by the iterator
 // that has found that, so two releases at once write the same sum. The iterator stays where it is.
-func settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]*pb.Row, error) {
+func settleLoss(it *disk.Iterator, lost *pb.Forgotten) ([]byte, *pb.Forgotten, error) {
 	at := slices.Clone(it.Key())
 	key, sum := forgottenKey(sliceOf(at), tagSettled, pairDigest(lost.From, lost.To)), new(pb.Forgotten)
 	if it.SeekGE(key) && slices.Equal(it.Key(), key) {
 		if err := current(it, sum); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	} else if err := it.Error(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	it.SeekGE(at)
-	sum.From, sum.To, sum.Number = lost.From, lost.To, lost.Number
+	sum.From, sum.To, sum.Number, sum.CountedIn = lost.From, lost.To, lost.Number, lost.CountedIn
 	sum.Pieces, sum.Judged, sum.Losses = sum.Pieces+lost.Pieces, sum.Judged+lost.Judged, append(sum.Losses, lost.Losses...)
-	return []*pb.Row{{Key: key, Value: codec.Encode(sum)}}, it.Error()
+	return key, sum, it.Error()
 }

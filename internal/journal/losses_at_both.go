@@ -15,7 +15,7 @@ import (
 // losses, for which an operator makes up. Nothing could know a repeat, so the route is blind: all its mail is parked until a release.
 
 // countedLosses gives a page of the pairs of the asker's senders that have listed or released losses.
-func (s *Session) countedLosses(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) countedLosses(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
 	a.Next, err = s.eachTagged(q.Cursor, []byte{tagLost, tagSettled}, scanItems, func(it *disk.Iterator) ([]byte, error) {
 		var lost pb.Forgotten
@@ -42,7 +42,7 @@ func withUnnumbered(lost *pb.Forgotten) []*pb.Loss {
 
 // learnOfLosses begins a scan. It finds the blind routes, and keeps the new series above all numbers whose losses have been counted.
 func (sc Scanner) learnOfLosses(series map[ident.Slice]uint64) error {
-	s := sc.Session
+	s := sc.Of
 	for at := CursorAt(0); at.Slice() < ident.Slices; {
 		page, err := sc.ask(&pb.ScanQuestion{For: pb.ScanQuestion_RECEIVED, Losses: true, Cursor: at})
 		if err != nil {
@@ -55,7 +55,7 @@ func (sc Scanner) learnOfLosses(series map[ident.Slice]uint64) error {
 	return nil
 }
 
-func (s *Session) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) error {
+func (s *MailRecovery) markBlind(pairs []*pb.Pair, series map[ident.Slice]uint64) error {
 	step := &pb.ScanStep{Scan: proto.CloneOf(s.scan())}
 	for _, pair := range pairs {
 		from, _ := ident.ParseActor(pair.From)
@@ -91,7 +91,7 @@ func copyLosses(from owner, pair *pb.Pair, delivered uint64) (rows []*pb.Row) {
 	return rows
 }
 
-func (s *Session) hasBlindRoutes() (found bool, err error) {
+func (s *MailRecovery) hasBlindRoutes() (found bool, err error) {
 	_, err = s.eachTagged(CursorAt(s.desc.Range.Start), []byte{tagBlind}, math.MaxInt, func(it *disk.Iterator) ([]byte, error) {
 		found = true
 		return it.Key()[:sliceKeyLen+1], nil

@@ -46,7 +46,7 @@ func seriesRow(slice ident.Slice, series uint64, epoch uint32) *pb.Row {
 }
 
 // inheritedSeries has the slices that have yet to make up for the first two.
-func (s *Session) inheritedSeries() (map[ident.Slice]uint64, error) {
+func (s *MailRecovery) inheritedSeries() (map[ident.Slice]uint64, error) {
 	hold := s.Hold()
 	undated := hold.AfterLoss && (len(hold.HoldsMs) == 0 || hold.HoldsMs[0] == 0)
 	if owes, err := s.owesRecord(); !owes && !undated || err != nil {
@@ -65,7 +65,7 @@ func (s *Session) inheritedSeries() (map[ident.Slice]uint64, error) {
 }
 
 // owesRecord reports whether some recovered slice has yet to get its row of tagRecords.
-func (s *Session) owesRecord() (bool, error) {
+func (s *MailRecovery) owesRecord() (bool, error) {
 	series, err := s.readSeries()
 	if len(series) == 0 || err != nil {
 		return false, err
@@ -78,7 +78,7 @@ func (s *Session) owesRecord() (bool, error) {
 }
 
 // beginRecords gives a shard those rows as its first scan begins. If an earlier release has begun that, it begins again.
-func (s *Session) beginRecords() error {
+func (s *MailRecovery) beginRecords() error {
 	if s.scan().Stage != pb.Scan_PIECES {
 		return nil
 	} else if owes, err := s.owesRecord(); owes || err != nil {
@@ -92,7 +92,7 @@ func (s *Session) beginRecords() error {
 	return s.commitScan(step)
 }
 
-func (s *Session) recordRows() (rows []*pb.Row) {
+func (s *MailRecovery) recordRows() (rows []*pb.Row) {
 	for slice := s.desc.Range.Start; slice < s.desc.Range.End; slice++ {
 		rows = append(rows, &pb.Row{Key: forgottenKey(slice, tagRecords), Value: []byte{}})
 	}
@@ -100,7 +100,7 @@ func (s *Session) recordRows() (rows []*pb.Row) {
 }
 
 // inheritList does the first two. If it is interrupted, the next host does all of it again.
-func (s *Session) inheritList() error {
+func (s *MailRecovery) inheritList() error {
 	series, err := s.inheritedSeries()
 	if len(series) == 0 || err != nil {
 		return err
@@ -127,7 +127,7 @@ func (s *Session) inheritList() error {
 }
 
 // inheritPieces gives the listed pieces the rows that a scan would now: that their receivers have had them, and that they are unreleased.
-func (s *Session) inheritPieces(released bool) (err error) {
+func (s *MailRecovery) inheritPieces(released bool) (err error) {
 	for at := CursorAt(s.desc.Range.Start); at.Slice() < s.desc.Range.End && err == nil; {
 		var rows []*pb.Row
 		at, err = s.eachTagged(at, []byte{tagPiece}, scanItems, func(it *disk.Iterator) ([]byte, error) {
@@ -150,7 +150,7 @@ func (s *Session) inheritPieces(released bool) (err error) {
 }
 
 // inheritCounts notes, for each pair, how far the numbers go that version 11 gave.
-func (s *Session) inheritCounts(series map[ident.Slice]uint64) (err error) {
+func (s *MailRecovery) inheritCounts(series map[ident.Slice]uint64) (err error) {
 	q := &pb.ScanQuestion{End: ident.Slices, Cursor: CursorAt(s.desc.Range.Start)}
 	for Cursor(q.Cursor).Slice() < s.desc.Range.End && err == nil {
 		var rows []*pb.Row
@@ -165,7 +165,7 @@ func (s *Session) inheritCounts(series map[ident.Slice]uint64) (err error) {
 }
 
 // owesCount reports whether the shard has losses to settle or to number.
-func (s *Session) owesCount() (bool, error) {
+func (s *MailRecovery) owesCount() (bool, error) {
 	if owes, err := s.owesRecord(); !owes || err != nil || s.Released() {
 		return owes, err
 	}
@@ -180,7 +180,7 @@ func (s *Session) owesCount() (bool, error) {
 }
 
 // needRecordedReleases fails while the rows lack a release, or the number of a loss.
-func (s *Session) needRecordedReleases() error {
+func (s *MailRecovery) needRecordedReleases() error {
 	if owes, err := s.owesCount(); !owes || err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (s *Session) needRecordedReleases() error {
 
 // recordReleases does the other two.
 func (sc Scanner) recordReleases() error {
-	s := sc.Session
+	s := sc.Of
 	if owes, err := s.owesRecord(); !owes || err != nil {
 		return err
 	}
@@ -210,7 +210,7 @@ func (sc Scanner) recordReleases() error {
 }
 
 // countInherited numbers the listed losses. After a release, which may have been interrupted, it settles the others.
-func (s *Session) countInherited(pairs []*pb.Pair) error {
+func (s *MailRecovery) countInherited(pairs []*pb.Pair) error {
 	var rows []*pb.Row
 	for _, pair := range pairs {
 		to, _ := ident.ParseActor(pair.To)

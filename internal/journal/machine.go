@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -41,6 +42,8 @@ type Verdict struct {
 	Rejected error
 	// Turns holds the reasons for rejecting single turns, by their index.
 	Turns map[int]error
+
+	began time.Time // when the replica came to the entry; only for metrics
 }
 
 // Spans implements [replication.Machine].
@@ -55,7 +58,7 @@ func (Machine) Spans(d replication.Descriptor) []replication.Span {
 // Apply implements [replication.Machine]. Its result is a *[Verdict].
 func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	var e pb.Entry
-	v := &Verdict{Meta: new(pb.Meta)}
+	v := &Verdict{Meta: new(pb.Meta), began: time.Now()}
 	a, _ := tx.Cache.(*appender)
 	if a == nil {
 		a = &appender{tips: newTips()}
@@ -144,6 +147,7 @@ func (a *appender) finish() {
 
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	applyWaivers(v.Meta, e)
+	applySpells(v.Meta, e)
 	noteMarkedErasures(v.Meta, e)
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)

@@ -35,7 +35,7 @@ type Route struct {
 	Topic    Topic
 }
 
-func (s *Session) routeOf(pair *pb.Pair) (Route, error) {
+func (s *Outboxes) routeOf(pair *pb.Pair) (Route, error) {
 	from, _ := ident.ParseActor(pair.From)
 	to, _ := ident.ParseActor(pair.To)
 	var count pb.Count

@@ -33,12 +33,12 @@ func inheritedScan(epoch uint32) *pb.Scan {
 //
 //   - A piece that such a version numbered after the shard's last recovery, since no other can have had its number.
 //   - One that equals the parked piece of its number. It would wait behind that unseen, so no operator could skip it.
-func (s *Session) dropArrived(pair *pb.Pair, delivered uint64) error {
-	r, err := s.routeOf(pair)
+func (s *MailRecovery) dropArrived(pair *pb.Pair, delivered uint64) error {
+	r, err := s.outboxes.routeOf(pair)
 	series, had := pair.Above-delivered, max(pair.Last, pair.Parked.GetNumber())
 	for first, more := delivered+1, true; more && err == nil && first+series <= had; {
 		var run []*pb.Mail
-		run, more, err = s.Outbox(r, first, MaxMails, runBytes)
+		run, more, err = s.outboxes.Outbox(r, first, MaxMails, runBytes)
 		step := new(pb.ScanStep)
 		for _, m := range run {
 			first = m.Number + 1
@@ -63,7 +63,7 @@ func (s *Session) dropArrived(pair *pb.Pair, delivered uint64) error {
 }
 
 // inheritedParked finds the number of a sender's parked piece, which such a version did not put in the count. It is 0 if there is none.
-func (s *Session) inheritedParked(to ident.Actor, from string) (uint64, error) {
+func (s *MailWitness) inheritedParked(to ident.Actor, from string) (uint64, error) {
 	for name := ""; ; {
 		page, next, err := s.ParkedOf(to, name, scanItems)
 		for _, p := range page {

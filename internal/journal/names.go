@@ -30,8 +30,14 @@ func namesOf(head *pb.Head) names {
 // nameHash is part of the disk format.
 func nameHash(k kind, name string) uint16 { return uint16(xxhash.Sum64String(name)) + uint16(k) }
 
-func (n names) mayHave(k kind, name string) bool {
-	want := nameHash(k, name)
+func (n names) mayHave(k kind, name string) bool { return n.mayHaveHash(nameHash(k, name)) }
+
+// lacks is the opposite, for a name that is not yet worth a string.
+func (n names) lacks(k kind, name []byte) bool {
+	return n.all && !n.mayHaveHash(uint16(xxhash.Sum64(name))+uint16(k))
+}
+
+func (n names) mayHaveHash(want uint16) bool {
 	for h := n.hashes; len(h) >= 2; h = h[2:] {
 		if binary.LittleEndian.Uint16(h) == want {
 			return true

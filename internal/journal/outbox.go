@@ -90,8 +90,11 @@ func outboxSpan(r Route, first uint64) replication.Span {
 	}
 }
 
+// Outboxes reads the mail that waits in a shard, and trims what has been delivered.
+type Outboxes struct{ access }
+
 // Topics visits each topic of each slice that has mail. It seeks past the mail itself.
-func (s *Session) Topics(visit func(Topic, ident.Slice)) error {
+func (s *Outboxes) Topics(visit func(Topic, ident.Slice)) error {
 	return s.checked(walk(s.DB, span(kindOutbox, s.desc.Range), func(it *disk.Iterator) error {
 		return eachTopic(it, func(topic Topic, slice ident.Slice) error {
 			visit(topic, slice)
@@ -127,7 +130,7 @@ type Waiting struct {
 const smallMail = 1 << 10
 
 // Routes lists the first routes that have mail in a stretch.
-func (s *Session) Routes(in Stretch, limit int) (routes []Waiting, err error) {
+func (s *Outboxes) Routes(in Stretch, limit int) (routes []Waiting, err error) {
 	if bytes.Compare(in.span.Start, in.span.End) >= 0 {
 		return nil, s.checked(nil)
 	}
@@ -159,7 +162,7 @@ func (s *Session) Routes(in Stretch, limit int) (routes []Waiting, err error) {
 }
 
 // mailAt reads the iterator's row of a sender's outbox.
-func (s *Session) mailAt(it *disk.Iterator, from ident.Actor) (*pb.Mail, error) {
+func (s *Outboxes) mailAt(it *disk.Iterator, from ident.Actor) (*pb.Mail, error) {
 	m := new(pb.Mail)
 	if err := current(it, m); err != nil {
 		return nil, err
@@ -171,7 +174,7 @@ func (s *Session) mailAt(it *disk.Iterator, from ident.Actor) (*pb.Mail, error) 
 
 // Outbox reads a route's next run of committed mail, from a number on, and reports whether
 // there is more. The run ends once it has that many pieces, or bytes in their bodies.
-func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Mail, more bool, err error) {
+func (s *Outboxes) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Mail, more bool, err error) {
 	pieces, bytes = min(pieces, MaxMails), min(bytes, limits.MailFull)
 	err = s.walk(outboxSpan(r, first), func(it *disk.Iterator) error {
 		for more = it.First(); more; more = it.Next() {
@@ -199,7 +202,7 @@ type Delivered struct {
 
 // Trim deletes delivered mail, and returns when that is committed or the session has ended.
 // If it is lost, the mail is only repeated.
-func (s *Session) Trim(runs []Delivered) {
+func (s *Outboxes) Trim(runs []Delivered) {
 	done := make(chan *pb.Meta, 1)
 	for len(runs) > 0 {
 		s.enqueue(func(b *batch) (size int) {

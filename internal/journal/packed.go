@@ -13,7 +13,7 @@ import (
 // An idle actor is eight objects that point at each other, and Go's collector takes seconds over a million of
 // them. So its host may have the [Actor] packed into bytes, which the collector never looks at.
 //
-// Invariant: an actor is packed only while it has no Actor in use, and [Session.Activate], the only way to get
+// Invariant: an actor is packed only while it has no Actor in use, and [Activator.Activate], the only way to get
 // one, takes it out. So no turn can come between the two, and it goes on exactly as if it had been kept.
 
 const (
@@ -28,14 +28,19 @@ const (
 
 // A record is
 //
-//	activation:8 follows:8 position:8 readAt:8 version:4 flags:1 (size:2 bytes) for the address, the state and the names
+//	activation:8 follows:8 position:8 readAt:8 version:4 flags:1 (size:2 bytes) for the address, the state, the names and the timers
+//
+// and each of those timers is
+//
+//	due:8 size:2 name
 const packedFixed = 4*8 + 4 + 1
 
 const (
 	packedParted = 1 << iota
 	packedAllNames
 	packedNamesGrown
-	packedHasState // which may yet be empty
+	packedHasState  // which may yet be empty
+	packedAllTimers // the record lists all that the actor has in the agenda
 )
 
 // packedActors is a cache of records, in chunks that are dropped oldest first.
@@ -61,16 +66,38 @@ func (a *Actor) Pack() {
 	if p.index == nil {
 		p.index, p.seed = map[uint64]packedPlace{}, maphash.MakeSeed()
 	}
-	size := packedFixed + 3*2 + len(a.address) + len(a.state.Data) + len(a.names.hashes)
+	var room [128]byte
+	timers, allTimers := a.appendTimers(room[:0])
+	size := packedFixed + 4*2 + len(a.address) + len(a.state.Data) + len(a.names.hashes) + len(timers)
 	if n := len(p.chunks); n == 0 || len(p.chunks[n-1])+size > packedChunk {
 		p.chunks = append(p.chunks, make([]byte, 0, packedChunk))
 	}
 	last := len(p.chunks) - 1
 	p.index[maphash.String(p.seed, a.address)] = packedPlace{p.first + uint32(last), uint32(len(p.chunks[last]))}
-	p.chunks[last], p.peak = a.appendRecord(p.chunks[last]), max(p.peak, len(p.index))
+	p.chunks[last], p.peak = a.appendRecord(p.chunks[last], timers, allTimers), max(p.peak, len(p.index))
 }
 
-func (a *Actor) appendRecord(b []byte) []byte {
+// appendTimers adds the list of its [TimerOrder], if it has one. To find that again would take a seek in every level of the store.
+func (a *Actor) appendTimers(b []byte) (_ []byte, all bool) {
+	if a.absent == nil || a.absent.timers == nil || a.absent.timers.state != listed {
+		return b, a.timerless
+	}
+	for _, t := range a.absent.timers.list {
+		b = appendSized(binary.LittleEndian.AppendUint64(b, uint64(t.dueMs)), t.name)
+	}
+	return b, true
+}
+
+func (a *Actor) unpackTimers(b []byte) {
+	a.timerless = true
+	for len(b) > 0 {
+		order := a.TimerOrder()
+		name, rest := cutSized(b[8:])
+		order.list, b = append(order.list, dueName{int64(binary.LittleEndian.Uint64(b)), string(name)}), rest
+	}
+}
+
+func (a *Actor) appendRecord(b, timers []byte, allTimers bool) []byte {
 	for _, n := range [...]uint64{a.activation, a.follows, uint64(a.position), a.readAt} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
@@ -81,28 +108,33 @@ func (a *Actor) appendRecord(b []byte) []byte {
 		return 0
 	}
 	b = append(binary.LittleEndian.AppendUint32(b, a.state.Version),
-		flag(packedParted, a.parted)|flag(packedAllNames, a.names.all)|flag(packedNamesGrown, a.names.grown)|flag(packedHasState, a.state.Data != nil))
-	return appendSized(appendSized(appendSized(b, a.address), a.state.Data), a.names.hashes)
+		flag(packedParted, a.parted)|flag(packedAllNames, a.names.all)|flag(packedNamesGrown, a.names.grown)|
+			flag(packedHasState, a.state.Data != nil)|flag(packedAllTimers, allTimers))
+	return appendSized(appendSized(appendSized(appendSized(b, a.address), a.state.Data), a.names.hashes), timers)
 }
 
 func appendSized[T string | []byte](b []byte, field T) []byte {
 	return append(binary.LittleEndian.AppendUint16(b, uint16(len(field))), field...)
 }
 
+func cutSized(b []byte) (field, rest []byte) {
+	end := 2 + int(binary.LittleEndian.Uint16(b))
+	return b[2:end], b[end:]
+}
+
 // packedRecord is one as it lies in its chunk.
-type packedRecord struct{ fixed, address, state, names []byte }
+type packedRecord struct{ fixed, address, state, names, timers []byte }
 
 func cutRecord(b []byte) (r packedRecord, rest []byte) {
 	r.fixed, rest = b[:packedFixed], b[packedFixed:]
-	for _, field := range [...]*[]byte{&r.address, &r.state, &r.names} {
-		end := 2 + int(binary.LittleEndian.Uint16(rest))
-		*field, rest = rest[2:end], rest[end:]
+	for _, field := range [...]*[]byte{&r.address, &r.state, &r.names, &r.timers} {
+		*field, rest = cutSized(rest)
 	}
 	return r, rest
 }
 
 // unpack takes an actor out of the cache, or returns nil.
-func (s *Session) unpack(o owner) *Actor {
+func (s *Activator) unpack(o owner) *Actor {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,11 +160,14 @@ func (s *Session) unpack(o owner) *Actor {
 	if flags&packedHasState != 0 {
 		a.state.Data = bytes.Clone(r.state)
 	}
+	if flags&packedAllTimers != 0 {
+		a.unpackTimers(r.timers)
+	}
 	return a
 }
 
 // FitPacked forgets the actors that were packed longest ago, until the rest take no more than so many bytes.
-func (s *Session) FitPacked(budget int64) {
+func (s *Activator) FitPacked(budget int64) {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -10,20 +10,27 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-func randomActor(s *Session, r *rand.Rand, key int) *Actor {
+func randomActor(s *Activator, r *rand.Rand, key int) *Actor {
 	some := func(size int) []byte { return fmt.Appendf(nil, "%*d", size, r.Uint64()) }
-	return &Actor{
+	a := &Actor{
 		s: s, owner: ownerOf(ident.Actor{Type: "shipment", Key: fmt.Sprint(key)}),
 		activation: r.Uint64(), follows: r.Uint64(), position: ident.Position(r.Uint64()), readAt: r.Uint64(),
 		state:  app.State{Version: r.Uint32(), Data: [][]byte{nil, {}, some(r.IntN(maxPacked / 2))}[r.IntN(3)]},
 		names:  names{hashes: [][]byte{nil, some(2 * maxNames)}[r.IntN(2)], all: r.IntN(2) == 0, grown: r.IntN(2) == 0},
-		parted: r.IntN(2) == 0,
+		parted: r.IntN(2) == 0, timerless: r.IntN(2) == 0,
 	}
+	if a.timerless {
+		for range r.IntN(4) {
+			order := a.TimerOrder()
+			order.list = append(order.list, dueName{r.Int64(), string(some(r.IntN(200)))})
+		}
+	}
+	return a
 }
 
 func TestPackedActorComesBackOnceAndAsItWasLastPacked(t *testing.T) {
 	for budget, roomy := range map[int64]bool{4 * packedChunk: false, 1 << 30: true} {
-		s, r := new(Session), rand.New(rand.NewPCG(1, 2))
+		s, r := new(Activator), rand.New(rand.NewPCG(1, 2))
 		latest, found, forgotten := map[int]*Actor{}, 0, 0
 		for range 10_000 {
 			key := r.IntN(500)

@@ -43,7 +43,7 @@ func (ids *idIterator) padded(prefix, rest string) (found string) {
 }
 
 // surveyPadding finds out whether the shard has a padded id, unless that is known. None is ever added.
-func (s *Session) surveyPadding() {
+func (s *Maintenance) surveyPadding() {
 	if s.meta.Load().Padding != pb.Padding_PADDING_UNKNOWN {
 		return
 	}

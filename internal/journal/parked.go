@@ -78,7 +78,7 @@ func (a *Actor) Parked(id string) (*pb.Stuck, error) {
 
 // ParkedOf reads a page of an actor's committed parked messages, without their data, and with only the first byte of a crash's report. It begins at the row
 // with that name, and returns the name at which the next page does, or "" if there is none.
-func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.Stuck, next string, err error) {
+func (s *Reader) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.Stuck, next string, err error) {
 	own := ownerOf(a).all(kindParked)
 	readPage := func(it *disk.Iterator) error {
 		for ok := it.SeekGE(slices.Concat(own.Start, []byte(from))); ok; ok = it.Next() {
@@ -105,7 +105,7 @@ func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.St
 
 // StillDue reports whether mail or a timer, named as for [ParkedID], has yet to be
 // consumed, cancelled or parked by what is committed.
-func (s *Session) StillDue(a ident.Actor, from, timer string, number uint64) (bool, error) {
+func (s *Reader) StillDue(a ident.Actor, from, timer string, number uint64) (bool, error) {
 	if from == "" {
 		t, err := s.Timer(a, timer)
 		return t != nil && t.SetAt == number && !t.Parked, err
@@ -116,7 +116,7 @@ func (s *Session) StillDue(a ident.Actor, from, timer string, number uint64) (bo
 }
 
 // ReadParked is [Actor.Parked] for a reader: it sees only what is committed.
-func (s *Session) ReadParked(ctx context.Context, a ident.Actor, id string) (*pb.Stuck, error) {
+func (s *Browser) ReadParked(ctx context.Context, a ident.Actor, id string) (*pb.Stuck, error) {
 	var p *pb.Stuck
 	err := s.read(ctx, func() (err error) {
 		p, _, err = findParked(id, func(name string, into *pb.Stuck) (bool, error) {

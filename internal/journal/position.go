@@ -8,7 +8,7 @@ import (
 )
 
 // ReadPosition returns that of an actor's latest committed turn.
-func (s *Session) ReadPosition(ctx context.Context, a ident.Actor) (ident.Position, error) {
+func (s *Reader) ReadPosition(ctx context.Context, a ident.Actor) (ident.Position, error) {
 	if err := s.barrier(ctx); err != nil {
 		return 0, err
 	}
@@ -21,7 +21,7 @@ func (s *Session) ReadPosition(ctx context.Context, a ident.Actor) (ident.Positi
 // The position shares its row with the state, and all of an actor's watchers ask at once, with no room
 // reserved for a state. So those who wait for the disk together share one read. Nobody joins a read that
 // has begun, since that may have missed a turn which the caller has seen.
-func (s *Session) Reached(a ident.Actor) (ident.Position, error) {
+func (s *Reader) Reached(a ident.Actor) (ident.Position, error) {
 	key := ownerOf(a).key(kindHead, nil, nil)
 	position, err, _ := s.positions.Do(string(key), func() (any, error) {
 		var head headPosition

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -14,19 +17,50 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
+// Reader reads a shard's committed rows, and makes their values whole.
+type Reader struct {
+	*tenure
+	schemas   *schemas
+	inherited []kind             // the partitions of inheritedRing in which the shard has rows
+	positions singleflight.Group // see [Reader.Reached]
+}
+
+// bounded runs a read of rows that may be large. It must wait for nothing but the disk.
+func (s *Reader) bounded(read func() error) error {
+	if s.Reads != nil {
+		s.Reads <- struct{}{}
+		defer func() { <-s.Reads }()
+	}
+	return read()
+}
+
+// get is a bounded read of one row.
+func (s *Reader) get(key []byte, m codec.Message) (found bool, err error) {
+	err = s.bounded(func() (err error) {
+		found, err = get(s.DB, key, m)
+		return err
+	})
+	return found, err
+}
+
+// walk is a bounded read of a span.
+func (s *Reader) walk(rows replication.Span, f func(*disk.Iterator) error) error {
+	return s.bounded(func() error { return walk(s.DB, rows, f) })
+}
+
 // read runs f once the disk is known to hold every committed turn.
 //
 // Readers never look at an activation: it may be ahead of what is committed. And
 // the fence does not help them: a host that wakes from a pause has no idea that
 // it was replaced. Only a round trip to a majority can tell.
-func (s *Session) read(ctx context.Context, f func() error) error {
+func (s *Reader) read(ctx context.Context, f func() error) error {
 	if err := s.barrier(ctx); err != nil {
 		return err
 	}
 	return s.checked(s.bounded(f))
 }
 
-func (s *Session) barrier(ctx context.Context) error {
+func (s *Reader) barrier(ctx context.Context) error {
 	err := s.Log.Barrier(ctx)
 	if errors.Is(err, replication.ErrLeadOver) {
 		return ErrEnded
@@ -35,7 +69,7 @@ func (s *Session) barrier(ctx context.Context) error {
 }
 
 // ReadApplied returns an actor's latest committed state, to a reader who has just passed the log's barrier.
-func (s *Session) ReadApplied(a ident.Actor) (ident.Position, app.State, error) {
+func (s *Reader) ReadApplied(a ident.Actor) (ident.Position, app.State, error) {
 	o := ownerOf(a)
 	head, err := s.head(o)
 	if err == nil {
@@ -71,7 +105,7 @@ func Full(page []Past) bool {
 }
 
 // History returns up to limit of an actor's committed turns, from a position on.
-func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
+func (s *Browser) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
 	o, size := ownerOf(a), 0
 	var erased pb.Erasure
 	page := func(it *disk.Iterator) error {

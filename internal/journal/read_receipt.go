@@ -9,7 +9,7 @@ import (
 
 // ReadReceipt returns the committed receipt of a client's id, or nil, and whether
 // that was for these very bytes. It is a read: it needs no activation, and so none of the program's code.
-func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id, message string, body []byte) (_ *pb.Receipt, repeats bool, _ error) {
+func (s *Activator) ReadReceipt(ctx context.Context, of ident.Actor, id, message string, body []byte) (_ *pb.Receipt, repeats bool, _ error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, false, err
 	}

@@ -21,12 +21,12 @@ var _, _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindReceived-disk
 func (k kind) isReceipt() bool { return k == kindReceipt || inheritedRing.has(k) || receiptRing.has(k) }
 
 // receiptKinds lists where a saved receipt may be, the likeliest first.
-func (s *Session) receiptKinds() []kind {
+func (s *Reader) receiptKinds() []kind {
 	return slices.Concat([]kind{kindReceipt}, s.inherited, receiptRing.live(s.proposedEras().current))
 }
 
 // inheritedKinds lists the partitions of [inheritedRing] that are worth a search. None gains a row after a fence.
-func (s *Session) inheritedKinds() (found []kind, err error) {
+func (s *Reader) inheritedKinds() (found []kind, err error) {
 	for _, k := range inheritedRing.all() {
 		err = errors.Join(err, walk(s.DB, span(k, s.desc.Range), func(it *disk.Iterator) error {
 			if it.First() {
@@ -70,7 +70,7 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 }
 
 // savedReceipt tries a key under each kind that may have it.
-func (s *Session) savedReceipt(key []byte) (r *pb.Receipt, err error) {
+func (s *Reader) savedReceipt(key []byte) (r *pb.Receipt, err error) {
 	err = s.bounded(func() error {
 		for _, k := range s.receiptKinds() {
 			key[0] = byte(k)

@@ -38,7 +38,7 @@ type unfinished struct {
 }
 
 // someErasures lists the first few in a span, and says where the others begin, if there are any.
-func (s *Session) someErasures(rows disk.Span) (found []unfinished, next []byte, err error) {
+func (s *Maintenance) someErasures(rows disk.Span) (found []unfinished, next []byte, err error) {
 	err = walk(s.DB, rows, func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
 			if ends := append(appendSlice(nil, kindErasure, sliceOf(it.Key())), endsMark); bytes.HasPrefix(it.Key(), ends) {
@@ -73,7 +73,7 @@ type erasures struct {
 }
 
 // walkErased is [walk] for a reader of turns. An erasure that it is not given is finished in its rows, or is later than the read.
-func (s *Session) walkErased(rows disk.Span, read func(*disk.Iterator, *erasures) error) error {
+func (s *Reader) walkErased(rows disk.Span, read func(*disk.Iterator, *erasures) error) error {
 	all := span(kindErasure, s.desc.Range)
 	return walk(s.DB, all, func(it *disk.Iterator) error {
 		e := &erasures{it: it}
@@ -106,7 +106,7 @@ func (e *erasures) cover(actor ident.Actor, position uint64) (bool, error) {
 
 // redactRecord takes out of a turn what its actor was told, and what it said.
 func redactRecord(r *pb.Record) {
-	r.Body, r.Reason, r.Root, r.Way, r.Erased = nil, "", nil, 0, true
+	r.Body, r.StoredBody, r.Reason, r.Root, r.Way, r.Erased = nil, nil, "", nil, 0, true
 	if r.Result != nil {
 		r.Result.Data = nil
 	}
@@ -131,7 +131,7 @@ func redact(key, value []byte, upTo uint64) ([]byte, error) {
 }
 
 // finishErasures is the second stage. It fails only if the session is over.
-func (s *Session) finishErasures() error {
+func (s *Maintenance) finishErasures() error {
 	if err := s.checked(nil); err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (s *Session) finishErasures() error {
 	return nil
 }
 
-func (s *Session) finishErasure(o owner, upTo uint64) error {
+func (s *Maintenance) finishErasure(o owner, upTo uint64) error {
 	commit := func(r *pb.Redaction) error {
 		r.Actor, r.Position, r.Outlasts = o.address, upTo, true
 		return s.commitRedaction(r)
@@ -176,8 +176,8 @@ func (s *Session) finishErasure(o owner, upTo uint64) error {
 	return commit(&pb.Redaction{Keys: step.keys, Last: true})
 }
 
-// commitRedaction is only for [Session.Maintain], since an entry has room for one.
-func (s *Session) commitRedaction(r *pb.Redaction) error {
+// commitRedaction is only for [Maintenance.Maintain], since an entry has room for one.
+func (s *Maintenance) commitRedaction(r *pb.Redaction) error {
 	if err := s.awaitRoom(r.SizeVT() + (1+len(r.Keys))*redactedRowBytes); err != nil {
 		return err
 	}

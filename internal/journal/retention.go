@@ -86,26 +86,19 @@ func (r ring) live(era uint32) []kind {
 
 // age is in whole milliseconds, as the disk has it. Were it finer, this host could
 // enter an era that the next, starting from the stored age, has not yet reached.
-func (s *Session) age() time.Duration {
+func (s *tenure) age() time.Duration {
 	return s.bornAge + time.Since(s.born).Truncate(time.Millisecond)
 }
 
-func (s *Session) eraLength() time.Duration { return max(s.Retention/erasKept, time.Millisecond) }
+func (s *tenure) eraLength() time.Duration { return eraLengthOf(s.retention()) }
 
 // slack allows for the time between a turn and its acknowledgement.
-func (s *Session) slack() time.Duration { return s.eraLength() / 8 }
+func (s *tenure) slack() time.Duration { return s.eraLength() / 8 }
 
 // eraAt counts from 1, or from restoredEra since a restore.
-func (s *Session) eraAt(age time.Duration) uint32 {
-	if s.restored == nil {
-		return uint32(max(age, 0)/s.eraLength()) + 1
-	}
-	since := age - time.Duration(s.restored.AgeMs)*time.Millisecond
-	passed := since / s.eraLength()
-	if since%s.eraLength() < 0 {
-		passed-- // division rounds towards zero
-	}
-	return uint32(max(restoredEra+passed, 1))
+func (s *tenure) eraAt(age time.Duration) uint32 {
+	c := s.calendar.Load()
+	return c.spells.eraAt(c.first, age)
 }
 
 // eras are those that a shard may have rows of.
@@ -119,19 +112,26 @@ func (e eras) advance(oldest, current uint32) eras {
 }
 
 // proposedEras is as of the last entry proposed, so the disk has no later era, and has let no more go.
-func (s *Session) proposedEras() eras { return *s.eras.Load() }
+func (s *tenure) proposedEras() eras { return *s.eras.Load() }
 
 // SaveAge commits an empty entry if the shard has had none for a second. The next host goes on from the saved age,
 // so whatever waits for an age must call this, or each failover of an idle shard would begin the wait again.
-func (s *Session) SaveAge() {
+func (s *Appender) SaveAge() {
 	if s.age()-max(s.bornAge, time.Duration(s.proposedAge.Load())) >= time.Second {
 		s.commit(s.ctx, func(*pb.Entry) {})
 	}
 }
 
+// Maintenance takes data out of a shard's rows when it has been erased, or has outlived its retention.
+type Maintenance struct {
+	access
+	forget func()        // drops the turns that are cached in memory
+	erased chan struct{} // wakes Maintain
+}
+
 // Maintain does a shard's background work until the session ends. It finishes erasures, expires bodies, and
 // commits an entry now and then, since it takes one to save the shard's age and let rows expire.
-func (s *Session) Maintain() {
+func (s *Maintenance) Maintain() {
 	var survey sync.WaitGroup
 	survey.Go(s.surveyPadding)
 	defer survey.Wait()

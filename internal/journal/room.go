@@ -12,8 +12,8 @@ import (
 // askForRoomEvery is about as often as the disks are measured.
 const askForRoomEvery = 250 * time.Millisecond
 
-// awaitRoom returns once [Session.Maintain] may write so many bytes. It fails only if the session is over.
-func (s *Session) awaitRoom(bytes int) error {
+// awaitRoom returns once [Maintenance.Maintain] may write so many bytes. It fails only if the session is over.
+func (s *Maintenance) awaitRoom(bytes int) error {
 	for aged := time.Now(); s.Spend != nil && !s.Spend(bytes); {
 		if !wake.After(s.ctx, askForRoomEvery) {
 			return ErrEnded
@@ -26,7 +26,7 @@ func (s *Session) awaitRoom(bytes int) error {
 }
 
 // Uncommitted is how many bytes have been appended, and are not yet saved.
-func (s *Session) Uncommitted() int64 { return s.backlog.Load() }
+func (s *Appender) Uncommitted() int64 { return s.backlog.Load() }
 
 // FreedByEnd is about how many saved bytes, beside its state, the actor's end or erasure would free. It stops counting at enough.
 func (a *Actor) FreedByEnd(erases bool, enough int) (freed int, err error) {

@@ -17,14 +17,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
+// MailRecovery keeps the rows in which a recovered shard lists the mail that it has forgotten or lost.
+type MailRecovery struct {
+	access
+	outboxes *Outboxes
+}
+
 // Scanner makes a recovered shard's list of [Forgotten] mail. It goes through the cluster once for each [pb.Scan_Stage],
 // a page at a time, and saves each page's rows with its cursor. So the next host goes on from there, as do both
 // halves of a split, and another recovery begins it again. A row that is found twice has the same key.
 //
 // The shard takes turns meanwhile, and delivers nothing. What it knows to be delivered therefore stands still.
 type Scanner struct {
-	Session *Session
-	Peers   Peers
+	Of    *MailRecovery
+	Peers Peers
 	// Waits is told which slice is being asked, and why that has failed, if it has.
 	Waits func(ident.Slice, error)
 	// Withdraw asks a route's receiver to [Readmit] a piece, and reports whether it has answered.
@@ -34,10 +40,10 @@ type Scanner struct {
 // scanRetry is the pause after a shard has not answered.
 const scanRetry = 250 * time.Millisecond
 
-func (s *Session) scan() *pb.Scan { return s.meta.Load().Scan }
+func (s *tenure) scan() *pb.Scan { return s.meta.Load().Scan }
 
 // Released reports whether an operator has released the shard's mail since its last recovery.
-func (s *Session) Released() bool { return s.scan().GetReleased() && s.scan().Epoch == s.desc.Epoch }
+func (s *tenure) Released() bool { return s.scan().GetReleased() && s.scan().Epoch == s.desc.Epoch }
 
 // scanned reports whether a shard has listed all the mail that it has sent and forgotten.
 func scanned(meta *pb.Meta, epoch uint32) bool {
@@ -55,7 +61,7 @@ func beginScans(meta *pb.Meta, fence *pb.Fence) {
 
 // List returns when the shard's mail may leave. It fails only if the session is over.
 func (sc Scanner) List() (*Forgotten, error) {
-	s := sc.Session
+	s := sc.Of
 	if err := s.inheritList(); err != nil {
 		return nil, err
 	}
@@ -111,7 +117,7 @@ func (sc Scanner) ListLosses() error {
 
 // stage does what is left of one.
 func (sc Scanner) stage(stage pb.Scan_Stage, question pb.ScanQuestion_For, page func(*pb.ScanAnswer, *pb.ScanStep) error) error {
-	s := sc.Session
+	s := sc.Of
 	for s.scan().Stage == stage {
 		step := &pb.ScanStep{Scan: proto.CloneOf(s.scan())}
 		if step.Scan.Cursor == nil {
@@ -136,7 +142,7 @@ func (sc Scanner) stage(stage pb.Scan_Stage, question pb.ScanQuestion_For, page 
 }
 
 func (sc Scanner) endStage(step *pb.ScanStep) {
-	scan, own := step.Scan, sc.Session.desc.Range
+	scan, own := step.Scan, sc.Of.desc.Range
 	if scan.Stage == pb.Scan_PIECES {
 		series := uint64(max(scan.Series, 1)) * seriesNumbers
 		for slice := own.Start; slice < own.End; slice++ {
@@ -151,7 +157,7 @@ func (sc Scanner) endStage(step *pb.ScanStep) {
 
 // ask tries for as long as the session lasts.
 func (sc Scanner) ask(q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
-	s, at := sc.Session, Cursor(q.Cursor).Slice()
+	s, at := sc.Of, Cursor(q.Cursor).Slice()
 	q.Start, q.End, q.Epoch = uint32(s.desc.Range.Start), uint32(s.desc.Range.End), s.desc.Epoch
 	for sc.Waits(at, nil); ; {
 		ctx, cancel := context.WithTimeout(s.ctx, api.DefaultTimeout)
@@ -170,7 +176,7 @@ func (sc Scanner) pieces(page *pb.ScanAnswer, step *pb.ScanStep, series map[iden
 	if err != nil {
 		return err
 	}
-	s, scan := sc.Session, step.Scan
+	s, scan := sc.Of, step.Scan
 	var (
 		found []*pb.Forgotten
 		ahead []*pb.Pair
@@ -241,14 +247,14 @@ func pieceRows(found []*pb.Forgotten, scan *pb.Scan) (rows []*pb.Row) {
 // roots copies a page of those that some shard has listed.
 func (sc Scanner) roots(page *pb.ScanAnswer, step *pb.ScanStep) error {
 	for _, r := range page.Roots {
-		step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(sc.Session.desc.Range.Start, tagRoot, r[2:], r[:2]), Value: []byte{}})
+		step.Rows = append(step.Rows, &pb.Row{Key: forgottenKey(sc.Of.desc.Range.Start, tagRoot, r[2:], r[:2]), Value: []byte{}})
 	}
 	return nil
 }
 
 // delivered is the number up to which an actor's mail to another has been trimmed. The count is read first: any
 // mail that a turn adds meanwhile is above it.
-func (s *Session) delivered(from owner, to string) (uint64, error) {
+func (s *MailRecovery) delivered(from owner, to string) (uint64, error) {
 	var count pb.Count
 	if _, err := s.get(from.key(kindSent, nil, []byte(to)), &count); err != nil {
 		return 0, s.checked(err)
@@ -262,7 +268,7 @@ func (s *Session) delivered(from owner, to string) (uint64, error) {
 }
 
 // readSeries has an entry for each slice that has been recovered.
-func (s *Session) readSeries() (map[ident.Slice]uint64, error) {
+func (s *MailRecovery) readSeries() (map[ident.Slice]uint64, error) {
 	series := map[ident.Slice]uint64{}
 	_, err := s.eachTagged(CursorAt(s.desc.Range.Start), []byte{tagSeries}, math.MaxInt, func(it *disk.Iterator) ([]byte, error) {
 		var row pb.Count
@@ -275,7 +281,7 @@ func (s *Session) readSeries() (map[ident.Slice]uint64, error) {
 
 // eachTagged visits a page of the rows of kindForgotten that have one of some tags, which must be in order, and says where
 // the next page begins. visit may return a prefix whose other rows it does not need.
-func (s *Session) eachTagged(from Cursor, tags []byte, limit int, visit func(*disk.Iterator) (skip []byte, err error)) (next Cursor, err error) {
+func (s *MailRecovery) eachTagged(from Cursor, tags []byte, limit int, visit func(*disk.Iterator) (skip []byte, err error)) (next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	err = s.walk(span(kindForgotten, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.SeekGE(append([]byte{byte(kindForgotten)}, from...)); ok; {
@@ -306,4 +312,4 @@ func (s *Session) eachTagged(from Cursor, tags []byte, limit int, visit func(*di
 }
 
 // Epoch counts the shard's forced recoveries.
-func (s *Session) Epoch() uint32 { return s.desc.Epoch }
+func (s *tenure) Epoch() uint32 { return s.desc.Epoch }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -22,8 +23,16 @@ const scanItems, scanRows = 256, 1 << 14
 // ErrScanning is for what needs a shard's list of forgotten mail, while that is not complete.
 var ErrScanning error = api.Errorf(api.CodeUnavailable, "a recovered shard is still scanning the cluster for mail that it has forgotten; see `keelhaul doctor`")
 
-// Answer is the shard's part in a [Scanner]'s work, or in an operator's.
-func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAnswer, err error) {
+// MailWitness tells the [Scanner] of a recovered shard what this one has had from it, and sent to it.
+type MailWitness struct{ *MailRecovery }
+
+// Answer is the shard's part in a [Scanner]'s work, or in an operator's, where it has no peers.
+func (s *MailWitness) Answer(ctx context.Context, q *pb.ScanQuestion) (*pb.ScanAnswer, error) {
+	return s.AnswerAmong(ctx, q, s.Answer)
+}
+
+// AnswerAmong is that in a cluster. Only a release of losses asks the peers.
+func (s *MailWitness) AnswerAmong(ctx context.Context, q *pb.ScanQuestion, peers Peers) (a *pb.ScanAnswer, err error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -35,6 +44,8 @@ func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAns
 		err = s.received(q, a)
 	case q.For == pb.ScanQuestion_TRACES:
 		err = s.trace(q.Pairs, a)
+	case q.For == pb.ScanQuestion_NOTE_RELEASE:
+		err = s.noteReleases(q.Pairs)
 	case !scanned(s.meta.Load(), s.desc.Epoch):
 		err = ErrScanning
 	case q.For == pb.ScanQuestion_SENT:
@@ -44,13 +55,13 @@ func (s *Session) Answer(ctx context.Context, q *pb.ScanQuestion) (a *pb.ScanAns
 	case q.For == pb.ScanQuestion_ROOTS, q.For == pb.ScanQuestion_ROOT:
 		err = s.listedRoots(q, a)
 	default:
-		err = s.review(q, a)
+		err = s.review(ctx, q, a, peers)
 	}
 	return a, err
 }
 
 // counts visits a page of those of one kind whose other end is in the asker's range.
-func (s *Session) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other string, count *pb.Count)) (next Cursor, err error) {
+func (s *MailRecovery) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other string, count *pb.Count)) (next Cursor, err error) {
 	next = CursorAt(s.desc.Range.End)
 	asker := ident.Range{Start: ident.Slice(q.Start), End: ident.Slice(q.End)}
 	err = s.walk(span(k, s.desc.Range), func(it *disk.Iterator) error {
@@ -78,7 +89,7 @@ func (s *Session) counts(k kind, q *pb.ScanQuestion, visit func(own owner, other
 }
 
 // received says how far the asker's mail has come.
-func (s *Session) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	a.Next, err = s.counts(kindReceived, q, func(to owner, from string, count *pb.Count) {
 		pair := &pb.Pair{From: from, To: to.address, Last: count.Last, Number: count.Last - count.Unrecorded, Position: count.Position}
 		if a.Pairs = append(a.Pairs, pair); count.Parked {
@@ -97,7 +108,7 @@ func (s *Session) received(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 var errUnparked = api.Errorf(api.CodeUnavailable, "a parked message has had its turn meanwhile")
 
 // traceParked describes a piece that is parked. It counts as having come, since its copy may have a turn at any time.
-func (s *Session) traceParked(pair *pb.Pair) error {
+func (s *MailWitness) traceParked(pair *pb.Pair) error {
 	to, _ := ident.ParseActor(pair.To)
 	read := func(name string, into *pb.Stuck) (bool, error) {
 		return s.get(ownerOf(to).key(kindParked, nil, []byte(name)), into)
@@ -136,7 +147,7 @@ func traced(pair *pb.Pair, number uint64, r *pb.Record, root []byte, way uint64)
 }
 
 // trace follows each pair's chain of records back to the number that its sender knows to be delivered.
-func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
+func (s *MailWitness) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
 	a.Pairs = slices.Clone(pairs)
 	for read := 0; len(a.Pairs) > 0 && len(a.Forgotten) < scanItems && read < limits.EntryFull; {
 		pair := proto.CloneOf(a.Pairs[0])
@@ -171,7 +182,7 @@ func (s *Session) trace(pairs []*pb.Pair, a *pb.ScanAnswer) error {
 }
 
 // recordOf is nil unless the history has the turn at which a pair stands.
-func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
+func (s *MailWitness) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 	var erased pb.Erasure
 	_, err := s.get(to.key(kindErasure, nil, nil), &erased)
 	for _, k := range historyRing.live(s.proposedEras().current) {
@@ -190,7 +201,7 @@ func (s *Session) recordOf(to owner, pair *pb.Pair) (*pb.Record, error) {
 }
 
 // sent says how far the mail for the asker is known to be delivered.
-func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	a.Next, err = s.counts(kindSent, q, func(from owner, to string, _ *pb.Count) {
 		a.Pairs = append(a.Pairs, &pb.Pair{From: from.address, To: to})
 	})
@@ -201,7 +212,7 @@ func (s *Session) sent(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 }
 
 // describeAll must not run within a walk, which holds one of the few places that its reads wait for.
-func (s *Session) describeAll(pairs []*pb.Pair) error {
+func (s *MailWitness) describeAll(pairs []*pb.Pair) error {
 	for _, pair := range pairs {
 		from, _ := ident.ParseActor(pair.From)
 		if err := s.describeSent(ownerOf(from), pair); err != nil {
@@ -211,12 +222,12 @@ func (s *Session) describeAll(pairs []*pb.Pair) error {
 	return nil
 }
 
-func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
+func (s *MailWitness) describeSent(from owner, pair *pb.Pair) (err error) {
 	if pair.Number, err = s.delivered(from, pair.To); err != nil {
 		return err
 	}
 	var series pb.Count
-	if recovered, err := s.get(forgottenKey(from.slice, tagSeries), &series); !recovered || err != nil {
+	if _, err := s.get(forgottenKey(from.slice, tagSeries), &series); err != nil {
 		return s.checked(err)
 	}
 	pair.Number += series.Last
@@ -225,7 +236,7 @@ func (s *Session) describeSent(from owner, pair *pb.Pair) (err error) {
 
 // listedRoots gives a page of the roots on the shard's list, or just the one in the cursor if that is there.
 // A cursor with no root asks whether any piece from its slice on is unreleased.
-func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 	if q.For == pb.ScanQuestion_ROOT && len(q.Cursor) == 2 {
 		a.Next, err = s.firstUnreleased(Cursor(q.Cursor).Slice())
 		if Cursor(a.Next).Slice() < s.desc.Range.End {
@@ -252,7 +263,8 @@ func (s *Session) listedRoots(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) 
 
 // review gives an operator a page of the list, or takes a page off it and says what that had. The copies of its roots go
 // when mail next finds that they are listed no more.
-func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
+func (s *MailWitness) review(ctx context.Context, q *pb.ScanQuestion, a *pb.ScanAnswer, peers Peers) (err error) {
+	var sums []*pb.Forgotten
 	step := &pb.ScanStep{Releases: true}
 	tags := []byte{tagLost, tagPiece}
 	if s.scan().GetStage() != pb.Scan_DONE {
@@ -276,24 +288,30 @@ func (s *Session) review(q *pb.ScanQuestion, a *pb.ScanAnswer) (err error) {
 		if err := current(it, f); err != nil {
 			return nil, err
 		}
-		a.Forgotten = append(a.Forgotten, forOperator(f))
+		a.Forgotten = append(a.Forgotten, forOperator(f, s.desc.Epoch))
 		if tag != tagLost || q.For == pb.ScanQuestion_LIST {
 			return nil, nil
 		}
-		settled, err := settleLoss(it, f)
-		step.Rows = append(step.Rows, settled...)
+		sumKey, sum, err := settleLoss(it, f)
+		if err == nil {
+			step.Rows, sums = append(step.Rows, &pb.Row{Key: sumKey, Value: codec.Encode(sum)}), append(sums, sum)
+		}
 		return nil, err
 	})
 	if err != nil || q.For == pb.ScanQuestion_LIST || s.desc.Epoch == 0 {
+		return err
+	}
+	if err := s.noteAtSenders(ctx, peers, sums); err != nil {
 		return err
 	}
 	return s.commitScan(step)
 }
 
 // forOperator is a row of the list, with no count if that is not known.
-func forOperator(f *pb.Forgotten) *pb.Forgotten {
+func forOperator(f *pb.Forgotten, epoch uint32) *pb.Forgotten {
+	f.ListedBefore = mayHaveBeenListed(f, epoch)
 	if slices.ContainsFunc(f.Losses, isUncounted) {
-		return &pb.Forgotten{From: f.From, To: f.To, Kind: f.Kind}
+		return &pb.Forgotten{From: f.From, To: f.To, Kind: f.Kind, ListedBefore: f.ListedBefore}
 	}
 	return f
 }

@@ -27,13 +27,13 @@ type withdrawal struct {
 
 // withdrawKept takes out of a page the parked pieces that need a verdict, has the step empty their copies, and returns them.
 func (sc Scanner) withdrawKept(page *pb.ScanAnswer, step *pb.ScanStep, series map[ident.Slice]uint64, asked withdrawals) (left []*pb.Forgotten, changed error) {
-	s := sc.Session
+	s := sc.Of
 	for _, pair := range page.Pairs {
 		parked := pair.Parked
 		if parked.GetJudged() == 0 {
 			continue
 		}
-		r, err := s.routeOf(pair)
+		r, err := s.outboxes.routeOf(pair)
 		if err != nil {
 			return nil, err
 		}
@@ -58,9 +58,9 @@ func (sc Scanner) withdrawKept(page *pb.ScanAnswer, step *pb.ScanStep, series ma
 
 // keptCopy is the outbox's copy of a parked piece, if it has one under that number and no earlier scan has listed the piece.
 // One that is listed may be struck off by the outbox's, and must then stand for it.
-func (s *Session) keptCopy(r Route, parked *pb.Forgotten, series uint64) (*pb.Mail, error) {
+func (s *MailRecovery) keptCopy(r Route, parked *pb.Forgotten, series uint64) (*pb.Mail, error) {
 	number := parked.Number % seriesNumbers
-	run, _, err := s.Outbox(r, number, 1, 0)
+	run, _, err := s.outboxes.Outbox(r, number, 1, 0)
 	if err != nil || len(run) == 0 || parked.Number < series {
 		return nil, err
 	}

@@ -39,12 +39,12 @@ type schema struct {
 
 // schemas only grows: the values of unsaved turns have no other place to find theirs. A program has few.
 type schemas struct {
+	slices         ident.Range // the shard's
 	mu             sync.RWMutex
 	byBytes, byRef map[string]*schema
 }
 
-func (s *Session) internSchema(whole []byte) *schema {
-	all := &s.schemas
+func (all *schemas) intern(whole []byte) *schema {
 	all.mu.RLock()
 	known := all.byBytes[string(whole)]
 	all.mu.RUnlock()
@@ -57,7 +57,7 @@ func (s *Session) internSchema(whole []byte) *schema {
 		all.byBytes, all.byRef = map[string]*schema{}, map[string]*schema{}
 	}
 	if known = all.byBytes[string(whole)]; known == nil {
-		width := int(s.desc.Range.End - s.desc.Range.Start)
+		width := int(all.slices.End - all.slices.Start)
 		known = &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]atomic.Uint64, width/64+1)}
 		all.byBytes[string(whole)], all.byRef[string(known.ref)] = known, known
 	}
@@ -79,7 +79,7 @@ func refOf(data []byte) []byte {
 }
 
 // schemaAt returns nil if the slice has no such row. It takes no place among the bounded reads, since its caller may have one.
-func (s *Session) schemaAt(slice ident.Slice, ref []byte) (*schema, error) {
+func (s *Reader) schemaAt(slice ident.Slice, ref []byte) (*schema, error) {
 	if known := s.schemas.find(ref); known != nil {
 		return known, nil
 	}
@@ -87,7 +87,7 @@ func (s *Session) schemaAt(slice ident.Slice, ref []byte) (*schema, error) {
 	if whole == nil {
 		return nil, err
 	}
-	return s.internSchema(whole), nil
+	return s.schemas.intern(whole), nil
 }
 
 // readSchema returns nil if the slice has no such row.
@@ -101,7 +101,7 @@ func readSchema(db disk.Reader, slice ident.Slice, ref []byte) ([]byte, error) {
 }
 
 // joined returns a copy of a parted value with its schema, or else data itself.
-func (s *Session) joined(slice ident.Slice, data []byte) ([]byte, error) {
+func (s *Reader) joined(slice ident.Slice, data []byte) ([]byte, error) {
 	ref := app.RefOf(data)
 	if ref == nil {
 		return data, nil
@@ -114,7 +114,7 @@ func (s *Session) joined(slice ident.Slice, data []byte) ([]byte, error) {
 }
 
 // joinedCopy is joined for bytes that the store owns.
-func (s *Session) joinedCopy(slice ident.Slice, data []byte) ([]byte, error) {
+func (s *Reader) joinedCopy(slice ident.Slice, data []byte) ([]byte, error) {
 	whole, err := s.joined(slice, data)
 	if len(data) > 0 && &whole[0] != &data[0] {
 		return whole, err
@@ -123,7 +123,7 @@ func (s *Session) joinedCopy(slice ident.Slice, data []byte) ([]byte, error) {
 }
 
 // join makes whole the values of a row that has been read from a slice.
-func (s *Session) join(slice ident.Slice, m codec.Message) (err error) {
+func (s *Reader) join(slice ident.Slice, m codec.Message) (err error) {
 	eachSlot(m, func(v slot) {
 		if err == nil {
 			*v.data, err = s.joined(slice, *v.data)
@@ -142,7 +142,7 @@ func (d *Draft) parted(data []byte) (_ []byte, changed bool) {
 	if whole == nil {
 		return data, false
 	}
-	known := d.actor.s.internSchema(whole)
+	known := d.actor.s.schemas.intern(whole)
 	if !slices.Contains(d.schemas, known) {
 		d.schemas = append(d.schemas, known)
 	}
@@ -184,9 +184,9 @@ func (d *Draft) schemasSize() (size int) {
 }
 
 // hasSaved reports whether a slice's row of a schema is known to be committed, or is not this session's to write.
-func (s *Session) hasSaved(known *schema, slice ident.Slice) bool {
-	at := int(slice - s.desc.Range.Start)
-	return !s.desc.Range.Contains(slice) || known.saved[at/64].Load()&(1<<(at%64)) != 0
+func (all *schemas) hasSaved(known *schema, slice ident.Slice) bool {
+	at := int(slice - all.slices.Start)
+	return !all.slices.Contains(slice) || known.saved[at/64].Load()&(1<<(at%64)) != 0
 }
 
 // carry puts a slice's row of the schema into an entry.
@@ -202,15 +202,15 @@ func (known *schema) carry(b *batch, slice ident.Slice) (size int) {
 	return size
 }
 
-// noteSchemasSaved is for an entry that has been applied.
-func (s *Session) noteSchemasSaved(e *pb.Entry) {
-	for _, row := range e.SliceRows {
+// accepted notes the schemas that an entry has saved.
+func (all *schemas) accepted(b *batch, _ *Verdict) {
+	for _, row := range b.entry.SliceRows {
 		if kind(row.Kind) != kindSchema {
 			continue
 		}
-		known := s.schemas.find(row.Name)
+		known := all.find(row.Name)
 		for _, slice := range row.Slices {
-			at := int(slice) - int(s.desc.Range.Start)
+			at := int(slice) - int(all.slices.Start)
 			known.saved[at/64].Or(1 << (at % 64))
 		}
 	}

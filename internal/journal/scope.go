@@ -46,16 +46,23 @@ func wayOf(scope *pb.Scope, cause app.Cause) (way uint64) {
 type outgoing struct {
 	turn *Turn
 	self string
+	// afterReleaseMs comes with the root, and is handed on with it.
+	afterReleaseMs int64
 }
 
-func (d *Draft) outgoingOf(t *Turn) outgoing { return outgoing{t, d.actor.address} }
+func (d *Draft) outgoingOf(t *Turn) outgoing {
+	if t.Record.Id != "" {
+		return outgoing{t, d.actor.address, d.actor.s.Hold().markOfNews()}
+	}
+	return outgoing{t, d.actor.address, t.MailScope.GetAfterReleaseMs()}
+}
 
 // stays is the scope of a timer, a sequel, or mail to the actor itself. It has only a root if the turn has no scope.
 func (o outgoing) stays() *pb.Scope {
 	if o.turn.Root == nil {
 		return o.turn.Scope // that of a timer which is skipped, and repeats
 	}
-	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root}
+	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root, AfterReleaseMs: o.afterReleaseMs}
 }
 
 // opens reports whether the turn is surely the first of its scope.
@@ -77,7 +84,8 @@ func (o outgoing) mail() []*pb.Scope {
 			continue
 		}
 		id := app.Cause(scopes[i].Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
-		if scopes[i] = (&pb.Scope{Id: id, Root: scopes[i].Root}); !o.opens() || opened[string(id)] {
+		scopes[i] = &pb.Scope{Id: id, Root: scopes[i].Root, AfterReleaseMs: o.afterReleaseMs}
+		if !o.opens() || opened[string(id)] {
 			scopes[i].Earlier = 1
 		}
 		opened[string(id)] = true

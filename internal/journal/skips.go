@@ -46,7 +46,7 @@ func decidedRow(slice ident.Slice, root []byte) *pb.Row {
 	return &pb.Row{Key: forgottenKey(slice, tagDecided, root), Value: []byte{}}
 }
 
-func (s *Session) commitRows(all []*pb.Row) error {
+func (s *MailRecovery) commitRows(all []*pb.Row) error {
 	for rows := range slices.Chunk(all, scanItems) {
 		if err := s.commitScan(&pb.ScanStep{Rows: rows}); err != nil {
 			return err
@@ -88,7 +88,7 @@ func (p possibleSkips) add(found []*pb.Forgotten) {
 }
 
 // reserveAgain marks the roots of the listed pieces that the skips may stand for.
-func (s *Session) reserveAgain(skips possibleSkips) error {
+func (s *MailRecovery) reserveAgain(skips possibleSkips) error {
 	var decided []*pb.Row
 	for _, slice := range slices.Sorted(maps.Keys(skips)) {
 		latest, pieces := skips[slice], forgottenKey(slice, tagPiece)

@@ -41,7 +41,7 @@ func (d *Draft) setState(state app.State) {
 // storedState is the actor's state as replicas have it, to the byte.
 func (a *Actor) storedState() []byte {
 	if whole := app.SchemaOf(a.state.Data); whole != nil && a.parted {
-		return app.Part(a.state.Data, a.s.internSchema(whole).ref)
+		return app.Part(a.state.Data, a.s.schemas.intern(whole).ref)
 	}
 	return a.state.Data
 }

@@ -16,7 +16,7 @@ func rootAndName(m *pb.Mail) uint64 { return digest(appendText(nil, m.Message), 
 
 // AllowSkip is for a piece that is parked for its sender's doubt. It succeeds once no later mail can be dropped in place of
 // the listed pieces that it stands for. Its answer has anyRoot if there is forgotten mail that cannot be traced.
-// The pair has Parked set if the piece needs a verdict whatever its sender says: see [Session.NeedsVerdict].
+// The pair has Parked set if the piece needs a verdict whatever its sender says: see [Browser.NeedsVerdict].
 func (f *Forgotten) AllowSkip(parked *pb.Pair) (*pb.ScanAnswer, error) {
 	answer := new(pb.ScanAnswer)
 	untraced, err := f.listed(anyRoot)
@@ -49,7 +49,7 @@ func (f *Forgotten) prepareSkip(parked *pb.Pair) error {
 				return errSumNeeded
 			}
 		}
-		if run, _, err = f.s.Outbox(r, run[len(run)-1].Number+1, MaxMails, runBytes); err != nil {
+		if run, _, err = f.s.outboxes.Outbox(r, run[len(run)-1].Number+1, MaxMails, runBytes); err != nil {
 			return err
 		}
 	}
@@ -62,12 +62,12 @@ func (f *Forgotten) prepareSkip(parked *pb.Pair) error {
 
 // parkedPiece is the outbox's copy of one. It is nil if that is delivered, or if a further recovery has forgotten it, so that it is on the list itself.
 func (f *Forgotten) parkedPiece(parked *pb.Pair) (Route, *pb.Mail, error) {
-	r, err := f.s.routeOf(parked)
+	r, err := f.s.outboxes.routeOf(parked)
 	if err != nil {
 		return r, nil, err
 	}
 	number := parked.Number - f.Series(r)
-	run, _, err := f.s.Outbox(r, number, 1, 0)
+	run, _, err := f.s.outboxes.Outbox(r, number, 1, 0)
 	if err != nil || len(run) == 0 || run[0].Number != number {
 		return r, nil, err
 	}

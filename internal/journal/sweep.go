@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -114,9 +115,15 @@ func (v *Visit) Leave(what, cause string, waits bool) {
 	v.left = append(v.left, &pb.Leftover{Actor: v.Actor.String(), What: what, Cause: cause, Waits: waits})
 }
 
+// Sweeps keeps the progress of a shard's jobs.
+type Sweeps struct {
+	access
+	byID sync.Map // of *sweepProgress
+}
+
 // Sweep is a job under way in one session.
 type Sweep struct {
-	s        *Session
+	s        *Sweeps
 	job      *SweepJob
 	progress *sweepProgress
 	// visit takes a step's visits to their actors, and returns when their changes are saved. It
@@ -125,7 +132,7 @@ type Sweep struct {
 }
 
 // NewSweep readies a job. A session has at most one sweep for each.
-func (s *Session) NewSweep(job *SweepJob, visit func([]*Visit) error) *Sweep {
+func (s *Sweeps) NewSweep(job *SweepJob, visit func([]*Visit) error) *Sweep {
 	return &Sweep{s, job, s.progressOf(job.id), visit}
 }
 
@@ -196,7 +203,7 @@ func (w *Sweep) pass() error {
 
 // sweepWalker is one pass's place in the shard's rows.
 type sweepWalker struct {
-	s    *Session
+	s    *Sweeps
 	job  *SweepJob
 	todo []ident.Slice // in ascending order
 	at   *sweptSlice   // the first of them, once it is begun
@@ -239,7 +246,7 @@ func (w *sweepWalker) step() (*sweepStep, error) {
 }
 
 // firstOccupied finds the first slice, from one on, that has a head. An actor with any row has one, for good.
-func (s *Session) firstOccupied(from ident.Slice) (ident.Slice, error) {
+func (s *Reader) firstOccupied(from ident.Slice) (ident.Slice, error) {
 	first := s.desc.Range.End
 	err := s.walk(span(kindHead, ident.Range{Start: from, End: first}), func(it *disk.Iterator) error {
 		if it.First() {

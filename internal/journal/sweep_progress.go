@@ -60,7 +60,7 @@ func (s SweepStatus) Ended() bool { return !s.Unknown && s.Slices == 0 }
 // A turn may write a row that needs the job, behind the sweep's back. It then reopens its slice, in its own
 // entry. A pass that began before that may have missed the row, and so writes nothing more about that slice.
 type sweepProgress struct {
-	s        *Session
+	s        *access
 	id       sweepID
 	reopened chan struct{}
 
@@ -87,11 +87,11 @@ func summarise(row *pb.Swept) openSlice {
 
 func (o openSlice) clean() bool { return o.passed && o.unreadable+o.waiting == 0 }
 
-func (s *Session) progressOf(id sweepID) *sweepProgress {
-	p, found := s.sweeps.Load(id)
+func (s *Sweeps) progressOf(id sweepID) *sweepProgress {
+	p, found := s.byID.Load(id)
 	if !found {
-		p, _ = s.sweeps.LoadOrStore(id, &sweepProgress{
-			s: s, id: id, reopened: make(chan struct{}, 1),
+		p, _ = s.byID.LoadOrStore(id, &sweepProgress{
+			s: &s.access, id: id, reopened: make(chan struct{}, 1),
 			unsaved: map[ident.Slice]*sweptSlice{}, open: map[ident.Slice]openSlice{}, touched: map[ident.Slice]bool{},
 		})
 	}

@@ -21,6 +21,7 @@ const (
 //
 // The disk has no such order: an actor's timers lie by name, and the agenda mixes them with all others of the slice.
 // So the first timer that comes to its turn is read together with the actor's others, and turns keep that list true.
+// One that is new needs no such read.
 // An actor with too many for a list looks in both places, and stops at the end of whichever is shorter.
 // To look in the agenda alone would cost a slice with n overdue timers n² steps.
 type TimerOrder struct {
@@ -48,11 +49,14 @@ func (t dueName) compare(other dueName) int {
 	return cmp.Or(cmp.Compare(t.dueMs, other.dueMs), cmp.Compare(t.name, other.name))
 }
 
-// TimerOrder lasts as long as the activation.
+// TimerOrder lasts as long as the activation. A short list is packed with it.
 func (a *Actor) TimerOrder() *TimerOrder {
 	absent := a.absences()
 	if absent.timers == nil {
 		absent.timers = &TimerOrder{a: a}
+	}
+	if a.timerless {
+		absent.timers.state, a.timerless = listed, false
 	}
 	return absent.timers
 }
@@ -68,10 +72,12 @@ func (o *TimerOrder) Read(name string) (*pb.Timer, error) {
 	return o.a.Timer(name)
 }
 
+func isOfAgenda(w *pb.Write) bool { return kind(w.Kind) == kindDue }
+
 // follow takes in a turn's changes to the agenda.
 func (o *TimerOrder) follow(writes []*pb.Write) {
 	for _, w := range writes {
-		if kind(w.Kind) != kindDue {
+		if !isOfAgenda(w) {
 			continue
 		}
 		t := dueName{int64(lastNumber(w.Order)), string(w.Name)}

@@ -22,7 +22,7 @@ func (a *Actor) Timer(name string) (*pb.Timer, error) {
 }
 
 // Timer reads a committed timer, or nil if there is none of that name.
-func (s *Session) Timer(a ident.Actor, name string) (*pb.Timer, error) {
+func (s *Reader) Timer(a ident.Actor, name string) (*pb.Timer, error) {
 	read := func(k kind, name string, m codec.Message) (bool, error) {
 		found, err := get(s.DB, ownerOf(a).key(k, nil, []byte(name)), m)
 		return found, s.checked(errors.Join(err, s.join(a.Slice(), m)))

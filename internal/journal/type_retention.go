@@ -23,19 +23,19 @@ import (
 
 // bodyExpiry is that work, for one type and era.
 type bodyExpiry struct {
-	s         *Session
+	s         *Maintenance
 	actorType string
 	era       uint32
 	rest      []disk.Span
 }
 
 // dueBodyExpiry returns nil if there is nothing to do.
-func (s *Session) dueBodyExpiry() *bodyExpiry {
+func (s *Maintenance) dueBodyExpiry() *bodyExpiry {
 	meta := s.meta.Load()
 	for _, actorType := range slices.Sorted(maps.Keys(s.Keeping)) {
 		kept, era := s.Keeping[actorType].Bodies, max(meta.OldestEra, redactedEra(meta, actorType).GetEra()+1)
 		// The disk has all the turns of an era once a later one is committed.
-		if kept > 0 && kept < s.Retention && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
+		if kept > 0 && (kept < s.Retention || len(meta.Spells) > 0) && era < min(meta.Era, s.eraAt(s.age()-kept-s.slack())) {
 			e := &bodyExpiry{s, actorType, era, []disk.Span{span(historyRing.at(era), s.desc.Range), span(kindRefused, s.desc.Range)}}
 			receipts := s.receiptKinds()
 			for _, k := range receipts {
@@ -70,7 +70,7 @@ func (e *bodyExpiry) step() (done bool, err error) {
 		err = s.commitRedaction(r)
 	}
 	if s.Queue.Yield(); r.Last {
-		s.tail.clear() // that of an idle shard may be so old
+		s.forget() // that of an idle shard may be so old
 	}
 	return r.Last, err
 }

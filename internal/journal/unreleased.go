@@ -50,7 +50,7 @@ type unreleased struct {
 }
 
 // load begins with all slices whose roots a shard has copied.
-func (u *unreleased) load(s *Session) error {
+func (u *unreleased) load(s *MailRecovery) error {
 	if s.Released() {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (u *unreleased) firstFrom(slice ident.Slice) ident.Slice {
 }
 
 // firstUnreleased is where the shard's next such row is, or else its end.
-func (s *Session) firstUnreleased(from ident.Slice) (Cursor, error) {
+func (s *MailRecovery) firstUnreleased(from ident.Slice) (Cursor, error) {
 	return s.eachTagged(CursorAt(from), []byte{tagUnreleased}, 0, nil)
 }
 

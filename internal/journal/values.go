@@ -143,6 +143,7 @@ func receiverOf(name []byte) ident.Actor {
 
 // forHistory returns a turn's record as the history keeps it.
 func (d *Draft) forHistory(r *pb.Record) []byte {
+	d.keepForRedo(r)
 	if r.Id != "" { // a client's message is JSON already
 		return d.encode(r)
 	}

@@ -11,7 +11,7 @@ import (
 // The count of its sender's mail has the epoch in which it was parked.
 
 // NeedsVerdict reports whether a parked message is such mail.
-func (s *Session) NeedsVerdict(a ident.Actor, p *pb.Stuck) (bool, error) {
+func (s *Browser) NeedsVerdict(a ident.Actor, p *pb.Stuck) (bool, error) {
 	if s.desc.Epoch == 0 || p.Doubt == pb.Doubt_NO_DOUBT || p.Record.From == "" {
 		return false, nil
 	}

@@ -14,6 +14,6 @@ const (
 )
 
 // mayWrite reports whether every member understands what a version has brought.
-func (s *Session) mayWrite(version uint32) bool {
+func (s *tenure) mayWrite(version uint32) bool {
 	return s.ClusterVersion == nil || s.ClusterVersion() >= version
 }

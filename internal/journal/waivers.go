@@ -25,7 +25,7 @@ func (d *Draft) waive(message string) {
 }
 
 // stampWaivers has an entry begin the notes, unless the shard has them.
-func (s *Session) stampWaivers(e *pb.Entry) { e.NotesWaivers = s.meta.Load().WaiversFromMs == 0 }
+func (s *tenure) stampWaivers(e *pb.Entry) { e.NotesWaivers = s.meta.Load().WaiversFromMs == 0 }
 
 // applyWaivers must come before the entry's age is applied.
 func applyWaivers(meta *pb.Meta, e *pb.Entry) {
@@ -41,7 +41,7 @@ func applyWaivers(meta *pb.Meta, e *pb.Entry) {
 
 // MayHaveForgotten reports whether a message that was first sent so long ago can have left an id that expires.
 // The shard's age runs no faster than time, so a doubt that is younger than the notes lies within them.
-func (s *Session) MayHaveForgotten(actorType, message string, sentAgo time.Duration) bool {
+func (s *tenure) MayHaveForgotten(actorType, message string, sentAgo time.Duration) bool {
 	meta := s.meta.Load()
 	from := meta.WaiversFromMs
 	if from == 0 {

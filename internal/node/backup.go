@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -27,6 +29,7 @@ func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 	if err := b.answering(); err != nil {
 		return api.Marked{}, err
 	}
+	m.Epoch = journal.BackupEpochFrom(m.Epoch)
 	marked, err := b.host.Mark(ctx, m)
 	if err != nil {
 		return marked, api.Errorf(api.CodeUnavailable, "node %s does not host slice %d", b.cfg.Name, m.Slice)
@@ -50,10 +53,19 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 		b.cuts.Want(holder, h.Epoch)
 	}
 	return api.Held{
-		Origin: api.Origin{Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates()},
+		Origin: originOf(t),
 		Table:  t.Version,
 		Cuts:   b.cuts.Hold(h.Epoch),
 	}, nil
+}
+
+func originOf(t *placement.Table) api.Origin {
+	return api.Origin{
+		Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline),
+		Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(), ServiceHolds: t.ServiceHolds,
+		RetentionMs: cmp.Or(t.RetentionSet, t.Retention).Milliseconds(), LeastRetentionMs: t.LeastRetention.Milliseconds(),
+		AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
+	}
 }
 
 func (b *backups) ReadCut(p api.CutPage) (api.Rows, error) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
@@ -46,6 +47,8 @@ func (c cluster) Ready() *api.Error {
 		return err
 	case l.stalled.Load():
 		return l.unavailable("its disk has stalled")
+	case !l.hasWorkers():
+		return l.unavailable(fmt.Sprint("its worker is not running: ", l.cfg.Trouble()))
 	case l.cutOff.Load():
 		return l.unavailable(cutOffReason)
 	case unsure != nil && (!l.warm.Load() || !c.AnyShardAvailable()): // otherwise it has somewhere to pass requests on to

@@ -48,7 +48,9 @@ type condition struct {
 
 // Fit reports whether this node may lead shards. With Willing and Preference it
 // makes the life a [replication.Advisor].
-func (l *life) Fit() bool { return l.sound() && l.gate.Open() }
+func (l *life) Fit() bool { return l.sound() && l.gate.Open() && l.hasWorkers() }
+
+func (l *life) hasWorkers() bool { return l.cfg.Trouble == nil || l.cfg.Trouble() == nil }
 
 // sound is all that it takes to lead the directory, which must have a leader before a new release can register.
 func (l *life) sound() bool {

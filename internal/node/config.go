@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	Env      env.Env
 	Types    app.Registry
 	Services app.Services
+	// Trouble, if set, says why their workers cannot be run, if that is so. The node then hosts nothing.
+	Trouble func() error
 	// Sandbox, if set, starts a child process that runs their code.
 	Sandbox sandbox.Launch
 	// Executable, unless zero, is a digest that tells this program from its other releases.
@@ -86,6 +89,8 @@ type Config struct {
 	SegmentBytes int64
 	// And ParkAfter, with which messages get parked between one fault and the next.
 	ParkAfter time.Duration
+	// And OpenStore, which stands in for [objects.Open].
+	OpenStore func(place string) (objects.Store, error)
 }
 
 // maxConnections is the API's share of the file descriptors, or of the memory.

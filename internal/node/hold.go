@@ -17,7 +17,10 @@ func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
 
 func (l *losses) holdOf(t *placement.Table, shard replication.Descriptor) journal.CallHold {
 	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
-	return journal.CallHold{Held: held, ReleasedMs: t.CallsReleasedMs, HoldsMs: t.CallHoldsMs, AfterLoss: held || t.CallsReleasedMs != 0 || l.in(t)}
+	return journal.CallHold{
+		Held: held, ReleasedMs: t.CallsReleasedMs, HoldsMs: t.CallHoldsMs, Unsettled: !held && t.CallsUnsettled,
+		AfterLoss: held || t.CallsReleasedMs != 0 || l.in(t),
+	}
 }
 
 // losses remembers of one table whether any shard has been recovered or restored, since every turn asks.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/archive/shipping"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
@@ -25,6 +26,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 	"github.com/keelhaul/keelhaul/internal/ops/vitals"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -56,6 +58,7 @@ type life struct {
 	monitor    *vitals.Monitor
 	tracer     *tracing.Tracer // nil unless there is a collector
 	backups    *backups
+	archive    *shipping.Agent
 	api        *gateway.Gateway
 
 	wired  atomic.Bool    // gossip may call into the other parts
@@ -141,30 +144,38 @@ func begin(cfg Config) (*life, error) {
 		TimerTime:      l.members.TimerTime,
 		Lineage:        func() ident.Cluster { return l.directory.Table().Lineage() },
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
+		RetentionNow:   func() (now, least time.Duration) { return l.directory.Table().Retentions() },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(batch []*host.Delivery) { l.router.Deliver(batch) },
 		Peers:          l.askHost,
 		Recovered:      l.recovered,
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
+		ServiceHolds:   serviceHolds(l.directory),
+		AwaitCallRate:  newCallRates(l).Await,
 		TokenFloor:     l.directory.TokenFloor,
 		SameDigests:    l.gate.SameDigests,
 		RoomFor:        l.roomFor,
-		Queue:          l.queue,
-		Memory:         waiting,
-		Workspace:      memory.share(workspaceShare),
-		Reads:          memory.reads(),
-		MemoryBudget:   memory.cache(idleShare),
-		TurnTimeout:    cfg.TurnTimeout,
-		ParkAfter:      cfg.ParkAfter,
-		Eager:          cfg.Eager,
+		Outcomes: outcomes.Open(outcomes.Config{
+			Env: e, Types: cfg.Types, Build: cfg.Executable, File: e.FS.PathJoin(cfg.Data, "outcomes"),
+		}),
+		Queue:        l.queue,
+		Memory:       waiting,
+		Workspace:    memory.share(workspaceShare),
+		Reads:        memory.reads(),
+		MemoryBudget: memory.cache(idleShare),
+		TurnTimeout:  cfg.TurnTimeout,
+		ParkAfter:    cfg.ParkAfter,
+		Eager:        cfg.Eager,
 	})
+	l.archive = newArchiveAgent(l)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
 		Excused:   func(peer ident.Node, silence time.Duration) bool { return l.witness.Excuses(peer, silence) },
 		Listed:    l.listed,
 		Roster:    l.roster,
+		Archived:  l.archive.Archived,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts, Checker: l.host.IndexChecker},
 		Unprepared: l.host.IndexChecker.Unprepared, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
@@ -177,12 +188,15 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
-		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
+		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Indexes: l.router, Cluster: cluster{l.directory, l}, Operator: operator{l.directory, cfg.Services}, Disks: cluster{l.directory, l}, Parking: l.router, Calls: l.router, Browser: l.router, Feeds: router.Feeds{Router: l.router},
 		Recoveries: l.directory.Recoveries,
 		Histories:  l.histories,
 		TokenFloor: l.directory.TokenFloor,
 		Schemas:    schemas{l},
 		Stored:     l.router,
+		Hosting:    l.router.Hosting,
+		Speaks:     l.router.Speaks,
+		Archive:    archiving{l.archive, l.answering},
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
 		Retention: l.retention,
@@ -196,10 +210,11 @@ func begin(cfg Config) (*life, error) {
 	return l, nil
 }
 
-// retention is zero until the node has a table.
+// retention is the least that the cluster has had, and so all that an id is sure of. It is zero until the node has a table.
 func (l *life) retention() time.Duration {
 	if table := l.directory.Table(); table != nil {
-		return table.Retention
+		_, least := table.Retentions()
+		return least
 	}
 	return 0
 }
@@ -220,6 +235,7 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.spreadHangs(living) })
 	l.chores.Go(func() { l.watchReach(living) })
 	l.chores.Go(func() { l.checkIndexes(living) })
+	l.chores.Go(func() { l.host.Outcomes.Keep(living) })
 	moved := make(chan error, 1)
 	go func() {
 		moved <- l.awaitMove(living)
@@ -310,6 +326,7 @@ func (l *life) end() error {
 		l.router.Close()
 		l.directory.Close()
 		l.store.Close()
+		l.archive.Close()
 		l.host.Close()
 		l.quarantine.Close()
 		l.monitor.Close()
@@ -346,16 +363,17 @@ func (l *life) lead(lead *replication.Lead) {
 			}
 		})
 	}
+	both.Go(func() { l.archive.Lead(lead) })
 	l.directory.Lead(lead)
 }
 
 // resolve prefers gossip's address for a peer, which follows a move at once.
 func (l *life) resolve(id ident.Node) (addr string, ok bool) {
 	if m, ok := l.members.View().Member(id); ok {
-		return membership.TransportAddr(m.Addr), true
+		return membership.TransportAddr(l.members.Locate(id, m.Addr)), true
 	}
 	if t := l.directory.Table(); t != nil && t.Seated(id) {
-		return membership.TransportAddr(t.Member(id).Addr), true
+		return membership.TransportAddr(l.members.Locate(id, t.Member(id).Addr)), true
 	}
 	return "", false
 }

@@ -33,8 +33,8 @@ const (
 )
 
 const (
-	// programMemory is the resident part of the executable.
-	programMemory = 32 << 20
+	// programMemory is the resident part of the executable. Parcelwise's is 39 MiB, of which S3's libraries are 4.
+	programMemory = 40 << 20
 	// burst is what work on the largest values has been seen to allocate during one collection.
 	burst = 64 << 20
 	// connectionCost is a connection's goroutines and buffers, with TLS.

@@ -25,7 +25,12 @@ func (g *group) applyLoop() {
 		if g.dropCache.Swap(false) {
 			g.cache = nil
 		}
-		if !g.do(func() { work, g.toApply = g.toApply, work[:0] }) {
+		work = work[:0]
+		if !g.do(func() {
+			if !g.appliesAfterFetches() {
+				work, g.toApply = g.toApply, work
+			}
+		}) {
 			return
 		}
 		slicer := admission.Slicer{Queue: g.store.Queue}

@@ -71,11 +71,12 @@ func (g *group) startCheck(index uint64, from []byte) {
 	default:
 		return
 	}
-	view := s.Disk.DB.NewSnapshot()
+	spans := g.machine.Spans(d)
+	view := s.Disk.DB.NewSnapshot(spans...)
 	s.tasks.Go(func() {
 		defer s.checking.give()
 		defer view.Close()
-		sum, next, err := checksum(view, g.machine.Spans(d), from, meta, &admission.Slicer{Queue: s.Queue})
+		sum, next, err := checksum(view, spans, from, meta, &admission.Slicer{Queue: s.Queue})
 		if s.fatal(err) != nil {
 			return
 		}

@@ -34,17 +34,11 @@ func (g *group) tellBallot(now tick) {
 	}
 }
 
-// deferToBallot puts off this replica's campaign until the next notice is overdue.
-func (g *group) deferToBallot(now tick) {
-	g.ballotUntil = now + 1 + stagger + g.store.slack()/2
-	g.campaignAt = max(g.campaignAt, g.ballotUntil)
-}
-
 // comesTooLate reports whether a message is from the leader that this replica gave up on, while its successor's ballot
 // waits for a disk. The new term will depose that leader in any case. To follow it again meanwhile would only spoil the ballot:
 // this replica would refuse its vote, or take entries that the candidate lacks, or be ordered to stand against it.
 func (g *group) comesTooLate(w *pb.Message, now tick) bool {
 	t := raftpb.MessageType(w.Type)
 	fromLeader := t == raftpb.MsgHeartbeat || t == raftpb.MsgApp || t == raftpb.MsgTimeoutNow
-	return fromLeader && g.leader == raft.None && w.Term == g.lostIn && w.Term == g.hard.term && now < g.ballotUntil
+	return fromLeader && g.leader == raft.None && w.Term == g.hard.term && g.election.replacing(w.Term, now)
 }

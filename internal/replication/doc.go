@@ -13,7 +13,7 @@
 // Each queue takes all that has gathered when it comes round, so batches grow
 // with the load. A leader's own sync runs beside its followers', and any majority
 // of them will do. Under a light load two queues are woken a little late, so that they
-// batch too: see pace.go for a leader's proposals, and lazy.go for a follower's applier.
+// batch too: see scheduler.go for a leader's proposals, and lazy.go for a follower's applier.
 //
 // What may leave a node before a sync, and why, is listed in unsynced.go.
 //

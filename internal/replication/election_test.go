@@ -70,6 +70,37 @@ func TestLeaderThatOnlyGossipHasLostIsReplaced(t *testing.T) {
 	}
 }
 
+// Two replicas go at once: one crashes, and the one with the longest log is stopping.
+func TestUnfitReplicaHandsOnTheLongestLog(t *testing.T) {
+	var lost atomic.Uint64
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) {
+		c.Advisor = bereaved{deaf{c.Advisor, c.Disk.Node(), &lost}, c.Transport.Refused}
+	}}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		leader, stopping, behind := w.Nodes[0], w.Nodes[1], w.Nodes[2]
+		l := w.Prefer(leader, rig.Shard)
+		w.Net.Cut(ips(leader), ips(behind))
+		w.set(l, 1, []byte("only two have this"))
+		lost.Store(uint64(stopping.ID))
+		leader.Crash()
+		w.Net.Heal()
+		start := time.Now()
+		_, l = w.Leader(rig.Shard, behind)
+		w.set(l, 2, []byte("after"))
+		if took := time.Since(start); took > 3*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// bereaved is gossip that also knows who has crashed.
+type bereaved struct {
+	replication.Advisor
+	crashed func(ident.Node) bool
+}
+
+func (b bereaved) Willing(n ident.Node) bool { return b.Advisor.Willing(n) && !b.crashed(n) }
+
 // Those who stay still count the removed replica until they hear that its
 // removal is committed, so they need its vote.
 func TestLeaderDiesWhenOnlyTheRemovedReplicaKnowsOfItsRemoval(t *testing.T) {

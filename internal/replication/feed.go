@@ -119,7 +119,7 @@ func (g *group) feed(id uint64, cued bool) {
 	}
 	var by poster = g.store.Transport
 	if g.proposing {
-		by = g.store.cork
+		by = g.store.scheduler.cork
 	}
 	if !g.store.postBy(by, p.node, w) {
 		g.raft.ReportUnreachable(id)

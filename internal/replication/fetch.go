@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -22,6 +24,7 @@ import (
 // A group that does wait needs only the sync. A small entry can be dear to apply, as a turn on a large state is, and
 // a replica may have missed millions. So one that is needed does not wait to apply what was committed
 // without it. For each new entry it still applies an old one, so its backlog cannot grow.
+// Applying is most of the work of a catch-up. So while any group waits for this node to fetch, all backlogs rest.
 
 const (
 	// maxWindow bounds a window, and the committed entries that an applier holds.
@@ -103,6 +106,7 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		for synced, applied := false, false; locked(func() {
 			synced, applied = g.written >= writes, g.applied.Index+g.allowedBacklog() >= commit
 		}) && !(synced && applied); {
+			wake.Up(g.applyWake) // it may be resting
 			select {
 			case <-g.progressed:
 			case <-ctx.Done():
@@ -118,11 +122,13 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	settle(nil)
 	defer g.awaitTurn(ctx)()
 	var ask pb.Fetch
+	var committed uint64 // by the leader
 	if !locked(func() {
 		o := g.offer
 		if g.offer = nil; g.fetched.term != o.Term {
 			g.fetched = entryID{term: o.Term}
 		}
+		committed = o.Commit
 		ask = pb.Fetch{
 			Shard: o.Shard, Epoch: o.Epoch, From: g.id, Term: o.Term,
 			After: max(o.Index, g.fetched.index), Bytes: o.Withheld.Bytes,
@@ -132,7 +138,10 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}
 	// take appends a piece, and reports whether that has brought the log on.
 	take := func() (advanced bool) {
-		if !s.Disk.SpendOnBacklog(int(ask.Bytes)) && g.atLeisure.Load() { // to stay behind is better than to fill the disk
+		// To stay behind is better than to fill the disk. But an entry that waits for its commit has been charged by its host.
+		needed := !g.atLeisure.Load()
+		fits := s.Disk.SpendOnBacklog(int(ask.Bytes), needed)
+		if !fits && (!needed || ask.After < committed) {
 			return false
 		}
 		if w := s.call(ctx, leader, &ask); w != nil {
@@ -199,6 +208,16 @@ func (g *group) noteBacklog(committed uint64, piece *pb.Message) {
 			g.backlog++
 		}
 	}
+	if !g.atLeisure.Load() && piece.Index+uint64(len(piece.Entries)) < piece.Commit {
+		g.store.handBacks.awaitedUntil.Store(int64(g.store.now() + beat))
+	}
+}
+
+// appliesAfterFetches reports whether a follower leaves its backlog for later, since commits wait for its node's fetches.
+func (g *group) appliesAfterFetches() bool {
+	s := g.store
+	return int64(s.now()) < s.handBacks.awaitedUntil.Load() && g.role == raft.StateFollower && g.leader != raft.None &&
+		g.shard != ident.Directory && g.applied.Index+g.allowedBacklog() >= g.hard.commit
 }
 
 func (g *group) allowedBacklog() uint64 {

@@ -66,3 +66,28 @@ func TestReplicaThatHasCaughtUpIsNotPutOffAgain(t *testing.T) {
 		}
 	})
 }
+
+// Applying is most of the work of a catch-up, and a vote needs only the log.
+func TestNeededReplicaAppliesOnlyOnceItHasTheLog(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		const missed = 400
+		l, back := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+		back.Crash()
+		for range missed {
+			w.set(l, 1, make([]byte, 50<<10))
+		}
+		time.Sleep(2 * time.Second) // until none is in memory, from where it would be pushed
+		back.Restart()
+		back.DelaySyncs(90 * time.Millisecond) // the leader counts on the other follower for a second yet
+		w.Nodes[1].Crash()
+		w.set(l, 2, []byte("needs it"))
+		if st := statusOf(back, rig.Shard); st.Applied > missed/2 {
+			t.Errorf("it had applied %d entries of %d before it could vote", st.Applied, st.LastIndex)
+		}
+		time.Sleep(2 * time.Second)
+		if st := statusOf(back, rig.Shard); st.Applied != st.LastIndex {
+			t.Errorf("it has still applied only %d entries of %d", st.Applied, st.LastIndex)
+		}
+		back.DelaySyncs(0)
+	})
+}

@@ -58,12 +58,19 @@ type group struct {
 	floor      uint64            // every replica has the log up to here
 
 	lead      *Lead // while this node may propose
-	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
+	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the scheduler
 	hearing   bool  // or it follows from a post, on the connection's reader
+
+	roleSince tick      // when its role or its leader last changed
+	termSince tick      // when its term last did
+	commits   [2]uint64 // the commit index at the last beat, and at the one before
+	lastSeen  uint64    // the log's last index at the last tick
+	election  election
 	health    leaderHealth
+	transfer
 	fetcher
-	election
-	recall
+	rejoin    rejoin
+	inherited entryID // the last term in which it led and applied an earlier leader's change; see [group.confirmed]
 	audit
 	heartbeatCoalescer
 	currency
@@ -143,14 +150,14 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
 	g.syncedTerm = rows.hard.Term
 	g.describe(rows.desc)
-	g.campaignAt, g.graceFrom = s.now(), s.now()
+	g.election, g.graceFrom = election{random: s.Env.Rand.IntN, campaignAt: s.now()}, s.now()
 	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
 		return nil, err
 	}
 	if g.lineage, err = openLineage(s.Disk.DB, shard, rows.truncated.Index); err != nil {
 		return nil, err
 	}
-	g.recall = recall{recalled: rows.hard.Recalled, openAt: s.now()}
+	g.rejoin = rejoin{recalled: rows.hard.Recalled, openAt: s.now()}
 	if g.hard.commit > g.entries.last {
 		return nil, fmt.Errorf("%w: shard %d's log ends before its commit index", disk.ErrCorrupt, shard)
 	}
@@ -370,7 +377,7 @@ func (g *group) grantPreVotes(messages []*raftpb.Message) (rest []*raftpb.Messag
 }
 
 func (g *group) hardState() *pb.HardState {
-	return &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit, Recalled: g.recalled}
+	return &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit, Recalled: g.rejoin.recalled}
 }
 
 // stored runs once a write is in the store, perhaps not yet synced.
@@ -422,13 +429,13 @@ func (g *group) sendBy(by poster, m *raftpb.Message) {
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
 		w.CatchingUp = g.store.handBacks.catchingUp(g.store.now()) || g.store.Unprepared != nil && g.store.Unprepared(g.shard)
-		w.Limping, w.FailedTrials = g.store.now() < g.health.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
+		w.Limping, w.FailedTrials = g.health.declines(g.store.now()) || g.store.reach.failing(), g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
 	case raftpb.MsgVoteResp:
 		w.Boots = g.knownBoots()
 	case raftpb.MsgTimeoutNow:
-		w.Limping = g.degraded(g.store.now())
+		w.Limping = g.health.degraded(g.store.now())
 		g.noteOrder(m.GetTo())
 	}
 	g.store.postBy(by, p.node, w)
@@ -455,7 +462,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		g.answerRecall(from, w)
 		return
 	case w.Balloting:
-		g.deferToBallot(g.store.now())
+		g.election.ballotNoticed(g.store.now(), g.store.slack())
 		return
 	case g.comesTooLate(w, g.store.now()), !g.heeds(w), g.refusesFork(p, w, g.store.now()):
 		return
@@ -523,9 +530,12 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgVote:
 		if g.hard.term > term && g.hard.vote == w.From {
-			g.awaitBallot(now)
+			g.election.ballotBegun(now, g.store.slack())
 		}
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	case raftpb.MsgPreVote:
+		g.learnDecided(w.Decided)
+		g.outrun(w, now)
+	case raftpb.MsgPreVoteResp:
 		g.learnDecided(w.Decided)
 	case raftpb.MsgApp:
 		g.noteWithheld(w)

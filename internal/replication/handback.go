@@ -13,21 +13,37 @@ import (
 const (
 	// catchUpPause is longer than the gaps between the pieces and the snapshots of one catch-up.
 	catchUpPause = 2 * beat
+	// digestTime is for how long after that its flushes are blamed on it. Later they lag for the load, as all nodes' do.
+	digestTime tick = 300
 	// At each beat a node hands back one busy shard, and one more for every handBackShare that it leads.
 	handBackShare = 16
 )
 
 // handBacks is a node's part in that, as a transferee and as a leader.
 type handBacks struct {
-	behindUntil atomic.Int64
+	behindUntil  atomic.Int64
+	awaitedUntil atomic.Int64 // while commits wait for this node to fetch old entries
+
+	digestsUntil tick // the ticker's own
 
 	beat  tick // the latest at which it has handed back; the ticker's own
 	given int
 }
 
-// noteCatchUp runs at each tick. A catch-up does not count while the node has time to spare.
-func (h *handBacks) noteCatchUp(underWay bool, now tick) {
-	if underWay {
+// catchUpState is how a node stands at one tick.
+type catchUpState struct {
+	copying    bool // it is fetching logs, or receiving snapshots
+	spare      bool // it has processor time for more
+	flushesLag bool
+}
+
+// noteCatchUp runs at each tick. A catch-up does not count while the node has time to spare. But it lasts until the
+// node's flushes keep pace, or the turns of a shard that came back would wait for what has been copied.
+func (h *handBacks) noteCatchUp(c catchUpState, now tick) {
+	if c.copying {
+		h.digestsUntil = now + digestTime
+	}
+	if c.copying && !c.spare || c.flushesLag && now < h.digestsUntil {
 		h.behindUntil.Store(int64(now + catchUpPause))
 	}
 }

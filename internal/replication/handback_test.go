@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,38 +99,6 @@ func TestBusyShardsGoBackAFewAtATime(t *testing.T) {
 			t.Errorf("only %d shards have gone back", got)
 		}
 	})
-}
-
-// trusting is gossip that has noticed nothing yet.
-type trusting struct{ replication.Advisor }
-
-func (trusting) Willing(ident.Node) bool { return true }
-
-func TestBusyLeaderIsMissedSoonerThanAQuietOne(t *testing.T) {
-	config := three
-	config.Tune = func(c *replication.Config) { c.Advisor = trusting{c.Advisor} }
-	for busy, want := range map[bool][2]time.Duration{true: {time.Second, 1250 * time.Millisecond}, false: {1450 * time.Millisecond, 1750 * time.Millisecond}} {
-		// If only one follower has the last entry yet, the other may stand first, and lose.
-		for settling, lostBallot := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 0: 200 * time.Millisecond} {
-			t.Run(fmt.Sprint("busy=", busy, ",settling=", settling), func(t *testing.T) {
-				inWorld(t, config, func(t *testing.T, w *world) {
-					l := w.Prefer(w.Nodes[0], rig.Shard)
-					if busy {
-						defer w.keepProposing()()
-					}
-					time.Sleep(2 * time.Second)
-					w.set(l, 1, []byte("its last word"))
-					time.Sleep(settling)
-					w.Isolate(w.Nodes[0])
-					cut := time.Now()
-					w.Leader(rig.Shard, w.Nodes[1:]...)
-					if took := time.Since(cut); took < want[0] || took > want[1]+lostBallot {
-						t.Errorf("it was replaced after %v, and should be within %v, or %v more", took, want, lostBallot)
-					}
-				})
-			})
-		}
-	}
 }
 
 // So it is in the middle of a repair, whose newcomer has a slow disk: the election would need that one's vote.

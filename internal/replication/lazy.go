@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
@@ -16,7 +17,8 @@ import (
 // from the next append, just when that append's fsync is what somebody does wait for. So it lets
 // committed turns gather, and applies them together, with one wake-up and warm processor caches.
 
-// Each time that lazyBytes have gathered over all of a node's replicas, the one that has waited longest is woken.
+// Each time that lazyBytes have gathered over all of a node's replicas, the one that has waited longest is woken
+// as background work.
 // So an applier finds that much work, however many replicas there are, and they do not all take the processors
 // at once. None waits beyond the next tick. For a failover that is a fraction of a millisecond's work in each shard.
 const lazyBytes = 32 << 10
@@ -28,14 +30,15 @@ type lazyAppliers struct {
 	bytes  int
 }
 
-func (l *lazyAppliers) add(applier chan struct{}, bytes int) {
+func (l *lazyAppliers) add(q *admission.Queue, applier chan struct{}, bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !slices.Contains(l.asleep, applier) {
 		l.asleep = append(l.asleep, applier)
 	}
 	for l.bytes += bytes; l.bytes >= lazyBytes && len(l.asleep) > 0; l.bytes -= lazyBytes {
-		wake.Up(l.asleep[0])
+		next := l.asleep[0]
+		q.Later(func() { wake.Up(next) })
 		l.asleep = slices.Delete(l.asleep, 0, 1)
 	}
 	l.bytes %= lazyBytes
@@ -56,7 +59,7 @@ func (g *group) handToApplier(m *raftpb.Message) {
 	g.toApply = append(g.toApply, m)
 	g.applying += bytes
 	if g.mayApplyLater(m.Entries) {
-		g.store.lazy.add(g.applyWake, bytes)
+		g.store.lazy.add(g.store.Queue, g.applyWake, bytes)
 	} else {
 		wake.Up(g.applyWake)
 	}

@@ -157,7 +157,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 		g.proposing = true
 		g.advance()
 		g.proposing = false
-		l.proposals[len(l.proposals)-1].serial = g.store.pacer.add(len(data))
+		l.proposals[len(l.proposals)-1].serial = g.store.scheduler.proposed(len(data))
 		g.store.throttle.proposed.Add(int64(len(data)))
 	})
 	if !ran {
@@ -189,8 +189,7 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 // overwrites its own log, so during a Lead an index is enough to know it by.
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
-		l.g.store.pacer.done(l.proposals[0].serial)
-		l.g.store.rounds.committed(time.Since(l.proposals[0].at))
+		l.g.store.scheduler.applied(l.proposals[0].serial, time.Since(l.proposals[0].at))
 		done = l.proposals[0].done
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]

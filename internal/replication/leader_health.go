@@ -1,14 +1,6 @@
 package replication
 
-import (
-	"slices"
-	"sync/atomic"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
-)
+import "sync/atomic"
 
 // A node whose links lose or delay much of its traffic is not dead. Enough gets
 // through to satisfy gossip and Raft, while its commits take longer than its
@@ -134,7 +126,7 @@ func (d *decline) strike(now tick) {
 	}
 }
 
-// leaderHealth is how promptly a leader's entries commit.
+// leaderHealth decides whether a leader keeps its group, from how promptly its entries commit. It does no I/O.
 type leaderHealth struct {
 	synced  [lateAfter]uint64 // where its own synced log ended, at the last few ticks
 	commits lateness
@@ -150,122 +142,116 @@ type leaderHealth struct {
 	applyFrom tick
 }
 
-// watchHealth scores the quorum and each follower, at each tick of a leader.
-func (g *group) watchHealth(now tick) {
-	if g.applied.Index >= g.health.applyGoal {
-		g.health.applyGoal, g.health.applyFrom = g.hard.commit, now
-	}
-	slot := &g.health.synced[now%lateAfter]
-	due := *slot
-	late := g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now, false)
-	g.health.jammed = g.hard.commit < due && (g.health.jammed || !g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || g.peers[id].feed.flying < largePacket
-	}))
-	undelivered := g.undelivered(now)
-	g.health.commits.note(undelivered || late && !g.store.starved.Load() && !g.linksPrompt(now, true))
-	if undelivered && g.degraded(now) {
-		g.health.decline.renew(now)
-	}
-	if late {
-		g.store.census.late++
-	} else if g.hard.commit > g.commits[1] {
-		g.store.census.prompt++
-	}
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if id == g.id {
-			*slot = pr.Match
-		} else if g.responsive(id, now) && pr.State == tracker.StateReplicate { // one that is down or away is not slow
-			g.peers[id].noteLateness(pr.Match < due)
-		} else if now-g.peers[id].heard > staleAfter {
-			g.peers[id].returning = true
-		}
-	})
+// commitSample is how a leader stands at one tick.
+type commitSample struct {
+	synced, commit, applied uint64 // indexes in its own log
+
+	linksLate   bool // a quorum is in touch, but answers heartbeats late
+	excused     bool // by a starved node at either end
+	undelivered bool // the followers answer, but do not get what they fetch
+	awaitsLarge bool // every quorum has a large append on its way
 }
 
-// undelivered reports whether commits wait for followers that answer, but do not get what they fetch.
-// A starved node's connections break now and then, so with one at either end it takes more to say so.
-func (g *group) undelivered(now tick) bool {
-	return g.hard.commit < g.entries.last && g.inTouch(g.desc, now) && !g.desc.hasQuorum(func(id uint64) bool {
-		if id == g.id {
-			return true
-		}
-		p, enough := g.peers[id], lostFetches
-		if p.starved || g.store.starved.Load() {
-			enough *= 2
-		}
-		// If the shard has come back all the same, the others' links are no wider, and the entry must be let through.
-		if p.feed.fetches.repeats < enough && (g.health.unwilling || !p.feed.fetches.crawls(now)) {
-			return g.responsive(id, now)
-		}
-		pr, _ := g.progress(id)
-		return pr.Match >= p.feed.fetches.first
-	})
+// observe runs at each tick of a leader. It returns the index that followers
+// should have by now, and whether the links keep that from being committed.
+func (h *leaderHealth) observe(now tick, s commitSample) (due uint64, late bool) {
+	if s.applied >= h.applyGoal {
+		h.applyGoal, h.applyFrom = s.commit, now
+	}
+	due, h.synced[now%lateAfter] = h.synced[now%lateAfter], s.synced
+	late = s.commit < due && s.linksLate
+	h.jammed = s.commit < due && (h.jammed || s.awaitsLarge)
+	h.commits.note(s.undelivered || late && !s.excused)
+	if s.undelivered && h.degraded(now) {
+		h.decline.renew(now)
+	}
+	return due, late
 }
 
-// linksPrompt reports whether a quorum answers heartbeats in time, which takes no
-// sync. If it does and commits are late, the followers are slow at their disks, as
-// under overload, and would lead no better. Nor would starved ones, who may be excused.
-// A leader that waits beats at every tick.
-func (g *group) linksPrompt(now tick, excuse bool) bool {
-	return g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || now-g.peers[id].echoed <= lateAfter || excuse && g.peers[id].starved && g.responsive(id, now)
-	})
+// symptoms are what else may be wrong with a leader.
+type symptoms struct {
+	unfit            bool // its node may not lead
+	outOfReach       bool // too many followers cannot call it
+	replaying        bool // it is new, and far from having applied its log
+	starved          bool
+	isolated         bool // it can call nobody
+	learnerUnreached bool
+}
+
+// verdict says to whom a leader should hand its group, if there is such a replica.
+type verdict int
+
+const (
+	stay verdict = iota
+	mustResign
+	toComplainer
+	toAnyOther
+	toApplied
+	toFasterDisk
+	toBetterLinked
+	toPreferred
+)
+
+// judge weighs the reasons to hand over, the gravest first. The milder ones count only at a beat.
+func (h *leaderHealth) judge(now tick, s symptoms) verdict {
+	switch {
+	case s.unfit:
+		return mustResign
+	case s.outOfReach:
+		return toComplainer
+	case h.degraded(now):
+		return toAnyOther
+	case s.replaying:
+		return toApplied
+	case now%beat != 0:
+		return stay
+	case now-h.applyFrom > applyPatience && !s.starved:
+		// Its disk cannot keep up, though no single write stalls. Commits are prompt, and yet nobody is answered.
+		return toFasterDisk
+	case s.isolated:
+		return toBetterLinked
+	case s.learnerUnreached:
+		h.decline.renew(now) // or the shard would come straight back
+		return toBetterLinked
+	}
+	return toPreferred
 }
 
 // degraded reports whether commits have been late for long enough to hand over.
-func (g *group) degraded(now tick) bool {
-	return g.health.commits >= degradedAt && now >= g.health.restUntil
-}
+func (h *leaderHealth) degraded(now tick) bool { return h.commits >= degradedAt && now >= h.restUntil }
 
-// appliesLate reports whether this leader has long failed to apply what its followers have committed for it. Such is one
-// whose disk cannot keep up with the writes, though no single one stalls. Its commits are prompt, and yet nobody is answered.
-func (g *group) appliesLate(now tick) bool {
-	return now-g.health.applyFrom > applyPatience && !g.store.starved.Load()
-}
+// failing reports whether it is half way to that.
+func (h *leaderHealth) failing() bool { return h.commits >= degradedAt/2 }
 
-// resetHealth runs at every change of leader.
-func (g *group) resetHealth(now tick) {
-	if g.health.jammed {
-		g.health.decline.strike(now)
+// declines reports whether the replica asks not to be handed the shard.
+func (h *leaderHealth) declines(now tick) bool { return now < h.decline.until }
+
+// roleChanged runs at every change of role or of leader.
+func (h *leaderHealth) roleChanged(now tick) {
+	if h.jammed {
+		h.decline.strike(now)
 	}
-	rest := g.health.restUntil
-	if g.degraded(now) {
+	rest := h.restUntil
+	if h.degraded(now) {
 		rest = now + maxLateness
 	}
-	g.health = leaderHealth{restUntil: rest, backUntil: g.health.backUntil, decline: g.health.decline, unwilling: now < g.health.decline.until}
+	*h = leaderHealth{restUntil: rest, backUntil: h.backUntil, decline: h.decline, unwilling: h.declines(now)}
 }
+
+func (h *leaderHealth) leaderFound() { h.backUntil = 0 }
 
 // standBack begins to leave the shard to the others, if they are enough to elect a leader.
-func (g *group) standBack(now tick) {
-	if g.othersCanElect() {
-		g.health.backUntil = now + standBackFor
+func (h *leaderHealth) standBack(now tick, othersCanElect bool) {
+	if othersCanElect {
+		h.backUntil = now + standBackFor
 	}
-}
-
-func (g *group) othersCanElect() bool {
-	others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.store.self })
-	return len(others) > len(g.desc.Voters())/2
 }
 
 // standBackUnlessJustDone does not do so twice running: the others may be unable after all.
-func (g *group) standBackUnlessJustDone(now tick) {
-	if g.health.backUntil+standBackFor <= now {
-		g.standBack(now)
+func (h *leaderHealth) standBackUnlessJustDone(now tick, othersCanElect bool) {
+	if h.backUntil+standBackFor <= now {
+		h.standBack(now, othersCanElect)
 	}
 }
 
-func (g *group) standsBack(now tick) bool { return now < g.health.backUntil }
-
-// stepAside hands over to any of the others. The next in line might have the
-// same trouble, and hand the shard straight back. One that has lately been degraded itself is the last resort.
-func (g *group) stepAside(now tick, others []ident.Node) {
-	g.standBackUnlessJustDone(now)
-	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
-		r, _ := g.desc.on(n)
-		return r.ID == g.id || now < g.peers[r.ID].degradedUntil || g.peers[r.ID].offer.putsOff(now)
-	}))
-	if !g.handingOver() {
-		g.resign(others)
-	}
-}
+func (h *leaderHealth) standsBack(now tick) bool { return now < h.backUntil }

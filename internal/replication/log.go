@@ -48,6 +48,7 @@ type raftLog struct {
 	large   []sized // the entries that are over pieceBytes
 	last    uint64
 	bytes   int // roughly, on disk
+	keeper  logKeeper
 
 	tail      []*raftpb.Entry // ends at last
 	tailBytes int

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -27,7 +25,7 @@ func newMetrics(s *Store) metrics {
 		}
 		return 0
 	})
-	gauge("round_seconds", "How long this node lets turns gather for their entries. It is zero unless the node is busy.", func() float64 { return time.Duration(s.rounds.period.Load()).Seconds() })
+	gauge("round_seconds", "How long this node lets turns gather for their entries. It is zero unless the node is busy.", func() float64 { return s.scheduler.round().Seconds() })
 	gauge("log_memory_bytes", "Bytes of the logs' last entries that are kept in memory.", func() float64 { return float64(s.memory.tails.Load()) })
 	return metrics{
 		leads:         counter("leads_total", "Times that this node began to lead a shard."),

@@ -260,15 +260,3 @@ func (l *Lead) Unreached() (nodes []ident.Node) {
 	l.do(func() { nodes = l.g.unreachedLearners(l.g.store.now(), learnerPatience+4*beat) })
 	return nodes
 }
-
-// yieldToBetterLinked hands the shard to a voter that could serve at once, and has not
-// lately declined it, as one with the same trouble does. If there is none, it stays.
-func (g *group) yieldToBetterLinked(now tick) {
-	for _, n := range g.candidates() {
-		r, _ := g.desc.on(n)
-		if p := g.peers[r.ID]; r.ID != g.id && g.keepsUp(r, now) && p.lateness < degradedAt && !p.starved && !p.offer.putsOff(now) {
-			g.handOver(r)
-			return
-		}
-	}
-}

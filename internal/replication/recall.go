@@ -14,71 +14,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// A disk that cannot prove that it has all its writes (see [disk.Disk.Boot]) may have lost a vote
-// or an acknowledgement, and the only sure witness of one is another replica. So each replica on
-// such a disk is unsure: it takes no part in Raft until it has recalled, from the others, the most
-// that it can have promised. This is the recovery protocol of Viewstamped Replication.
-//
-// It needs the term and the last entry of
-//
-//   - every other voter, sure or not, so that a group which lost all power starts again; or
-//   - a majority that is sure without it, with the leader among them.
-//
-// Either meets every majority that it can have been part of, in a replica that remembers, if any
-// does. It then takes the highest term with its vote spent, and from then on votes for no log, its
-// own included, that is behind the longest. So whoever it elects has all that it acknowledged.
-//
-// The voters are those of the newest descriptor that any answer has. That is enough, though the
-// group may have changed again. A majority meets the majorities of the next membership too, and a
-// replica that has the change after that in its log has applied the next before it answers.
-//
-// To insist on a log whose holder cannot be elected would end the group. So a learner, or a voter
-// that knows of its removal, answers only for what it knows to be committed. Nothing more may
-// rest on its word, and so it is sent no entry beyond a change of its own place: see [group.feedLimit].
+// This file is a replica's part in the recall of rejoin.go: it asks, answers, and saves the result.
 
-const (
-	// recallBriskly is for how long the silent are asked at every tick, and not at every beat.
-	recallBriskly tick = 20
-	// recallAgain is how often those are asked that have answered, since their answers may change.
-	recallAgain = 2 * beat
-)
-
-// recall is a replica's part in that.
-type recall struct {
-	recalled *pb.Recalled // saved with the vote, and never changed in place; nil if it never had to
-
-	nonce   uint64                      // of its questions
-	askedAt time.Time                   // when that was drawn
-	openAt  tick                        // when it was opened
-	answers map[uint64]*pb.Recollection // while it is unsure
-
-	inherited entryID // the last term in which it led and applied an earlier leader's change; see [group.confirmed]
-}
-
-func (g *group) unsure() bool { return g.recalled.GetBoot() != g.store.Disk.Boot() }
-
-// behindRecall reports whether a log that ends so may lack an entry that this replica once acknowledged.
-func (g *group) behindRecall(term, index uint64) bool {
-	r := g.recalled
-	return term < r.GetLastTerm() || term == r.GetLastTerm() && index < r.GetLastIndex()
-}
+func (g *group) unsure() bool { return g.rejoin.unsure(g.store.Disk.Boot()) }
 
 // mayStand reports whether this replica could vote for itself.
 func (g *group) mayStand() bool {
-	return !g.unsure() && !g.behindRecall(g.entries.lastTerm(), g.entries.last)
+	return !g.unsure() && !g.rejoin.behind(g.entries.lastTerm(), g.entries.last)
 }
 
-// heeds reports whether Raft may see a peer's message.
 func (g *group) heeds(w *pb.Message) bool {
-	switch raftpb.MessageType(w.Type) {
-	case raftpb.MsgVote:
-		return !g.unsure() && !g.behindRecall(w.LogTerm, w.Index) && w.Term > g.recalled.GetSpent()
-	case raftpb.MsgPreVote:
-		return !g.unsure() && !g.behindRecall(w.LogTerm, w.Index)
-	case raftpb.MsgTimeoutNow:
-		return g.mayStand()
-	}
-	return !g.unsure()
+	return g.rejoin.heeds(w, g.store.Disk.Boot(), entryID{term: g.entries.lastTerm(), index: g.entries.last})
 }
 
 // confirmed reports whether a leader's present voters have its log. What it committed along with an
@@ -137,23 +83,22 @@ func (g *group) tickRecall(now tick) {
 	if s.vouched.Load() && !g.mayStand() {
 		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
-	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.recalled.Holder), 0) {
-		g.recalled, g.nonce = nil, 0 // the longest log has gone down since, so it asks the rest again
+	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.rejoin.recalled.Holder), 0) {
+		g.rejoin.recalled, g.rejoin.nonce = nil, 0 // the longest log has gone down since, so it asks the rest again
 	}
 	// A question must carry a number of this boot, which the answer's sync then saves.
 	if !g.unsure() || !s.Disk.BootSaved() || g.weighAnswers() {
 		return
 	}
-	for g.nonce == 0 {
-		g.nonce, g.askedAt = s.Env.Rand.Uint64(), time.Now()
+	for g.rejoin.nonce == 0 {
+		g.rejoin.nonce, g.rejoin.askedAt = s.Env.Rand.Uint64(), time.Now()
 	}
-	for _, r := range g.newestDescriptor().Replicas {
+	for _, r := range g.rejoin.newest(g.desc).Replicas {
 		g.peer(r.ID, r.Node)
 	}
 	for id, p := range g.peers { // a leader that has spoken is among them, though no descriptor here names it
-		silent := g.answers[id] == nil && (now-g.openAt < recallBriskly || now%beat == 0)
-		if p.node != s.self && (silent || now%recallAgain == 0) {
-			s.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.nonce})
+		if p.node != s.self && g.rejoin.asks(id, now) {
+			s.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.rejoin.nonce})
 		}
 	}
 }
@@ -209,24 +154,10 @@ func (s *Store) answerForNobody(to ident.Node, question *pb.Message) {
 }
 
 func (g *group) hearAnswer(w *pb.Message) {
-	if !g.unsure() || w.Recall != g.nonce {
-		return
+	if g.unsure() && w.Recall == g.rejoin.nonce {
+		g.rejoin.hear(w.From, w.Recollection)
+		g.weighAnswers()
 	}
-	if g.answers == nil {
-		g.answers = map[uint64]*pb.Recollection{}
-	}
-	g.answers[w.From] = w.Recollection
-	g.weighAnswers()
-}
-
-func (g *group) newestDescriptor() Descriptor {
-	d := g.desc
-	for _, a := range g.answers {
-		if a.Desc.GetGeneration() > d.Generation {
-			d = descriptorOf(a.Desc)
-		}
-	}
-	return d
 }
 
 // silent lists the replicas of d whose answers would make the set complete. Of one or two voters
@@ -235,12 +166,12 @@ func (g *group) newestDescriptor() Descriptor {
 func (g *group) silent(d Descriptor) (nodes []ident.Node) {
 	othersSuffice := d.hasQuorum(func(id uint64) bool { return id != g.id })
 	var silence time.Duration
-	if g.nonce != 0 {
-		silence = time.Since(g.askedAt)
+	if g.rejoin.nonce != 0 {
+		silence = time.Since(g.rejoin.askedAt)
 	}
 	for _, r := range d.Replicas {
 		excused := r.Learner && (othersSuffice || g.store.Gone != nil && g.store.Gone(r.Node))
-		if r.ID != g.id && g.answers[r.ID] == nil && !excused && !g.store.excuses(r.Node, silence) {
+		if r.ID != g.id && g.rejoin.answers[r.ID] == nil && !excused && !g.store.excuses(r.Node, silence) {
 			nodes = append(nodes, r.Node)
 		}
 	}
@@ -253,29 +184,17 @@ func (s *Store) excuses(n ident.Node, silence time.Duration) bool {
 
 // weighAnswers ends the recall if the answers are enough.
 func (g *group) weighAnswers() (ended bool) {
-	d := g.newestDescriptor()
-	r := &pb.Recalled{Boot: g.store.Disk.Boot(), Spent: g.hard.term}
-	var leadersTerm uint64
-	for _, replica := range d.Replicas {
-		a := g.answers[replica.ID]
-		if r.Spent = max(r.Spent, a.GetTerm()); a.GetLeads() {
-			leadersTerm = max(leadersTerm, a.Term)
-		}
-		if a != nil && (a.LastTerm > r.LastTerm || a.LastTerm == r.LastTerm && a.LastIndex > r.LastIndex) {
-			r.LastTerm, r.LastIndex, r.Holder = a.LastTerm, a.LastIndex, uint64(replica.Node)
-		}
-	}
-	// The leader may still count a lost acknowledgement toward an entry that no other has yet.
-	led := leadersTerm == r.Spent && d.hasQuorum(func(id uint64) bool { return g.answers[id].GetSure() })
-	if ended = led || len(g.silent(d)) == 0; ended {
+	d := g.rejoin.newest(g.desc)
+	r := g.rejoin.weigh(d, g.store.Disk.Boot(), g.hard.term, len(g.silent(d)))
+	if r != nil {
 		g.endRecall(r)
 	}
-	return ended
+	return r != nil
 }
 
 // endRecall saves what the replica has learnt. Whatever it says from now on waits behind that write.
 func (g *group) endRecall(r *pb.Recalled) {
-	g.recalled, g.answers = r, nil
+	g.rejoin.recalled, g.rejoin.answers = r, nil
 	if r.Spent > g.hard.term {
 		// Raft takes a term only from a message. It refuses this request, and the refusal goes nowhere.
 		// A replica that is vouched for may have a leader, or be one, and would ignore any request but a hand-over's.
@@ -286,7 +205,7 @@ func (g *group) endRecall(r *pb.Recalled) {
 	g.advance()
 	g.writing++
 	g.store.writer.add(write{g: g, hard: g.hardState()})
-	g.campaignAt = g.store.now()
+	g.election.begin(g.store.now())
 }
 
 // recalledAtSplit is for the replica that the next entry makes. If that entry may date from
@@ -294,7 +213,7 @@ func (g *group) endRecall(r *pb.Recalled) {
 func (g *group) recalledAtSplit() *pb.Recalled {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.unsure() || g.behindRecall(g.applied.Term, g.applied.Index) {
+	if g.unsure() || g.rejoin.behind(g.applied.Term, g.applied.Index) {
 		return nil
 	}
 	return g.store.sure()
@@ -305,7 +224,7 @@ func (g *group) recalledAtSplit() *pb.Recalled {
 func (s *Store) recalledAtInstall(d Descriptor, old *group) *pb.Recalled {
 	switch self, _ := d.on(s.self); {
 	case old != nil && old.id == self.ID && old.epoch == d.Epoch:
-		return old.recalled
+		return old.rejoin.recalled
 	case s.Disk.Settled():
 		return s.sure()
 	}
@@ -348,12 +267,12 @@ func (s *Store) Unsure() (waits []Wait) {
 		case !g.stopped && s.disputed():
 			waits = append(waits, Wait{g.shard, s.whoIs(silent)})
 		case g.stopped || g.mayStand():
-		case !g.desc.votes(s.self) && !g.newestDescriptor().votes(s.self):
+		case !g.desc.votes(s.self) && !g.rejoin.newest(g.desc).votes(s.self):
 			// While it is unsure it takes no entries, so only the answers can tell it of its promotion.
 		case g.unsure():
-			waits = append(waits, Wait{g.shard, g.silent(g.newestDescriptor())})
+			waits = append(waits, Wait{g.shard, g.silent(g.rejoin.newest(g.desc))})
 		case g.leader == raft.None:
-			waits = append(waits, Wait{g.shard, []ident.Node{ident.Node(g.recalled.Holder)}})
+			waits = append(waits, Wait{g.shard, []ident.Node{ident.Node(g.rejoin.recalled.Holder)}})
 		}
 		g.mu.Unlock()
 	}

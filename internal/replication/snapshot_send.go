@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
@@ -72,10 +74,11 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		return err
 	}
 	defer done()
-	if !g.do(func() {}) {
+	spans := []Span{{Start: rowKey(g.shard, 0), End: rowKey(g.shard, rowTombstone)}}
+	if !g.do(func() { spans = append(spans, g.machine.Spans(g.desc)...) }) { // a later split only narrows them
 		return ErrLeadOver
 	}
-	view := s.Disk.DB.NewSnapshot()
+	view := s.Disk.DB.NewSnapshot(spans...)
 	defer view.Close()
 	rows, err := load(view, g.shard)
 	if err != nil {
@@ -109,41 +112,87 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 		verdict <- err
 	})
 
-	chunk, size := spareChunks.Get().(*gatheredChunk), 0
-	defer chunk.release()
-	var sendErr error
-	slicer := admission.Slicer{Queue: s.Queue}
-	send := func(key, value []byte) bool {
-		if size += len(key) + len(value); size < chunkBytes {
-			chunk.Keys, chunk.Values = append(chunk.Keys, chunk.keep(key)), append(chunk.Values, chunk.keep(value))
-			return true
-		}
-		slicer.Step()
-		// The last row, which may be large, is sent from where it lies.
-		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
+	out := chunkSender{chunk: spareChunks.Get().(*gatheredChunk), slicer: admission.Slicer{Queue: s.Queue}}
+	defer out.chunk.release()
+	out.deliver = func(chunk *pb.Chunk, size int) error {
 		s.throttle.wait(ctx, size)
 		chunk.Urgent = s.copyIsAwaited()
-		var release func()
-		if release, sendErr = s.memory.out.reserve(ctx, to, size); sendErr == nil {
-			sendErr = st.write(chunk)
-			release()
+		release, err := s.memory.out.reserve(ctx, to, size)
+		if err != nil {
+			return err
 		}
-		chunk.empty()
-		size = 0
-		return sendErr == nil
+		defer release()
+		return st.write(chunk)
 	}
-	if err = g.scanLineage(rows.applied.Index, send); err == nil && sendErr == nil {
-		err = scan(view, g.machine.Spans(rows.desc), nil, send)
+	if err = g.scanLineage(rows.applied.Index, out.add); err == nil {
+		err = out.addAll(view, g.machine.Spans(rows.desc))
 	}
 	// Rows that could not be read must never arrive as a shorter snapshot.
-	if err := errors.Join(s.fatal(err), sendErr); err != nil {
+	if err := errors.Join(s.fatal(err), out.err); err != nil {
 		return err
 	}
-	chunk.Last = true
-	if err := st.write(chunk); err != nil {
+	out.chunk.Last = true
+	if err := st.write(out.chunk); err != nil {
 		return err
 	}
 	return <-verdict
+}
+
+// chunkSender gathers rows, and delivers each chunk that they fill.
+type chunkSender struct {
+	deliver func(_ *pb.Chunk, size int) error
+	slicer  admission.Slicer
+
+	chunk *gatheredChunk
+	size  int
+	err   error // of a delivery, after which it takes no more
+}
+
+// add reports whether it takes more rows.
+func (c *chunkSender) add(key, value []byte) bool {
+	c.size += len(key) + len(value)
+	if c.size < chunkBytes {
+		c.chunk.Keys, c.chunk.Values = append(c.chunk.Keys, c.chunk.keep(key)), append(c.chunk.Values, c.chunk.keep(value))
+		return true
+	}
+	// The last row, which may be large, is sent from where it lies.
+	c.chunk.Keys, c.chunk.Values = append(c.chunk.Keys, key), append(c.chunk.Values, value)
+	c.flush()
+	return c.err == nil
+}
+
+func (c *chunkSender) flush() {
+	c.err = c.deliver(&c.chunk.Chunk, c.size)
+	c.chunk.empty()
+	c.size = 0
+}
+
+// addAll reads a chunk at a time. An iterator keeps a window of the memtable, so none stays open while
+// a chunk waits for the receiver, unless it lends that a row which is too large to be copied.
+func (c *chunkSender) addAll(r disk.Reader, spans []Span) error {
+	for from := []byte{}; from != nil && c.err == nil; {
+		var next []byte
+		sent := false
+		err := scan(r, spans, from, func(key, value []byte) bool {
+			if sent || c.size > 0 && c.size+len(key)+len(value) >= chunkBytes {
+				next = bytes.Clone(key)
+				return false
+			}
+			c.slicer.Step()
+			sent = len(key)+len(value) >= chunkBytes
+			return c.add(key, value)
+		})
+		if err != nil {
+			return err
+		} else if next != nil && !sent {
+			c.flush()
+		}
+		from = next
+		for len(spans) > 1 && !spans[0].Contains(from) {
+			spans = spans[1:]
+		}
+	}
+	return nil
 }
 
 // A gatheredChunk is one whose memory serves for the next, and for the next snapshot's.

@@ -1,6 +1,9 @@
 package replication
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A node that is kept waiting for its processors reads and answers late, just as if its links
 // were bad. But moving its shards would only move the load, and throw away the turns under way.
@@ -54,6 +57,21 @@ func (s *pauseStreak) note(heard, now tick) {
 // keepsPausing reports whether a leader is in such a streak. A follower that is starved itself cannot tell.
 func (g *group) keepsPausing(leader *peer) bool {
 	return leader.starved && leader.pauses.silences >= pauseStreakAt && !g.store.starved.Load()
+}
+
+// syncWatch tells whether the node's own disk is slow, by the latest beat in which any sync ended.
+type syncWatch struct {
+	slow atomic.Bool
+
+	count uint64 // the ticker's own
+	total time.Duration
+}
+
+func (w *syncWatch) note(count uint64, total time.Duration) {
+	if count > w.count {
+		w.slow.Store((total-w.total)/time.Duration(count-w.count) > tickEvery)
+	}
+	w.count, w.total = count, total
 }
 
 // census counts, at one tick, the busy shards that a node leads.

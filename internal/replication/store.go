@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,8 @@ type Config struct {
 	// Unprepared, unless nil, reports whether a shard that has a sound leader should stay there for now, and not be
 	// handed back to this node. It delays no election. It must not block.
 	Unprepared func(ident.Shard) bool
+	// Archived, unless nil, gives the last entry of a shard that the archive does not need. It must not block.
+	Archived func(ident.Shard) uint64
 	// Observer is nil except in simulations.
 	Observer Observer
 	// Queue paces catching up, snapshots and checksums.
@@ -63,7 +66,7 @@ type Config struct {
 	OnLead func(*Lead)
 
 	// LogBytes bounds the logs that are kept for lagging replicas, over all
-	// shards. The default is 8 GiB. They are also kept within [disk.Disk.RoomForLogs].
+	// shards. By default only the disk and the memory do: see logkeep.go.
 	LogBytes int
 	// CacheBytes bounds the machines' caches, over all shards. The default is 32 MiB.
 	CacheBytes int
@@ -75,7 +78,7 @@ type Config struct {
 	CheckEvery time.Duration
 	// TrialEvery is how often the node tries whether it can call a peer. The default is 2 s, and see reach.go.
 	TrialEvery time.Duration
-	// BusyRate is how many writes a second make the node propose in rounds. The default follows its processors: see rounds.go.
+	// BusyRate is how many writes a second make the node propose in rounds. The default follows its processors: see scheduler.go.
 	BusyRate int
 }
 
@@ -84,9 +87,7 @@ type Store struct {
 	Config
 	self      ident.Node
 	writer    *writer
-	cork      *transport.Cork // on proposals' appends
-	pacer     pacer
-	rounds    rounds
+	scheduler *commitScheduler
 	lazy      lazyAppliers
 	handBacks handBacks
 	openings  atomic.Uint64 // of replicas
@@ -96,6 +97,7 @@ type Store struct {
 	dispute   dispute
 	strangers strangers
 	reach     reach
+	busyPeers busyPeers // the ticker's own
 	metrics   metrics
 
 	ctx    context.Context
@@ -114,8 +116,9 @@ type Store struct {
 
 	starved   atomic.Bool  // see starved.go
 	slowUntil atomic.Int64 // likewise
-	census    census       // the ticker's own
-	logged    int          // the bytes of all logs at the last tick; likewise
+	syncs     syncWatch
+	census    census    // the ticker's own
+	logs      logBudget // likewise
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64
@@ -140,7 +143,7 @@ type Store struct {
 
 // New makes a store, which takes no part in any group until [Store.Start].
 func New(c Config) *Store {
-	c.LogBytes = cmp.Or(c.LogBytes, 8<<30)
+	c.LogBytes = cmp.Or(c.LogBytes, math.MaxInt)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
@@ -159,17 +162,15 @@ func New(c Config) *Store {
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
 		peerSeqs:   newPeerSeqs(),
+		busyPeers:  busyPeers{},
 		strangers:  strangers{at: map[ident.Node]tick{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
-	s.writer, s.cork = startWriter(s), c.Transport.NewCork()
-	s.rounds = rounds{pacer: &s.pacer, now: c.Env.Now, busyRate: float64(c.BusyRate)}
-	s.pacer.start = func() {
-		s.writer.start()
-		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
-	}
+	s.writer = startWriter(s)
+	s.scheduler = newCommitScheduler(s.writer.start, c.Transport.NewCork(), c.Env.Now, c.BusyRate)
+	c.Transport.OnSilence(s.replaceSilent)
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.AfterPosts(s.writer.startHeard)
@@ -180,7 +181,7 @@ func New(c Config) *Store {
 }
 
 // Start opens the replicas on the disk, and lets them vote. The caller must
-// have trusted the disk. If that took [disk.Disk.TrustUnproven], they first ask their peers: see recall.go.
+// have trusted the disk. If that took [disk.Disk.TrustUnproven], they first ask their peers: see rejoin.go.
 func (s *Store) Start() error {
 	return s.rebuild(func() error {
 		shards, err := savedShards(s.Disk.DB)
@@ -276,25 +277,31 @@ func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
 
 func (s *Store) tickLoop() {
 	var late lateness
+	var logs []keptLog
 	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
-		s.rounds.review()
+		s.scheduler.review()
 		now := tick(s.ticks.Add(1))
 		if now%beat == 0 {
-			s.throttle.review(s.Env.Busy, s.rounds.period.Load() != 0)
+			s.syncs.note(s.Disk.SyncTime())
+			s.throttle.review(s.Env.Busy, s.scheduler.round() != 0)
 		}
-		s.handBacks.noteCatchUp((s.catchingUp.inUse() || len(s.receiving) > 0) && !s.throttle.spare, now)
-		logged := 0
+		s.handBacks.noteCatchUp(catchUpState{
+			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.throttle.spare, flushesLag: s.Disk.DB.FlushesLag(),
+		}, now)
+		logs = logs[:0]
 		for _, g := range s.all() {
 			g.do(func() {
 				g.tick(now)
-				logged += g.entries.bytes
+				logs = append(logs, g.keptLog())
+				s.busyPeers.note(g.feeder(), now)
 			})
 		}
-		s.logged = logged
+		s.logs.review(logs, s.logLimit())
+		s.busyPeers.each(now, s.Transport.Watch)
 		s.noteCensus(s.census, now)
 		s.census = census{}
 		rest := s.Env.Pulse.Until(tickEvery)

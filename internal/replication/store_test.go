@@ -313,6 +313,36 @@ func TestSplit(t *testing.T) {
 	}
 }
 
+// Four logs together take a fifth more than there is room for.
+func TestAbsenceCostsOnlyTheCopiesForWhichThereIsNoRoom(t *testing.T) {
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 1 << 20 }}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		const quarter = ident.Slices / 4
+		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 512, 32<<10) // so that each log is far smaller than its shard
+		var leads []*replication.Lead
+		for i := range ident.Shard(4) {
+			if i < 3 {
+				w.Must(w.Prefer(w.Nodes[0], rig.Shard+i).Split(t.Context(), ident.Slice(i+1)*quarter, rig.Shard+i+1))
+			}
+			leads = append(leads, w.Prefer(w.Nodes[0], rig.Shard+i))
+		}
+		time.Sleep(time.Minute)
+		absent := w.Nodes[2]
+		absent.Crash()
+		for range 30 {
+			for i, l := range leads {
+				w.set(l, ident.Slice(i)*quarter, make([]byte, 10<<10))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		absent.Restart()
+		w.converge(absent)
+		if n := snapshots(absent); n != 1 {
+			t.Errorf("it needed %.0f copies", n)
+		}
+	})
+}
+
 func TestRecoverKeepsWhatTheSurvivorHas(t *testing.T) {
 	inBothStores(t, rig.Config{Nodes: 5, Replicas: 3}, func(t *testing.T, w *world) {
 		survivor := w.Nodes[2]

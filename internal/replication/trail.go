@@ -154,33 +154,56 @@ func readTrail(r disk.Reader, d Descriptor, applied uint64) (savedTrail, error) 
 	return t, nil
 }
 
-// bridge finds the last write to some slices that a log lacks, and the first that it has.
-func (t savedTrail) bridge(over ident.Range, logAfter uint64) (_ ident.Bridge, ok bool) {
-	b := ident.Bridge{Range: over, Since: ident.Entry{Index: t.head.Since.GetIndex(), Term: t.head.Since.GetTerm()}, Until: t.head.Through}
+// bridges finds, for each of some slices, the last write that a log lacks and the first that it has.
+// A slice has no bridge if the trail may lack a write to it too. Neighbours with the same last write share one.
+func (t savedTrail) bridges(over ident.Range, logAfter uint64) (found ident.Bridges) {
+	since := ident.Entry{Index: t.head.Since.GetIndex(), Term: t.head.Since.GetTerm()}
+	each := slices.Repeat(ident.Bridges{{Since: since, Until: t.head.Through}}, int(over.End-over.Start))
+	broken := make([]bool, len(each))
 	for _, f := range t.footprints {
-		switch index := f.Before.GetIndex() + 1; {
-		case !slices.ContainsFunc(f.Slices, func(s uint32) bool { return s == everySlice || over.Contains(ident.Slice(s)) }):
-		case index > logAfter:
-			b.Until = index - 1
-			return b, true
-		case index > t.head.Whole: // more may have followed
-			return b, false
-		default:
-			b.Since = ident.Entry{Index: index, Term: f.Term}
+		index := f.Before.GetIndex() + 1
+		for _, written := range f.Slices {
+			start, end := max(uint32(over.Start), written), min(uint32(over.End), written+1)
+			if written == everySlice {
+				start, end = uint32(over.Start), uint32(over.End)
+			}
+			for slice := start; slice < end; slice++ {
+				switch i := slice - uint32(over.Start); {
+				case index > logAfter:
+					each[i].Until = min(each[i].Until, index-1)
+				case index > t.head.Whole: // more may have followed
+					broken[i] = true
+				default:
+					each[i].Since = ident.Entry{Index: index, Term: f.Term}
+				}
+			}
 		}
 	}
-	return b, true
+	for i, b := range each {
+		slice, last := over.Start+ident.Slice(i), len(found)-1
+		switch {
+		case broken[i]:
+		case last >= 0 && found[last].Range.End == slice && found[last].Since == b.Since:
+			found[last].Range.End, found[last].Until = slice+1, min(found[last].Until, b.Until)
+		default:
+			b.Range = ident.Range{Start: slice, End: slice + 1}
+			found = append(found, b)
+		}
+	}
+	return found
 }
 
-// Bridges lead up to the log, for those unreadable ranges that have one.
+// Bridges lead up to the log, for those unreadable slices that have one.
 func (s Salvageable) Bridges() (bridges ident.Bridges) {
 	if s.trail.head == nil {
 		return nil
 	}
 	for _, bad := range s.Unreadable {
-		if b, ok := s.trail.bridge(bad, s.Log[0].Index); ok {
-			bridges = append(bridges, b)
+		parts := s.trail.bridges(bad, s.Log[0].Index)
+		if joined := parts.Joined(); len(joined) == 1 && len(parts) > 1 { // a planner of cluster version 12 joins none
+			bridges = append(bridges, joined...)
 		}
+		bridges = append(bridges, parts...)
 	}
 	return bridges
 }

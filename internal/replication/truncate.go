@@ -13,6 +13,12 @@ import (
 // are left for long are copied to the tree, which costs more.
 const truncateAt = 32 << 10
 
+// mostDropped entries go at a tick, since their lineage is written in one batch, and a log may have millions.
+const mostDropped = 16 * lineageRowEntries
+
+// leastWeighed is the size from which a log is worth the reads that tell the size of its shard.
+const leastWeighed = 256 << 10
+
 // catchUpTime is how long the log is kept at least for a replica that has had a snapshot, from then
 // or from when it last came closer to the log's end than it had been. While the replica answers it
 // gets as long as its snapshot took, which is what another would cost: writes may come in bursts.
@@ -51,23 +57,53 @@ func (c *catchUp) notePace(match, last uint64, now tick) {
 	}
 }
 
-// logShare is how much log a replica may keep for one that lags. The disk's room counts only
-// once all logs together have outgrown it, so one busy shard can use what the others leave.
-func (s *Store) logShare() int {
-	if room := s.Disk.RoomForLogs(); s.logged > room {
-		return s.share(min(room, s.LogBytes))
+// logLimit is what all of the node's logs may take.
+func (s *Store) logLimit() logSize {
+	return logSize{bytes: min(s.Disk.RoomForLogs(), s.LogBytes), entries: s.Memory / memoryPerEntry}
+}
+
+// logShare is how much of its log a replica keeps for one that lags, whatever its size and the others'.
+func (s *Store) logShare() int { return s.share(min(cheapLogs, s.logLimit().bytes)) }
+
+// keptLog is the group's part in [logBudget.review].
+func (g *group) keptLog() keptLog {
+	l := g.entries
+	spare := max(min(g.applied.Index, g.spareOfCopies()), l.truncated())
+	return keptLog{
+		shard: g.shard, worth: l.keeper.worth(),
+		size:  logSize{l.bytes, int(l.last - l.truncated())},
+		spare: logSize{l.bytesUpTo(spare), int(spare - l.truncated())},
 	}
-	return s.share(s.LogBytes)
+}
+
+// dropsLog reports whether the log is no longer to be kept for replicas that lag: see logkeep.go.
+func (g *group) dropsLog(cheap int) bool {
+	s, l := g.store, g.entries
+	facts := logFacts{bytes: l.bytes, truncated: l.truncated(), floor: g.floor, erasure: g.applied.Purge}
+	outlived := l.keeper.outlived(facts, cheap, s.now())
+	weigh := l.keeper.wantsWeight(l.bytes, max(cheap/2, leastWeighed))
+	if weigh {
+		spans := g.machine.Spans(g.desc)
+		s.tasks.Go(func() {
+			bytes, err := s.Disk.DB.SizeOf(spans)
+			if s.fatal(err) == nil {
+				g.do(func() { l.keeper.weighed(int(bytes), facts.bytes) })
+			}
+		})
+	}
+	return outlived || s.logs.drops(g.shard)
 }
 
 // overfull reports whether the logs have outgrown their shares, which only snapshots make them do, and the disk is about
 // to touch its reserve. No replica is worth a sound node: the snapshots are then given up, and begun again.
-func (s *Store) overfull() bool { return s.logged > s.Disk.RoomForLogs() && s.Disk.NearReserve() }
+func (s *Store) overfull() bool {
+	return s.logs.total.bytes > s.Disk.RoomForLogs() && s.Disk.NearReserve()
+}
 
 // truncate drops the part of the log that every replica has. For one that lags
-// it keeps up to maxBytes, so that a pause or a restart costs no snapshot.
+// it keeps the rest, so that an absence costs no snapshot, until [group.dropsLog].
 // Followers keep as much as their leader, since they may be leading by then.
-func (g *group) truncate(maxBytes int) {
+func (g *group) truncate(cheap int) {
 	if g.role == raft.StateLeader {
 		floor := g.hard.commit
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
@@ -75,7 +111,7 @@ func (g *group) truncate(maxBytes int) {
 			if p := g.peers[id]; p != nil {
 				match, now := min(pr.Match, g.entries.last), g.store.now()
 				p.catchUp.note(g.entries.last-match, now)
-				if g.entries.bytes-g.entries.bytesUpTo(match) > maxBytes {
+				if g.entries.bytes-g.entries.bytesUpTo(match) > cheap {
 					p.catchUp.notePace(match, g.entries.last, now)
 				}
 			}
@@ -89,20 +125,23 @@ func (g *group) truncate(maxBytes int) {
 	// ours. It reads the log from there on when it campaigns.
 	applied := g.raft.BasicStatus().Applied
 	index := min(applied, g.floor)
-	if g.entries.bytes > maxBytes {
+	drop := g.dropsLog(cheap)
+	if drop {
 		if g.store.overfull() {
 			g.giveUpCopies()
 		}
-		index = max(index, min(applied, g.spareOfCopies()))
+		index = max(index, min(applied, g.spareOfCopies(), g.entries.truncated()+mostDropped))
 	}
+	index = min(index, g.keptForArchive())
 	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
-	if g.entries.bytesUpTo(index) < min(truncateAt, maxBytes/4+1) && !(purge && index >= g.applied.Purge) {
+	if g.entries.bytesUpTo(index) < min(truncateAt, cheap/4+1) && !(purge && index >= g.applied.Purge) {
 		return
 	}
 	// The applied rows precede this write in the write-ahead log, so no crash can keep
 	// the truncation and lose them.
 	lineage := g.lineage.truncating(g.entries, index, g.trail.floor.Load())
 	last := g.entries.truncate(index)
+	g.entries.keeper.truncated(index, g.floor)
 	g.writing++
 	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term, Sum: uint64(g.entries.sum(index))}, lineage: lineage, purge: purge})
 }

@@ -9,6 +9,7 @@ import (
 
 // call is a caller that waits for an answer.
 type call struct {
+	kind     Kind
 	deadline time.Time // zero: none
 	done     func(answer []byte, err error)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // After the handshake a connection carries frames. Numbers are big-endian.
@@ -250,10 +251,10 @@ func (b *batch) release() {
 }
 
 // signal tells the writer that there are frames, unless it has been told.
-func (b *batch) signal(writer signal) {
+func (b *batch) signal(writer chan struct{}) {
 	if b.frames > 0 && !b.signalled {
 		b.signalled = true
-		writer.raise()
+		wake.Up(writer)
 	}
 }
 

@@ -27,7 +27,8 @@ type inbound struct {
 	t      *Transport
 	conn   *conn
 	from   ident.Node
-	queued signal
+	watch  *watch // its peer's
+	queued chan struct{}
 	// answers are those in the queue and those being written.
 	answers admission.Holder
 	// underWay counts the calls that have not been answered.
@@ -46,7 +47,7 @@ type inbound struct {
 }
 
 func newInbound(t *Transport, c *conn, from ident.Node) *inbound {
-	return &inbound{t: t, conn: c, from: from, queued: make(signal, 1)}
+	return &inbound{t: t, conn: c, from: from, watch: &t.peer(from).watch, queued: make(chan struct{}, 1)}
 }
 
 // run returns why the connection ended.
@@ -148,6 +149,7 @@ func (in *inbound) Write(b []byte) (written int, err error) {
 }
 
 func (in *inbound) progress(n int) {
+	in.watch.hear()
 	now := time.Now()
 	in.mu.Lock()
 	in.lastHeard = now

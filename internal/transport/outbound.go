@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 const (
@@ -36,8 +38,8 @@ type outbound struct {
 	t       *Transport
 	peer    *peer
 	purpose purpose
-	queued  signal // to the writer
-	revived signal // cuts short the wait between dials
+	queued  chan struct{} // to the writer
+	revived chan struct{} // cuts short the wait between dials
 
 	mu      sync.Mutex
 	running bool  // the goroutine is
@@ -59,7 +61,7 @@ type outbound struct {
 }
 
 func newOutbound(t *Transport, p *peer, purpose purpose) *outbound {
-	return &outbound{t: t, peer: p, purpose: purpose, queued: make(signal, 1), revived: make(signal, 1)}
+	return &outbound{t: t, peer: p, purpose: purpose, queued: make(chan struct{}, 1), revived: make(chan struct{}, 1)}
 }
 
 // send queues a post, or a call and returns its id. On an error it has kept nothing.
@@ -84,6 +86,7 @@ func (o *outbound) send(f frame, c call) (id uint64, err error) {
 		return 0, errQueueFull
 	}
 	if f.typ == frameCall {
+		c.kind = f.kind
 		f.id = o.calls.add(c)
 	}
 	o.enqueue(f)
@@ -115,7 +118,7 @@ func (o *outbound) revive() {
 	defer o.mu.Unlock()
 	if o.down != nil {
 		o.down = nil
-		o.revived.raise()
+		wake.Up(o.revived)
 	}
 }
 

@@ -24,6 +24,7 @@ type peer struct {
 	id           ident.Node
 	posts, calls *outbound
 	refused      atomic.Bool
+	watch        watch                   // see liveness.go
 	shared       atomic.Pointer[inbound] // see share.go
 
 	path       atomic.Pointer[path]

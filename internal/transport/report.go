@@ -13,6 +13,7 @@ type metrics struct {
 	connections                    prometheus.Gauge
 	writes, frames, bytes          prometheus.Counter
 	dropped, failedDials, rejected prometheus.Counter
+	silences                       prometheus.Counter
 }
 
 func newMetrics(r *prometheus.Registry) *metrics {
@@ -27,6 +28,7 @@ func newMetrics(r *prometheus.Registry) *metrics {
 		bytes:       counter("sent_bytes_total", "Bytes sent to other nodes."),
 		dropped:     counter("dropped_posts_total", "Posts dropped because the peer was down or its queue full."),
 		failedDials: counter("failed_dials_total", "Attempts to connect to another node that failed."),
+		silences:    counter("silences_total", "Times that a busy peer fell silent, for 220 ms or more."),
 		rejected:    counter("rejected_connections_total", "Connections to the cluster port that were turned away or sent garbage."),
 	}
 }

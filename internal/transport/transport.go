@@ -19,6 +19,7 @@
 // is owed costs no timer ticks and a few kilobytes, and is closed after a while.
 //
 // A peer that is alive but cannot be dialled is reached by another path: see path.go.
+// A peer that must be missed sooner is watched: see liveness.go.
 package transport
 
 import (
@@ -58,6 +59,9 @@ const (
 	KindReplay
 	KindVouch
 	KindHistories // the only calls that pass between histories
+	KindCallRate  // from cluster version 13
+
+	KindArchive Kind = 30
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The
@@ -125,6 +129,7 @@ type Transport struct {
 	metrics   *metrics
 	warnings  throttledLog
 	watchdog  watchdog
+	liveness  liveness
 	greetings greetings
 	lobby     *sealed.Lobby // without grace: a hello takes no round trip, and with keys no stranger gets this far
 	peers     sync.Map      // ident.Node to *peer
@@ -162,7 +167,8 @@ func New(cfg Config) (*Transport, error) {
 		listener: listener,
 		metrics:  newMetrics(cfg.Env.Metrics),
 		warnings: throttledLog{log: cfg.Env.Log},
-		watchdog: watchdog{wake: make(signal, 1), pulse: cfg.Env.Pulse},
+		watchdog: watchdog{wake: make(chan struct{}, 1), pulse: cfg.Env.Pulse},
+		liveness: liveness{wake: make(chan struct{}, 1)},
 		started:  make(chan struct{}),
 		lobby:    sealed.NewLobby(cfg.Env.Files.Lobby(), 0),
 
@@ -221,6 +227,7 @@ func (t *Transport) Start() {
 	t.HandleStream(KindEcho, serveEcho)
 	close(t.started)
 	t.spawn(t.accept)
+	t.spawn(t.watchPeers)
 }
 
 // full reports whether a connection has so much queued, or so many calls awaiting an
@@ -275,7 +282,7 @@ func (t *Transport) post(to *peer, f frame) bool {
 // Once a peer has fallen silent or refused a dial, calls to it fail at once
 // with [ErrNotSent], while the transport keeps dialling it.
 func (t *Transport) Go(to ident.Node, k Kind, payload []byte, deadline time.Time, done func(answer []byte, err error)) {
-	if _, err := t.peer(to).calls.send(frame{typ: frameCall, kind: k, payload: payload}, call{deadline, done}); err != nil {
+	if _, err := t.peer(to).calls.send(frame{typ: frameCall, kind: k, payload: payload}, call{deadline: deadline, done: done}); err != nil {
 		done(nil, err)
 	}
 }
@@ -330,14 +337,4 @@ func (t *Transport) roundTrip() time.Duration {
 		return 0
 	}
 	return t.cfg.RoundTrip()
-}
-
-// signal wakes one goroutine without ever blocking the waker.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

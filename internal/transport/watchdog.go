@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // Silence is counted in ticks, not read off a clock. A process that was itself
@@ -26,7 +27,7 @@ var errSilent = fmt.Errorf("it was silent for %v although pinged", silenceLimit*
 // watchdog enforces deadlines and notices silent peers. One timer serves all
 // outbounds and calls, and runs only while some outbound waits for something.
 type watchdog struct {
-	wake  signal
+	wake  chan struct{}
 	pulse *env.Pulse
 
 	mu    sync.Mutex
@@ -38,7 +39,7 @@ func (w *watchdog) watch(o *outbound) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.added = append(w.added, o)
-	w.wake.raise()
+	wake.Up(w.wake)
 }
 
 func (w *watchdog) run(ctx context.Context) {
@@ -97,6 +98,7 @@ func (o *outbound) check(now time.Time) bool {
 
 // heard notes a sign of life. Any bytes will do, even part of a large answer.
 func (o *outbound) heard() {
+	o.peer.watch.hear()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.owed, o.silence = false, 0

@@ -21,6 +21,7 @@ type Codec struct {
 	stored   []byte
 	own      *reading
 	readings sync.Map // of *reading, by the writer's stored schema
+	carries  bool
 }
 
 // For returns the codec of a type, given those that it is converted from, earliest first. Its error says what the program must change.
@@ -102,10 +103,17 @@ func (c *Codec) Encode(json []byte, pointer any) (data []byte, err error) {
 	return data, err
 }
 
-// EncodeReusing gives just what [Codec.Encode] does without JSON. It also reports whether the value has a zero
+// EncodeReusing gives just what [Codec.Encode] does without JSON, and with any fields that are carried. It also reports whether the value has a zero
 // that its own methods reject, and that is not omitted. Then it may have no JSON.
 func (c *Codec) EncodeReusing(reuse *Reuse, pointer any) (data []byte, rejected bool, err error) {
-	err = c.encode(pointer, encoder{reuse: reuse}, func(e *encoder) { data, rejected = frame(nil, e.b, c.stored), e.rejected })
+	err = c.encode(pointer, encoder{reuse: reuse}, func(e *encoder) {
+		rejected = e.rejected
+		if reuse != nil && reuse.cargo.carrier != nil {
+			data = reuse.cargo.frame(e.b)
+		} else {
+			data = frame(nil, e.b, c.stored)
+		}
+	})
 	return data, rejected, err
 }
 
@@ -137,9 +145,12 @@ func (c *Codec) decode(data []byte, form int, pointer any, notes bool) (reuse *R
 	}
 	defer catch(&err)
 	d, p := decoders.Get().(*decoder), c.forms[form].address(pointer)
-	d.b, d.notes = fieldsOf(v), notes
+	d.b, d.notes, d.carries = fieldsOf(v), notes, r.carrier != nil
 	r.forms[form].read(d, p)
 	d.end()
+	if notes && r.carrier != nil {
+		d.reuse = d.reuse.withCargo(r.carrier, d.b)
+	}
 	reuse, *d = d.reuse, decoder{}
 	decoders.Put(d)
 	c.forms[form].load(p)
@@ -154,7 +165,7 @@ func (c *Codec) Fits(data []byte) error {
 	}
 	fits := func(form int) (err error) {
 		defer catch(&err)
-		d := &decoder{b: fieldsOf(v), inert: true}
+		d := &decoder{b: fieldsOf(v), inert: true, carries: r.carrier != nil}
 		r.forms[form].read(d, reflect.New(c.forms[form].typ).UnsafePointer())
 		d.end()
 		return nil
@@ -205,6 +216,9 @@ func (c *Codec) readingFor(stored []byte) (*reading, error) {
 		return nil, err
 	}
 	r := c.reading(writer)
+	if c.carries {
+		r.carrier = newCarrier(writer.forms[0].node, c.forms[0].node)
+	}
 	c.readings.Store(string(stored), r)
 	return r, nil
 }
@@ -233,6 +247,8 @@ type reading struct {
 	grown bool // the present form is not just like the writer's
 	later bool // the writer converts from the present form, which therefore refuses its values
 	blind bool // as the writer's schema says
+
+	carrier *carrier // nil unless the reader carries some of the writer's fields
 }
 
 func (s schema) reading(writer schema) *reading {

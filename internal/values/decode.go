@@ -22,6 +22,8 @@ type decoder struct {
 	absent bool
 	// inert says that no method of the program may run. Leaves stay zero, so nothing can be judged by them.
 	inert bool
+	// carries says that the marked fields which the reader lacks are not lost.
+	carries bool
 	// notes says that lists are to be noted in reuse, which then needs the zones that have been made.
 	notes bool
 	reuse *Reuse

@@ -70,6 +70,7 @@ func (p placed) of(t reflect.Type) placed { return placed{t, p.beneath, p.plain}
 type describer struct {
 	nodes  map[placed]*node
 	binary reflect.Type // a state that has a binary form
+	state  reflect.Type // nil if the type is not one
 	errs   []error
 }
 
@@ -78,7 +79,13 @@ func describe(t reflect.Type, state bool) (form, error) {
 	if state && hasBinaryMethods(t) && builtIn[t] == 0 {
 		d.binary = t
 	}
+	if state {
+		d.state = t
+	}
 	root := d.node(placed{Type: t}, t.String())
+	if slices.ContainsFunc(root.fields, func(f field) bool { return root.marks(f.name) }) && root.liesWithinItself() {
+		d.refuse("%v lies within itself, so none of its fields can be tagged carry: make it a field of the state", t)
+	}
 	if len(d.errs) > 0 {
 		return form{}, errors.Join(d.errs...)
 	}
@@ -198,15 +205,19 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 		options := strings.Split(f.Tag.Get("json"), ",")
 		shown, hidden := validName.FindString(options[0]), f.Tag.Get("json") == "-"
 		stored, option, _ := strings.Cut(f.Tag.Get("store"), ",")
+		storeOptions := strings.Split(option, ",")
+		carry := d.state != nil && slices.Contains(storeOptions, "carry") // a state's type may be a reply's too
 		if isLetGo(t.Type, f) {
 			stored = "-"
 		}
 		at, path, inner := route{at.hops, at.offset + f.Offset}, path+"."+f.Name, t.of(f.Type)
-		inner.plain = inner.plain || option == "json"
+		inner.plain = inner.plain || slices.Contains(storeOptions, "json")
 		embeds := f.Anonymous && stored == "" && shown == "" && !hidden
 		switch {
-		case option != "" && option != "json":
-			d.refuse("%s has the option %q in its tag store, whose only option is json", path, option)
+		case slices.ContainsFunc(storeOptions, func(o string) bool { return o != "" && o != "json" && o != "carry" }):
+			d.refuse("%s has the option %q in its tag store, whose only options are json and carry", path, option)
+		case carry && (n.typ != d.state || embeds):
+			d.refuse("%s is tagged carry, which only a named field of the state itself can be: move it there", path)
 		case stored == "-" && (t.beneath || !hidden && (f.IsExported() || f.Anonymous)):
 			n.unstored = append(n.unstored, part{at, f.Type})
 		case f.Name == "_" || stored == "-" || stored == "" && (hidden && f.Type.Size() == 0 || slices.Contains(locks, f.Type)):
@@ -237,6 +248,9 @@ func (d *describer) fields(n *node, t placed, at route, outer []reflect.Type, pa
 				added.node, added.offset = &node{kind: kindPointer, elem: added.node, layout: layout{embedded: &at}}, 0
 			}
 			n.fields, direct = append(n.fields, added), direct || added.kind != kindDropped
+			if carry && added.kind != kindDropped {
+				n.fields = append(n.fields, markOf(added.name))
+			}
 		}
 	}
 	if _, isDeclared := declarationOf(t.Type); isDeclared && len(outer) > 1 && has[loader](t.Type) {

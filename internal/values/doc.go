@@ -10,6 +10,7 @@
 //	encode.go     the writer, which refuses what would not come back
 //	decode.go     the bytes of each kind
 //	resolve.go    the table
+//	carry.go      the marked fields that a release keeps without knowing them
 //	leaf.go       words and sealed types, which their own methods write
 //	marks.go      what is stored of a word beside its text
 //	addresses.go  the lengths of the addresses within a leaf

@@ -149,9 +149,9 @@ func (c *Codec) CompareLeaves(stored []byte, written, ever LeafTypes) (misfits [
 		c.forms[form].eachLeaf(func(path string, leaf *node) {
 			is := leaf.leafType()
 			if why := leaf.retyped(written[path], is); why != "" {
-				misfits = append(misfits, Misfit{path, why, true})
+				misfits = append(misfits, Misfit{Path: path, Why: why, Refused: true})
 			} else if was := ever[path]; slices.Contains(r.forms[form].unsetEnums, path) && is.hasNewZero(was) {
-				misfits = append(misfits, Misfit{path, fmt.Sprintf("is not in such values, which so have its enum's 0. That was %#q, and is now %#q: keep it as it was, or convert", was[0].Zero, is.Zero), true})
+				misfits = append(misfits, Misfit{Path: path, Why: fmt.Sprintf("is not in such values, which so have its enum's 0. That was %#q, and is now %#q: keep it as it was, or convert", was[0].Zero, is.Zero), Refused: true})
 			}
 		})
 		if misfits == nil {

@@ -20,6 +20,8 @@ type Misfit struct {
 	Why  string // what has changed, and what to do about it
 	// Refused says that a new release is refused for it. Otherwise it is a warning: only some values will not fit.
 	Refused bool
+	// Unknown says that the reader has no such field, and Marked that its writer allows it to be carried: see carry.go.
+	Unknown, Marked bool
 }
 
 func (m Misfit) Error() string {
@@ -71,7 +73,7 @@ func resolve(w, r *node, path string) resolution {
 }
 
 func (x *resolver) note(refused bool, path, format string, args ...any) Misfit {
-	m := Misfit{path, fmt.Sprintf(format, args...), refused}
+	m := Misfit{Path: path, Why: fmt.Sprintf(format, args...), Refused: refused}
 	x.misfits = append(x.misfits, m)
 	return m
 }
@@ -232,7 +234,7 @@ func (x *resolver) fields(w, r *node, path string) op {
 			x.noteUnset(path+"."+f.name, f.node)
 		}
 	}
-	steps := make([]step, len(w.fields))
+	steps, outermost := make([]step, len(w.fields)), path == ""
 	for i, f := range w.fields {
 		path := path + "." + f.name
 		switch j := r.find(f.name); {
@@ -243,12 +245,7 @@ func (x *resolver) fields(w, r *node, path string) op {
 		case gained != "":
 			steps[i] = step{read: x.never(path, "is gone, and %q is new: convert if it was renamed, or else keep it as actor.Dropped", gained), always: true}
 		default:
-			lost := x.note(true, path, "is not in this release: to discard it, keep it as actor.Dropped")
-			steps[i].read = func(d *decoder, _ unsafe.Pointer) {
-				if !d.skip(f.node) {
-					lost.raise()
-				}
-			}
+			steps[i].read = x.unknown(f, path, outermost && w.marks(f.name) && !w.liesWithinItself())
 		}
 	}
 	return func(d *decoder, p unsafe.Pointer) {

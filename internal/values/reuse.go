@@ -24,6 +24,7 @@ type Reuse struct {
 	memory []byte // of all their elements
 	texts  string
 	zones  []*time.Location
+	cargo  cargo // see carry.go
 }
 
 type notedList struct {

@@ -51,7 +51,7 @@ func (c *Codec) CompareUnmarked(stored []byte, unmarked []string) (misfits []Mis
 	own := c.pointerFieldsFor(stored)
 	for _, path := range unmarked {
 		if f, has := own[path]; has && f.isOwnPointer() {
-			misfits = append(misfits, Misfit{path, "is now a pointer, and would take a zero that was omitted before cluster version 12 for a given one: give it a new name, and convert", true})
+			misfits = append(misfits, Misfit{Path: path, Why: "is now a pointer, and would take a zero that was omitted before cluster version 12 for a given one: give it a new name, and convert", Refused: true})
 		}
 	}
 	return misfits

@@ -14,7 +14,7 @@ func (c *Codec) Unshowable(stored []byte) (misfits []Misfit) {
 	}
 	for _, path := range r.forms[0].unsetEnums {
 		if c.forms[0].failsToShowZero("", path) {
-			misfits = append(misfits, Misfit{path, "is not in such values, and its enum has no text for 0, so readers could not be given them: tag it omitempty, or convert", true})
+			misfits = append(misfits, Misfit{Path: path, Why: "is not in such values, and its enum has no text for 0, so readers could not be given them: tag it omitempty, or convert", Refused: true})
 		}
 	}
 	return misfits

@@ -19,7 +19,7 @@ and the same pass lists the misfits by which a deploy is judged. A type that can
 
 ## Measured
 
-`go test ./internal/values/frozen -run '^$' -bench OldAgainstNew -cpu 1 -count 5`: medians in µs, on one core of a busy AMD EPYC. The bytes include the stamp or the schema.
+`go test ./internal/migrate/frozen -run '^$' -bench OldAgainstNew -cpu 1 -count 5`: medians in µs, on one core of a busy AMD EPYC. The bytes include the stamp or the schema.
 
 | Value | encoding/json: save, read | Old: save, read | New: save, read | Old ÷ new, both | Bytes, old and new |
 | --- | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@
 
 We found each half by following the uses of names from its entry points. We had guessed that the writer was half of the package. It was 1,060 lines, since the reader makes the writer's digests again to compare them.
 
-- `internal/values/frozen` has the reader, and the choice among a type's forms that `actor` used to make. Its only new rule refuses empty bytes that a `json.RawMessage` would read as two quotes.
+- `internal/migrate/frozen` has the reader, and the choice among a type's forms that `actor` used to make. Its only new rule refuses empty bytes that a `json.RawMessage` would read as two quotes.
 - `internal/values/clientjson` has lost stamps, marks and digests. A Go client's message is now only read back and compared, with no probe.
 - The old writer is in `frozen/writer_test.go`. The reader's tests use it as before, and generated pairs compile it in by an overlay. `testdata/released.txt` has 20 values that the released source wrote at five cluster versions.
   They must be read, and the kept writer must give the very bytes of all but the gobs.

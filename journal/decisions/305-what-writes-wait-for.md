@@ -1,6 +1,6 @@
 # What writes wait for
 
-> This entry came from the snapshot `a5e2b22b` ([315](315-where-version-12-starts.md)). **Its metric and log line did not come over.** The test of the stall did.
+> This entry came from the snapshot `a5e2b22b` ([315](315-where-version-12-starts.md)). Its metric and log line came over later, and [390](390-copies-that-no-write-waits-for.md) ended the stall.
 
 ## The problem
 

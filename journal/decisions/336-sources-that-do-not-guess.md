@@ -24,7 +24,9 @@ In each, the source lacked a fact and went on as if it had it. Earlier fixes had
 - A replay took an unnamed refusal's letter for its own, and passed over the record. If the letter was another source's, that lost it. The record now becomes a letter that says so.
 - The letter for a named letter of `79a1140c` got a `keelhaul-first-id` that was a guess. It now has none, and other sources pass over it.
 
-**What is left.** Letters that earlier releases wrote have no id for their retry. A table that `5002eb52` founded from a backup of version 11 does not show whether that backup's cluster had been restored.
-That matters only if the source has meanwhile run this release against a third copy of the cluster.
+**Letters of `5002eb52`** have no id for their retry. To derive one as the letter is read would count it again if that release had read it under its place, and had not committed. So it is not applied, and gets a new letter with the derived id.
+
+**A table that `5002eb52` founded from a backup of version 11** does not show whether that backup's cluster had been restored. We first thought to count its dates against its epoch, but two recoveries can make up for a hidden restore.
+So a backup of version 13 says whether all its breaks are dated, and the restored table keeps that. Without that word, only the epoch of a first restore shows that there were none. A cluster that `5002eb52` restored twice must now resume from `oldest`.
 
 **Tests.** `letters_test.go` and `resume_test.go` in `connect/test`. The new ones fail with the connector of `5002eb52`.

@@ -20,10 +20,10 @@ It stops only if the count no longer agrees, because the topic has dropped some.
 A copy can hang too, with its marks. So the latest entry for the cursors' topic is copied first, and the list is read again.
 An entry looks like the cursor of an unknown part, so that an earlier release stops at it. A note of `5002eb52` that was cut short is still understood.
 
-**A page with no decision** is handled as before. It is aborted if its cursor hangs, and otherwise the sink asks for a refill.
-The first is still a guess, and `undecided_page_is_written_twice` is open: if the page had been committed, the feed brings its turns again. `5002eb52` does the same.
-It takes a fence between the commit and the note, or an id that has expired. To stop there instead would also stop the sinks whose page was aborted, which now mend themselves.
-A fix needs each record to name its page, so that a marker in any other partition can tell. That was not tried.
+**A page with no decision** stops the sink, which asks for a refill. At first one whose cursor hung was aborted and taken from the feed again, as `5002eb52` does. That was a guess, and wrote a committed page twice (`undecided_page_is_written_twice`).
+It takes a fence between the commit and the note, or an id that has expired. The cursor is still aborted, since a refill must read past it, so the stop is first noted in the group's metadata, in the field at which `5002eb52` stops too.
+The price is that an aborted page stops the sink as well, if the cursor's partition lost its leader just at the fence. To spare it, each record would have to name its page, so that another partition could tell. That was not tried.
+`TestPageWhoseCursorHangsIsWrittenOnce` replaces the expected failure. It still counts the turn, and now also wants the stop.
 
 ## Refills
 

@@ -22,3 +22,5 @@ None was built. Each was judged from the code.
 ## What holds meanwhile
 
 The lost key stays unknown, so `calls check` lists it before and after the release (`TestKeyThatALaterRepeatDoesNotHaveStaysUnknown`). The manual has the operator undo it. A named call is safe.
+
+It has since been fixed: see [decision 410](410-late-calls-wait-until-the-books-are-settled.md).

@@ -66,3 +66,16 @@ in each commit's own order. One zone was frozen from 10 s to 32 s. "Down" counts
 
 **Every run missed** the aims, which are 25 ms, 100 ms and a longest wait of 500 ms. No event went unsent. We cannot tell the two commits apart.
 The cores waited 36 s for their host in the first run, 26 s in the fourth, and 3 to 4 s in the others.
+
+## Again, with overlapping chains
+
+Three runs each, in turn, on 32 quiet cores. `5002eb52` has `InOrderNew`, and its first run waited 15 s for its host's processors. No answer was wrong.
+
+| Thousands a second | `5002eb52` | `a9b5ca5e` |
+| --- | --- | --- |
+| `make bench`, saturated | 188, 218, 217 | 187, 221, 210 |
+| 12 cores, Go client: uniform keys | 192, 233, 243 | 240, 237, 206 |
+| Zipf keys | 182, 193, 210 | 216, 229, 213 |
+| One actor | 60, 71, 66 | 72, 78, 73 |
+| Plain HTTP: uniform keys | 63, 73, 79 | 67, 75, 69 |
+| Zipf keys | 39, 51, 48 | 50, 54, 49 |

@@ -298,6 +298,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [310](310-a-manual-for-whoever-is-on-call.md) A manual for whoever is on call.
 - [311](311-the-promises-checked-for-the-release.md) The promises, checked for the release.
 - [312](312-why-the-full-size-did-not-heal.md) Why the full size did not heal.
+- [364](364-where-the-time-goes-at-full-size.md) Where the time goes at full size.
+- [365](365-a-collapse-under-overload.md) A collapse under overload.
 - [313](313-checking-the-fixes-of-convert.md) Checking the fixes of `Convert`.
 - [314](314-the-releases-tests-reviewed.md) The release's changed tests, reviewed.
 - [315](315-where-version-12-starts.md) Where version 12 starts, and what its first fixes cost.
@@ -370,3 +372,32 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [361](361-trying-the-edges.md) Trying the manual, S3, watches and keys on real processes.
 - [362](362-the-default-order-measured.md) The default order, measured.
 - [363](363-the-fields-own-words.md) The field's own words.
+- [370](370-news-of-hosts.md) News of hosts: no door waits for a time-out at a silent one.
+- [371](371-overlapping-chains-and-answers-in-parts.md) Overlapping chains, and answers in parts.
+- [372](372-room-by-host.md) Room by host, and where a refused message goes.
+- [373](373-what-a-plain-request-costs.md) What a plain request costs, and what limits one actor.
+- [380](380-silence-by-node.md) Silence by node.
+- [381](381-a-ring-of-four-peers.md) A ring of four peers. **Superseded** by [365](365-a-collapse-under-overload.md).
+- [382](382-hosting-by-capacity.md) Hosting by capacity.
+- [383](383-a-needed-replica-applies-last.md) A needed replica applies last.
+- [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
+- [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
+- [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
+- [400](400-a-session-in-parts.md) A session in parts.
+- [401](401-the-hosts-processor-time.md) The host's processor time, and the collector.
+- [402](402-bursts-of-timers.md) Bursts of timers.
+- [403](403-small-receipts-designed.md) Small receipts: a design, not built.
+- [391](391-work-that-can-wait.md) Work that can wait.
+- [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
+- [430](430-actors-in-python.md) Actors in Python: workers that keep nothing, and lanes that run ahead.
+- [431](431-two-decoders.md) Two decoders for one value.
+- [432](432-a-worker-that-fails.md) A worker that fails, and forks.
+- [458](458-a-trial-of-actors-in-python.md) A trial of actors in Python.
+- [440](440-holding-and-pacing-a-service.md) Holding and pacing one service.
+- [441](441-seeing-a-bad-release.md) Seeing a bad release.
+- [442](442-redoing-refused-turns.md) Redoing refused turns.
+- [443](443-a-field-that-is-carried.md) A field that is carried.
+- [444](444-changing-the-retention.md) Changing the retention, and counting the disk.
+- [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
+- [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
+- [461](461-trying-the-archive.md) Trying the archive.

@@ -70,6 +70,55 @@ func TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator(t *testing.T) {
 	}
 }
 
+// settle is the operator's word that every lost call is accounted for.
+func (s *shop) settle() {
+	s.t.Helper()
+	order := api.ReleaseCalls{Hold: get[api.Cluster](s, "/v1/cluster").CallsUnsettled, Settled: true}
+	s.want(http.StatusOK, "/v1/calls/release", "", order)
+	if left := get[api.Cluster](s, "/v1/cluster").CallsUnsettled; left != "" {
+		s.t.Errorf("hold %s is still unsettled", left)
+	}
+}
+
+// The order is sent again under the hold, but its call is made only after the release, by an actor with a random key.
+func TestLateCallOfWorkFromBeforeTheReleaseWaitsForAnOperator(t *testing.T) {
+	afterEachLoss(t, func(s *shop, mark loss) {
+		late := order{Cents: 900, ByStranger: true, After: time.Minute}
+		lose := mark(s)
+		s.order("1", late)
+		time.Sleep(2 * time.Minute)
+		lose()
+		s.order("1", late)
+		s.order("2", order{Cents: 1, ByStranger: true, After: time.Hour})
+		s.release()
+		time.Sleep(2 * time.Minute)
+		s.wantTaken(900)
+		s.onlyDoubt(api.KeyMayDiffer)
+		s.endOnlyCall("answer", "900")
+
+		s.order("3", order{Cents: 10, ByStranger: true, After: time.Minute}) // news does not wait
+		time.Sleep(2 * time.Minute)
+		s.wantTaken(910)
+		s.settle()
+		time.Sleep(time.Hour)
+		s.wantTaken(911)
+	})
+}
+
+// The backup has a timer of work that was news after the first release. It fires only after the second.
+func TestNewsAfterOneReleaseIsInDoubtAfterTheNextLoss(t *testing.T) {
+	inShop(t, func(s *shop) {
+		byRestore(s)()
+		s.release()
+		s.order("1", order{Cents: 900, ByStranger: true, After: 10 * time.Minute})
+		byRestore(s)()
+		s.release()
+		time.Sleep(20 * time.Minute)
+		s.wantTaken(0)
+		s.onlyDoubt(api.KeyMayDiffer)
+	})
+}
+
 func TestClientsOwnAndNamedCallsLeaveAtTheRelease(t *testing.T) {
 	afterEachLoss(t, func(s *shop, mark loss) {
 		mark(s)()

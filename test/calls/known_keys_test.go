@@ -70,6 +70,7 @@ func TestKeyThatALaterRepeatDoesNotHaveStaysUnknown(t *testing.T) {
 		s.order("1", late)
 		before := s.unknownCents()
 		s.release()
+		s.settle() // too soon
 		time.Sleep(2 * time.Minute)
 		taken, _ := s.books()
 		if after := s.unknownCents(); before != 900 || taken-after != 900 {

@@ -162,6 +162,7 @@ const (
 	slow             // it acts, and answers after 5 s
 	silent           // it never answers
 	declining
+	busy // it asks for a wait of a minute
 )
 
 // bank keeps books as a payment provider does: it acts once on a key, and then repeats its first answer.
@@ -188,6 +189,8 @@ func (b *bank) debit(ctx context.Context, key string, cents int) (taken int, err
 		return 0, fmt.Errorf("connection refused: %w", actor.ErrNotSent)
 	case broken, forgetful:
 		return 0, errors.New("the bank answered 503")
+	case busy:
+		return 0, actor.RetryAfter(time.Minute, actor.ErrNotSent)
 	case declining:
 		return 0, &actor.Refusal{Reason: "declined"}
 	case slow:
@@ -224,10 +227,14 @@ type shop struct {
 func inShop(t *testing.T, story func(*shop)) { inShopAt(t, journal.Version, story) }
 
 func inShopAt(t *testing.T, clusterVersion uint32, story func(*shop)) {
+	inPacedShop(t, clusterVersion, 0, story)
+}
+
+func inPacedShop(t *testing.T, clusterVersion uint32, perSecond int, story func(*shop)) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		s := &shop{c, &bank{taken: map[string]int{}}, t}
 		services, err := actor.Services(
-			payments.Provide(func(ctx context.Context, key string, d debit) (int, error) { return s.debit(ctx, key, d.Cents) }, actor.Limits{Concurrency: 4, Timeout: time.Minute}),
+			payments.Provide(func(ctx context.Context, key string, d debit) (int, error) { return s.debit(ctx, key, d.Cents) }, actor.Limits{Concurrency: 4, Timeout: time.Minute, PerSecond: perSecond}),
 			freight.Payments.Provide(func(ctx context.Context, key string, d freight.Debit) (freight.DebitReceipt, error) {
 				taken, err := s.debit(ctx, key, int(d.Cents))
 				if s.noReceipts.Load() {

@@ -67,3 +67,36 @@ func TestSlowActorsChainDoesNotHoldUpOthers(t *testing.T) {
 		})
 	}
 }
+
+// Its chain is long by then, and shares a batch with the others' messages.
+func TestActorThatTurnsSlowDoesNotHoldUpOthers(t *testing.T) {
+	types := []actor.Definition{actor.Define("worker", actor.On[chore]("chore"))}
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1)
+		c.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond})
+		send := func(key string, id int, takes, limit time.Duration) {
+			began := time.Now()
+			m, err := client.Encode(c.Client, fmt.Sprint(id), actor.Key[worker](key), chore{takes})
+			c.Must(err)
+			c.Must(c.Client.Go(t.Context(), m, func(_ client.Ack, err error) {
+				if took := time.Since(began); err != nil || took > limit {
+					t.Errorf("%s: after %v the error was %v", key, took, err)
+				}
+			}))
+		}
+		send("first", 0, 0, time.Minute)
+		time.Sleep(time.Second)
+		for i := range 300 { // its first two hundred are quick
+			for j := range 10 {
+				send("slow", 10*i+j, time.Duration(min(i/20, 1))*5*time.Millisecond, time.Minute)
+				send(fmt.Sprint("quick", i, j), 0, 0, 200*time.Millisecond)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		for i := range 4000 {
+			send(fmt.Sprint("later", i), 0, 0, 200*time.Millisecond)
+			time.Sleep(time.Millisecond)
+		}
+		c.Must(c.Client.Flush(t.Context()))
+	})
+}

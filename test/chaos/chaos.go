@@ -39,6 +39,7 @@ var shapes = []Shape{{3, 3}, {5, 3}, {3, 3}, {5, 5}}
 // Config describes a campaign of runs.
 type Config struct {
 	Program  string // the path of parcelwise
+	Worker   string // as in [cluster.Config]
 	Insecure bool   // the nodes run without TLS and tokens
 	Dir      string // gets the report, and a folder for each run
 	// Seed is the first run's. Later runs count up from it, and any one of them
@@ -139,7 +140,7 @@ func (c *campaign) nextRun(ctx context.Context) *Run {
 }
 
 func (c *campaign) perform(ctx context.Context, run *Run) {
-	setup := cluster.Config{Program: c.Program, Isolate: c.isolate, Secure: !c.Insecure}
+	setup := cluster.Config{Program: c.Program, Worker: c.Worker, Isolate: c.isolate, Secure: !c.Insecure}
 	run.perform(ctx, setup, c.Rate, c.deck, func(scenario string, faults int) (more bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()

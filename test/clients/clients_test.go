@@ -35,6 +35,21 @@ func TestPython(t *testing.T) {
 	failHostsUnder(t, func() *exec.Cmd { return python("tests/many_actors.py") })
 }
 
+func TestChainsKeepTheirOrderThroughFailovers(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, program *exec.Cmd) {
+		c := clustertest.Start(t, cluster.Config{Secure: true})
+		failHosts(t, c, program, c.Nodes[0].URL)
+	}
+	t.Run("Python", func(t *testing.T) { play(t, pythonWorkspace(t)("tests/bursts.py")) })
+	t.Run("TypeScript", func(t *testing.T) {
+		in := typeScriptWorkspace(t)
+		run(t, in("npm", "run", "prepare"))
+		run(t, in("node_modules/.bin/tsc", "-p", "test"))
+		play(t, in("node", "build/bursts.js"))
+	})
+}
+
 func TestTypeScript(t *testing.T) {
 	t.Parallel()
 	in := typeScriptWorkspace(t)

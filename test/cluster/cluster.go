@@ -34,6 +34,7 @@ const startWithin = 90 * time.Second
 // Config describes a cluster.
 type Config struct {
 	Program string // the path of parcelwise
+	Worker  string // if set, the command of Parcelwise in Python, and Program is keelhaul-node
 	Dir     string // gets a log and a data folder for each node
 	// Nodes is 3 by default. Shards and Replicas default as init has them.
 	Nodes, Shards, Replicas int

@@ -68,6 +68,9 @@ func (n *Node) Start() error {
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}
+	if worker := n.cluster.config.Worker; worker != "" {
+		args = append(args, "--worker", worker)
+	}
 	command := slices.Concat([]string{n.Program}, args, n.cluster.config.Args)
 	if n.Cores != "" {
 		command = append([]string{"taskset", "-c", n.Cores}, command...)

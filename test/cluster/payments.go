@@ -22,7 +22,11 @@ func (c *Cluster) servePayments() error {
 		c.payments = &http.Server{Handler: c.config.Payments}
 		go func() { _ = c.payments.Serve(l) }() // until Close
 		url := fmt.Sprintf("http://%s:%d", reach, l.Addr().(*net.TCPAddr).Port)
-		c.config.Args = append(slices.Clip(c.config.Args), "--payments-url", url)
+		if c.config.Worker != "" {
+			c.config.Env = append(slices.Clip(c.config.Env), "PAYMENTS_URL="+url)
+		} else {
+			c.config.Args = append(slices.Clip(c.config.Args), "--payments-url", url)
+		}
 		return nil
 	})
 }

@@ -57,7 +57,7 @@ keelhaul get shipment/box
 `
 
 func TestChecksumsCoverEveryFile(t *testing.T) {
-	installed(t, runtime.GOARCH).run(`cd "${FILES%/*}"; sha256sum --check --strict SHA256SUMS; test $(wc -l <SHA256SUMS) = $(ls keelhaul-* | wc -l)`)
+	installed(t, runtime.GOARCH).run(`cd "${FILES%/*}"; sha256sum --check --strict SHA256SUMS; test $(wc -l <SHA256SUMS) = $(ls keelhaul[-_]* | wc -l)`)
 }
 
 func TestLinuxArchivesTakeAFeeToAWebhook(t *testing.T) {

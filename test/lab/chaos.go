@@ -62,6 +62,7 @@ Scenarios: ` + strings.Join(chaos.Scenarios(), ", ") + ".",
 	flags.IntVar(&config.Rate, "rate", 200, "client jobs a second on each cluster, of about three requests each")
 	flags.StringVar(&config.Dir, "out", filepath.Join("out", "chaos"), "the folder for the report, histories and logs")
 	flags.StringVar(&config.Program, "program", "", "the nodes' program (default: the testbed beside this program, or else the parcelwise)")
+	flags.StringVar(&config.Worker, "worker", "", "the `command` of Parcelwise in Python, which keelhaul-node then runs")
 	flags.BoolVar(&config.Insecure, "insecure", false, "run the nodes without TLS and tokens")
 	cmd.AddCommand(c.recordCommand(), c.recheckCommand())
 	return cmd
@@ -82,6 +83,10 @@ func completeChaos(config *chaos.Config) (err error) {
 	}
 	if config.Seed == 0 {
 		config.Seed = 1 + rand.Uint64N(1e6)
+	}
+	if config.Worker != "" {
+		config.Program, err = findProgram(config.Program, "keelhaul-node")
+		return err
 	}
 	if self, err := os.Executable(); err == nil && config.Program == "" {
 		config.Program, _ = exec.LookPath(filepath.Join(filepath.Dir(self), "testbed")) // empty if it is not there

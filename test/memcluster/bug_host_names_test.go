@@ -109,6 +109,26 @@ func TestBugEmptyDiskOustsARunningNodeWhenItsNameFollows(t *testing.T) {
 	}
 }
 
+func TestClusterHealsWithoutItsNameServer(t *testing.T) {
+	for _, cut := range []time.Duration{4 * time.Second, time.Minute} {
+		t.Run(cut.String(), func(t *testing.T) {
+			memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {
+				names, _ := foundByNames(c)
+				names.records.Clear()
+				a, b, third := []string{c.Nodes[0].IP}, []string{c.Nodes[1].IP}, []string{c.Nodes[2].IP}
+				c.Net.Cut(a, b)
+				c.Net.Cut(append(a, b...), third)
+				time.Sleep(cut)
+				c.Net.Heal()
+				time.Sleep(10 * time.Second)
+				for _, n := range c.Nodes[:3] {
+					wantProbe(t, n, "/readyz", http.StatusOK)
+				}
+			})
+		})
+	}
+}
+
 // All pods come back at new addresses, which one name lists a little later.
 func TestBugReplacedPodsAreSlowToMeet(t *testing.T) {
 	memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {

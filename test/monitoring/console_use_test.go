@@ -1,8 +1,11 @@
 package monitoring_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -63,6 +66,60 @@ func TestConsoleInUse(t *testing.T) {
 			b.eval("(real => { window.orders = 0; window.fetch = (path, how) => (orders += how.method === 'POST', real(path, how)) })(fetch)")
 			b.eval("(e => { e.click(); e.click() })(document.querySelector('.retry'))")
 			holds(b, "orders === 1")
+			b.do(chromedp.EmulateViewport(390, 800))
+			holds(b, "document.querySelector('.retry').getBoundingClientRect().right <= 390")
+			b.do(chromedp.EmulateViewport(1440, 900))
+			b.click(".brand")
+			b.sees("main", "Failing and refusing handlers", "note/file")
+		},
+		"a search is sorted, forgives a paste, and outlasts Back": func(b browser) {
+			for _, key := range []string{"row10", "row9", "row2", "row31"} {
+				note(b, key, "first", "")
+			}
+			b.enter("#find input", "row") // a bare key
+			b.sees("main", "4 actors in all")
+			holds(b, "[...document.querySelectorAll('.listing a')].map(a => a.text).join() === 'note/row2,note/row9,note/row10,note/row31'")
+			b.enter(`[aria-label="Key begins with"]`, "note/row3 ")
+			b.sees("main", "1 actor in all")
+			b.click(".listing a")
+			b.sees(".history", "first")
+			holds(b, "document.title.startsWith('note/row31')")
+			b.eval("history.back()")
+			b.sees("main", "note/row31", "1 actor in all")
+			holds(b, `document.querySelector('[aria-label="Key begins with"]').value === 'row3'`)
+		},
+		"hot actors hold still under the focus": func(b browser) {
+			sent := 0
+			heat := func(key, selector, want string) {
+				eventually(b.T, func() error {
+					sent++
+					note(b, key, fmt.Sprint(sent), "")
+					return says(b.eval("document.querySelector(%q)?.innerText", selector), want)
+				})
+			}
+			heat("warm", ".hot", "note/warm")
+			b.eval("(window.held = document.querySelector('.hot a'), held.focus())")
+			heat("warmer", "main", "held still")
+			holds(b, "document.activeElement === held && document.querySelector('.hot a') === held")
+			b.eval("held.blur()")
+			heat("warmer", ".hot", "note/warmer")
+		},
+		"paging keeps the focus, and an erased turn says so": func(b browser) {
+			for i := range 30 {
+				note(b, "long", fmt.Sprint("turn", i), "")
+			}
+			b.enter("#find input", "note/long")
+			for _, label := range []string{"Older", "Latest"} {
+				b.sees(".pager", label)
+				b.eval(`(e => { e.focus(); e.click() })(document.querySelector('.pager [data-key=%s]'))`, label)
+				holds(b, "document.querySelector('.pager').contains(document.activeElement)")
+			}
+			b.eval("fetch('/v1/actors/note/long', {method: 'DELETE'})")
+			b.sees(".history tbody tr:last-child", "erased")
+		},
+		"the slowest handlers are named": func(b browser) {
+			note(b, "timed", "first", "")
+			b.sees("main", "Mean ms", "note/write")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
@@ -68,9 +69,11 @@ func TestDashboardQueriesParse(t *testing.T) {
 	promtool(t, nil, "check", "rules", path)
 }
 
-func scrape(t *testing.T, n *cluster.Node) string {
+func scrape(t *testing.T, n *cluster.Node) string { return scrapeAt(t, n, "/metrics") }
+
+func scrapeAt(t *testing.T, n *cluster.Node, path string) string {
 	t.Helper()
-	resp, err := http.Get(n.URL + "/metrics")
+	resp, err := http.Get(n.URL + path)
 	must.Do(t, err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)
@@ -81,7 +84,7 @@ func scrape(t *testing.T, n *cluster.Node) string {
 func TestMetricsOfARealNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Args: []string{"--otlp-url=http://127.0.0.1:1"}})
-	fresh := scrape(t, c.Nodes[0])
+	fresh := scrapeAt(t, c.Nodes[0], "/metrics?steps=true")
 
 	t.Run("all that is named exists", func(t *testing.T) {
 		for _, path := range []string{deploy + "alerts.yaml", deploy + "dashboard.json", "../../docs/monitoring.md", "../../internal/ops/vitals/report.go"} {
@@ -116,8 +119,23 @@ func TestMetricsOfARealNode(t *testing.T) {
 		}
 		few, many := pry(0, 1), pry(1, 30)
 		t.Logf("%d series", many)
-		if few != many || many > 400 {
+		text := scrape(t, c.Nodes[0])
+		ofHandlers, handlers := strings.Count(text, "\nkeelhaul_handler_"), strings.Count(text, "\nkeelhaul_handler_refused_mail_total")
+		if few != many || many-ofHandlers > 400 || ofHandlers > 11*handlers {
 			t.Errorf("%d series became %d", few, many)
+		}
+	})
+
+	t.Run("the steps of sends are timed", func(t *testing.T) {
+		for i := range 10 * admission.SampleEvery {
+			send(t, c, api.Send{Type: "shipment", Key: "timed", Message: "carrier_event", ID: fmt.Sprint(i)}, map[string]string{"code": "x"})
+		}
+		all := scrapeAt(t, c.Nodes[0], "/metrics?steps=true")
+		for _, step := range []string{"admission", "lane", "turn", "proposal", "replication", "apply", "answer", "host"} {
+			counted := regexp.MustCompile(admission.StepMetric + `_count\{step="` + step + `"\} [1-9]`)
+			if !counted.MatchString(all) {
+				t.Errorf("no send was timed in the step %s", step)
+			}
 		}
 	})
 

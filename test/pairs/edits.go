@@ -15,6 +15,7 @@ type Pair struct {
 	old, new            *typ
 	upgrades, rollsBack bool   // there is a Migrate or a Convert in that direction
 	third               *third // if any
+	carries             bool   // the new release only adds fields to a state, which it tags so
 }
 
 // Generate returns the pair that a seed stands for.
@@ -58,6 +59,21 @@ func Generate(seed uint64) Pair {
 	// A type with a Dropped field fits its predecessor's JSON, so it cannot be converted back as well.
 	p.rollsBack = p.upgrades && p.Place != "State" && !slices.Contains(p.Edits, "drop") && g.IntN(2) == 0
 	p.third = p.drawThird(g.lastID)
+	return p
+}
+
+// GenerateCarried returns a pair of states, of which the new one has added fields that the old one is to carry.
+func GenerateCarried(seed uint64) Pair {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+	p := Pair{Seed: seed, Place: "State", Edits: []string{"insert"}, carries: true, old: g.newStruct(0)}
+	p.old.settle()
+	p.new = p.old.clone()
+	for range 1 + g.IntN(6) {
+		f := g.newField(1)
+		f.carried = true
+		p.new.fields = slices.Insert(p.new.fields, g.IntN(len(p.new.fields)+1), f)
+	}
+	p.new.settle()
 	return p
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/test/pairs/play"
 )
 
 const inCI = 300
@@ -47,6 +48,21 @@ func TestNoReleaseLosesOrRefusesWhatItShouldRead(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOlderReleaseCarriesMarkedFieldsThroughItsTurns(t *testing.T) {
+	var all []Pair
+	for seed := range uint64(perProgram) {
+		all = append(all, GenerateCarried(*first+seed))
+	}
+	for i, report := range run(t, all, journal.Version) {
+		for fault, example := range report.Faults {
+			t.Errorf("%s\n%s", describe(all[i], fault, example), all[i].Source())
+		}
+		if report.Verdicts[play.Read] == 0 {
+			t.Errorf("no state of seed %d was read", all[i].Seed)
+		}
 	}
 }
 

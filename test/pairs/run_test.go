@@ -34,7 +34,7 @@ func run(t *testing.T, pairs []Pair, versions ...uint) []play.Report {
 	dir := t.TempDir()
 	imports, program := filepath.Join(dir, "importcfg"), filepath.Join(dir, "main")
 	// The writer of old values is kept in a test file, which the overlay makes a part of its package.
-	frozen, err := filepath.Abs("../../internal/values/frozen")
+	frozen, err := filepath.Abs("../../internal/migrate/frozen")
 	check(err)
 	overlay := filepath.Join(dir, "overlay.json")
 	check(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, filepath.Join(frozen, "writer.go"), filepath.Join(frozen, "writer_test.go")), 0o600))

@@ -36,7 +36,7 @@ func fromGob(data []byte, v any) error { return gob.NewDecoder(bytes.NewReader(d
 `
 
 // frozenPath is the package whose tests have the writer of old values.
-const frozenPath = "github.com/keelhaul/keelhaul/internal/values/frozen"
+const frozenPath = "github.com/keelhaul/keelhaul/internal/migrate/frozen"
 
 // Program is the source of a program that plays some pairs: its main package, and [play.Library].
 func Program(pairs []Pair) (main, library string) {
@@ -90,8 +90,8 @@ func (s *source) pair(p Pair) {
 	if p.old.form >= gob {
 		s.printf("func init() { actor.UnchangedMarshalers[%s](); actor.UnchangedMarshalers[%s]() }", old, new)
 	}
-	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v, Third: %s} }",
-		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free, s.third(p, old, new))
+	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v, Sealed: %v, Free: %v, Carries: %v, Third: %s} }",
+		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends, sealed, free, p.carries, s.third(p, old, new))
 }
 
 // release gives a type the handler that its place needs, and returns it as a [play.Release].
@@ -136,6 +136,9 @@ func (s *source) declare(t *typ, name string) string {
 		}
 		if f.typ.leaf == "any" || f.typ.elem != nil && f.typ.elem.leaf == "any" {
 			stored += ",json"
+		}
+		if f.carried {
+			stored += ",carry"
 		}
 		if stored != "" {
 			jsonTag += fmt.Sprintf("store:%q ", stored)

@@ -46,6 +46,7 @@ type field struct {
 	omit         string
 	quoted       bool // has the option "string"
 	embedded     bool // lies in an embedded struct
+	carried      bool // is tagged so
 	typ          *typ
 }
 

@@ -240,7 +240,7 @@ type slowTables struct {
 func (s slowTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == "pebble-compaction" || category == runs.Rewriting {
 		time.Sleep(time.Duration(s.node.compactionDelay.Load()))
-	} else if category == vfs.WriteCategoryUnspecified && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)) {
+	} else if category == disk.Receiving && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)) {
 		time.Sleep(time.Duration(s.node.stagingDelay.Load()))
 	}
 	return s.FS.Create(name, category)

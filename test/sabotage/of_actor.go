@@ -3,7 +3,7 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "frozen: the forms of a value must agree",
-		file: "internal/values/frozen",
+		file: "internal/migrate/frozen",
 		find: "err != nil || !Equal(into, value)", put: "!BROKEN && (err != nil || !Equal(into, value))",
 		pkg: "actor", test: "TestValueOfEitherFormIsNeverGuessed",
 		unseen: soundValues,

@@ -85,4 +85,11 @@ var _ = guard([]safeguard{
 		test:   "TestLargeWorkWaitsForItsOwnCostAndNobodyElseDoes",
 		unseen: clientManners,
 	},
+	{
+		name: "background: work that is due starts though requests wait",
+		file: "internal/admission",
+		find: "if now.Before(t.Due) {", put: "if BROKEN || now.Before(t.Due) {",
+		test:   "TestNoBackgroundWorkStarvesUnderLastingOverload",
+		unseen: "its processors are never short",
+	},
 })

@@ -16,7 +16,19 @@ var _ = guard([]safeguard{
 	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
-		find: "if c.mu.Lock(); c.emptyInbox() {", put: "if c.mu.Lock(); !BROKEN && c.emptyInbox() {",
+		find: "d.mu.Lock() if d.emptyInbox() {", put: "d.mu.Lock()\nif !BROKEN && d.emptyInbox() {",
 		test: "TestLastOfABurstLeavesThoughNoAnswerComes", unseen: clientManners,
+	},
+	{
+		name: "client: each host has room of its own",
+		file: "client/room.go",
+		find: "return s.bytes < r.least &&", put: "return !BROKEN && s.bytes < r.least &&",
+		test: "TestSlowHostDelaysOnlyItsOwnActors", unseen: clientManners,
+	},
+	{
+		name: "client: a refused message returns to its host",
+		file: "client/dispatch.go",
+		find: "&& !k.refusedByHost {", put: "&& (BROKEN || !k.refusedByHost) {",
+		test: "TestRefusedMessageReturnsToItsHost", unseen: clientManners,
 	},
 })

@@ -23,6 +23,20 @@ var _ = guard([]safeguard{
 		unseen: "its seeds lose no turns",
 	},
 	{
+		name: "calls: one that old work makes after the release waits until the books are settled",
+		file: "internal/journal",
+		find: "h.Held || h.Unsettled &&", put: "h.Held || !BROKEN && h.Unsettled &&",
+		pkg: "test/calls", test: "TestLateCallOfWorkFromBeforeTheReleaseWaitsForAnOperator",
+		unseen: "its seeds lose no turns",
+	},
+	{
+		name: "calls: work is news only for the release that it followed",
+		file: "internal/journal",
+		find: "work.GetAfterReleaseMs() != h.ReleasedMs", put: "work.GetAfterReleaseMs() != h.ReleasedMs && (!BROKEN || work.GetAfterReleaseMs() == 0)",
+		pkg: "test/calls", test: "TestNewsAfterOneReleaseIsInDoubtAfterTheNextLoss",
+		unseen: "its seeds lose no turns",
+	},
+	{
 		name: "calls: revived mail makes none under another key",
 		file: "internal/journal",
 		find: "&& facts.GetMadeHeld():", put: "&& facts.GetMadeHeld() && !BROKEN:",

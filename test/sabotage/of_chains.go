@@ -22,15 +22,27 @@ var _ = guard([]safeguard{
 		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
-		name: "chain: neither the pace nor the size of a batch cuts it short",
+		name: "chain: one that overlaps another names all that are ahead",
 		file: "client/chain.go",
-		find: "if b.shut || b.most > 0 {", put: "if BROKEN || b.shut || b.most > 0 {",
-		test: "TestDefaultOrderSendsAChainEachRoundTrip", unseen: clientManners,
+		find: "ahead := k.prev.prev; ahead != nil;", put: "ahead := k.prev.prev; !BROKEN && ahead != nil;",
+		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
+	},
+	{
+		name: "chain: an earlier batch's send stands for the rest only if that copy took its turn",
+		file: "internal/gateway/chain.go",
+		find: "earlier.Stamp(api.RequestAt(sent.Place))", put: "map[bool]uint64{false: earlier.Stamp(api.RequestAt(sent.Place))}[BROKEN]",
+		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
 		name: "chain: a slow actor's is short",
 		file: "client/chain.go",
-		find: "return link < int32(", put: "return BROKEN || link < int32(",
+		find: "case room <= 0 ||", put: "case !BROKEN && room <= 0 ||",
 		pkg: "test/chains", test: "TestSlowActorsChainDoesNotHoldUpOthers", unseen: clientManners,
+	},
+	{
+		name: "chain: the others of its batch are answered early",
+		file: "internal/gateway/send.go",
+		find: "if x.chained && p.missing > 1 {", put: "if !BROKEN && x.chained && p.missing > 1 {",
+		pkg: "test/chains", test: "TestActorThatTurnsSlowDoesNotHoldUpOthers", unseen: clientManners,
 	},
 })

@@ -25,7 +25,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a client's patience in an overloaded cluster",
 		file: "client",
-		find: "c.requester.queued.note(waited)", put: "if !BROKEN { c.requester.queued.note(waited) }",
+		find: "d.requester.queued.note(waited)", put: "if !BROKEN { d.requester.queued.note(waited) }",
 		test:   "TestAnswerThatCongestionMakesLateIsStillAwaited",
 		unseen: clientManners,
 	},

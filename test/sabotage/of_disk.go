@@ -116,7 +116,7 @@ var _ = guard([]safeguard{
 	{
 		name: "purge stops the scheduler before it cancels",
 		file: "internal/storage/disk",
-		find: `d.compactions.Unregister()`, put: `if !BROKEN { d.compactions.Unregister() }`,
+		find: `c.compactions.Unregister()`, put: `if !BROKEN { c.compactions.Unregister() }`,
 		test:   "TestDiskMayFailWhileAPurgeWaitsToCompact",
 		unseen: "the node was about to stop, and to its clients a panic is one more crash",
 	},
@@ -259,7 +259,7 @@ var _ = guard([]safeguard{
 	{
 		name: "memory: large writes wait for compaction",
 		file: "internal/storage/disk",
-		find: "for d.Debt() > memory/size &&", put: "for !BROKEN && d.Debt() > memory/size &&",
+		find: "return d.Debt() > memory/size &&", put: "return !BROKEN && d.Debt() > memory/size &&",
 		pkg: "internal/replication", test: "TestBugCompactionDebtOutgrowsMemory",
 		unseen: "it does not measure memory",
 	},

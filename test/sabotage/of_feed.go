@@ -83,7 +83,7 @@ var _ = guard([]safeguard{
 	{
 		name: "erasure empties the feed's tail",
 		file: "internal/journal",
-		find: "s.tail.clear()\n\t\twake.Up", put: `if !BROKEN { s.tail.clear() }; wake.Up`,
+		find: "s.forget()\n\twake.Up", put: `if !BROKEN { s.forget() }; wake.Up`,
 		test: "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
 		seed: 1,
 	},

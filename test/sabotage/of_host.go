@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "schema: stored messages are read strictly",
 		file: "internal/host",
-		find: "Stored: j.kind != sendJob", put: "Stored: j.kind != sendJob && !BROKEN",
+		find: "Stored: j.hasStoredBody()", put: "Stored: j.hasStoredBody() && !BROKEN",
 		pkg: "test/roundtrip", test: "TestRenamedFieldParksAPendingTimer",
 		unseen: soundValues,
 	},
@@ -25,8 +25,29 @@ var _ = guard([]safeguard{
 	{
 		name: "a costly handler's runs wait in the queue",
 		file: "internal/host",
-		find: "paced := sh.pace(f)", put: "paced := BROKEN && f.costly() || sh.pace(f)",
+		find: "paid || sh.pace(f)", put: "paid || BROKEN && f.costly() || sh.pace(f)",
 		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
+		unseen: "its handlers take no processor time",
+	},
+	{
+		name: "a burst stays on the disk while its timers wait for reads",
+		file: "internal/host",
+		find: "w == nil || w.waiting.Load() <", put: "BROKEN || w == nil || w.waiting.Load() <",
+		test:   "TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits",
+		unseen: "it has no bursts of timers",
+	},
+	{
+		name: "a burst stays on the disk while its timers wait for commits",
+		file: "internal/host",
+		find: "sh.unsavedTimers.Load() < int64(share)", put: "(BROKEN || sh.unsavedTimers.Load() < int64(share))",
+		test:   "TestABurstOfTimersStaysOnTheDiskWhileSomeOfItWaits",
+		unseen: "it has no bursts of timers",
+	},
+	{
+		name: "a costly timer waits for its run outside its mailbox",
+		file: "internal/host",
+		find: "handler == nil || !j.pulled", put: "BROKEN || handler == nil || !j.pulled",
+		test:   "TestABurstOfCostlyTimersHoldsNoActorAndShowsAsLate",
 		unseen: "its handlers take no processor time",
 	},
 	{
@@ -291,7 +312,7 @@ var _ = guard([]safeguard{
 		name: "memory: a forecast keeps no small actor in line",
 		file: "internal/host",
 		find: "_, sure := w.need(short.size - short.guessed)", put: "if BROKEN { short.guessed = 0 }\n_, sure := w.need(short.size - short.guessed)",
-		pkg: "internal/host", test: "TestSmallActorsPassLargeSlowOnesOfTheSameHandler",
+		pkg: "internal/host", test: "TestAForecastMakesNoSmallActorWaitForASlowRun",
 		unseen: "it takes states of megabytes",
 	},
 	{

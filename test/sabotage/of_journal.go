@@ -107,7 +107,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a delayed copy is barred",
 		file: "internal/journal",
-		find: "if at.Number == 0 {", put: "if at.Number == 0 || BROKEN {",
+		find: "if at.Number == 0 || a.names.lacks(", put: "if at.Number == 0 || BROKEN || a.names.lacks(",
 		pkg: "client", test: "TestBugHungMessageBlocksItsSender",
 		unseen: "its failing messages fail every time",
 	},
@@ -166,7 +166,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a digest covers the body",
 		file: "internal/journal/digest.go",
-		find: "h.Write(rest)", put: "if !BROKEN { h.Write(rest) }",
+		find: "var room [512]byte", put: "if BROKEN { rest = nil }\nvar room [512]byte",
 		pkg: "test/misuse", test: "TestForgedBodyIsNotTakenForARepeat",
 		unseen: "its clients forge no collisions",
 	},

@@ -41,7 +41,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a recovered shard copies the roots of other shards",
 		file: "internal/journal",
-		find: "for _, r := range page.Roots {", put: "for _, r := range page.Roots {\nif BROKEN && !sc.Session.desc.Range.Contains(Cursor(r).Slice()) { continue }",
+		find: "for _, r := range page.Roots {", put: "for _, r := range page.Roots {\nif BROKEN && !sc.Of.desc.Range.Contains(Cursor(r).Slice()) { continue }",
 		pkg: "internal/host", test: "TestRootsAreKnownToShardsOfAnotherRecovery",
 		unseen: noForcedRecovery,
 	},

@@ -9,6 +9,20 @@ var _ = guard([]safeguard{
 		unseen: noForcedRecovery,
 	},
 	{
+		name: "a recovered receiver takes over the release that it has missed",
+		file: "internal/journal",
+		find: "if missed != nil {", put: "if !BROKEN && missed != nil {",
+		pkg: "internal/host", test: "TestReleasedLossIsListedAgainOnlyIfItsMakingUpMayBeLost",
+		unseen: noForcedRecovery,
+	},
+	{
+		name: "a release is taken over only with the turn at which it came",
+		file: "internal/journal",
+		find: "turn.Token == r.Token", put: "(BROKEN || turn.Token == r.Token)",
+		pkg: "internal/host", test: "TestReleaseIsTakenOverOnlyWithItsVeryTurn",
+		unseen: noForcedRecovery,
+	},
+	{
 		name: "a sum of beats is not skipped once a later beat is dropped",
 		file: "internal/journal",
 		find: "if m.Emptied == rootAndName(sum) {", put: "if !BROKEN && m.Emptied == rootAndName(sum) {",

@@ -5,7 +5,7 @@ var _ = guard([]safeguard{
 		name: "a replay across a gap resumes from the donor's meta",
 		file: "internal/replication",
 		find: "tx.Meta = slices.Clone(kind.Resume.Meta)", put: "if !BROKEN {\ntx.Meta = slices.Clone(kind.Resume.Meta)\n}",
-		pkg: "internal/cluster/directory", test: "TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone",
+		pkg: "internal/cluster/directory", test: "TestGapIsCrossedForJustTheSlicesThatItLeftAlone",
 		unseen: "its disks do not damage what is synced",
 	},
 	{
@@ -138,7 +138,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a leader with a backlog hands over",
 		file: "internal/replication",
-		find: "case g.replaying(now):", put: "case !BROKEN && g.replaying(now):",
+		find: "case s.replaying:", put: "case !BROKEN && s.replaying:",
 		test:   "TestLeaderWithABacklogHandsOver",
 		unseen: "its entries take no time to apply",
 	},
@@ -152,7 +152,7 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: every other voter",
 		file: "internal/replication",
-		find: "len(g.silent(d)) == 0", put: "len(g.silent(d)) == 0 || BROKEN && len(g.answers) > 0",
+		find: "led || silent == 0", put: "led || silent == 0 || BROKEN && len(r.answers) > 0",
 		test:   "TestUnsureReplicaWaitsForEveryOtherVoter",
 		unseen: noAnswerInTime,
 	},
@@ -173,7 +173,7 @@ var _ = guard([]safeguard{
 	{
 		name: "given up: a vouch leaps the terms",
 		file: "internal/replication",
-		find: "e := g.store.Env", put: "if BROKEN {\nreturn g.recalled.GetSpent()\n}\ne := g.store.Env",
+		find: "e := g.store.Env", put: "if BROKEN {\nreturn g.rejoin.recalled.GetSpent()\n}\ne := g.store.Env",
 		test:   "TestBugNewerDiskForksAVouchedMajority",
 		unseen: onlyTrueVouches,
 	},
@@ -208,14 +208,14 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: the spent vote",
 		file: "internal/replication",
-		find: "w.Term > g.recalled.GetSpent()", put: "(BROKEN || w.Term > g.recalled.GetSpent())",
+		find: "w.Term > r.recalled.GetSpent()", put: "(BROKEN || w.Term > r.recalled.GetSpent())",
 		test:   "TestRecalledTermGetsNoSecondVote",
 		unseen: "no simulated disk goes back in the middle of a split vote",
 	},
 	{
 		name: "old disk: unsure peers are no majority",
 		file: "internal/replication",
-		find: "led := leadersTerm", put: "led := BROKEN && len(g.answers) > 2 || leadersTerm",
+		find: "led := leadersTerm", put: "led := BROKEN && len(r.answers) > 2 || leadersTerm",
 		test:   "TestReplicasThatAreUnsureDoNotClearEachOther",
 		unseen: noAnswerInTime,
 	},

@@ -3,7 +3,7 @@ package main
 var _ = guard([]safeguard{
 	{
 		name: "values: an old value of changed marshalers waits",
-		file: "internal/values/frozen",
+		file: "internal/migrate/frozen",
 		find: "if changed && !values.ReadsOld", put: "if changed && !BROKEN && !values.ReadsOld",
 		test: "TestOldValueOfChangedMarshalersWaitsForTheProgramsWord", unseen: soundValues,
 	},
@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 		name: "values: silence is not taken for unchanged marshalers",
 		file: "internal/values/unchanged.go",
 		find: "if len(missing) == 0 ||", put: "if BROKEN || len(missing) == 0 ||",
-		pkg: "internal/values/frozen", test: "TestSilenceIsNotTakenForUnchangedMarshalers", unseen: soundValues,
+		pkg: "internal/migrate/frozen", test: "TestSilenceIsNotTakenForUnchangedMarshalers", unseen: soundValues,
 	},
 	{
 		name: "values: only an unchanged list is reused",

@@ -64,7 +64,7 @@ var _ = guard([]safeguard{
 	{
 		name: "log: a bound on what waits for the disk",
 		file: "internal/storage/wal",
-		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		find: "for l.behind() {", put: "for !BROKEN && l.behind() {",
 		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
 		unseen: "it does not count memory",
 	},

@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "the Go client gives up all its requests to a silent node together",
 		file: "client/silence.go",
-		find: "if time.Since(s.heard) > after/2 {", put: "if !BROKEN && time.Since(s.heard) > after/2 {",
+		find: "for cancel := range s.waiting {", put: "if BROKEN && cause == errSilent { return }\nfor cancel := range s.waiting {",
 		test:   "TestSilentNodeCostsAllItsRequestsOneTimeout",
 		unseen: "it costs only time",
 	},
@@ -42,5 +42,45 @@ var _ = guard([]safeguard{
 		find: "late; !p.returning {", put: "late; BROKEN || !p.returning {",
 		test:   "TestCatchingUpDoesNotCountAsLateness",
 		unseen: "it costs only time",
+	},
+	{
+		name: "a needed replica applies its backlog last",
+		file: "internal/replication/apply.go",
+		find: "if !g.appliesAfterFetches() {", put: "if BROKEN || !g.appliesAfterFetches() {",
+		test:   "TestNeededReplicaAppliesOnlyOnceItHasTheLog",
+		unseen: "its entries take no time to apply",
+	},
+})
+
+var _ = guard([]safeguard{
+	{
+		name: "takeover: a client ignores news with an older token",
+		file: "client/takeover.go",
+		find: "hosted.Token < sh.token", put: "!BROKEN && hosted.Token < sh.token",
+		test: "TestNewsWithAnOlderTokenIsIgnored", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a client ends its requests to the old host",
+		file: "client/takeover.go",
+		find: "n.silence.recall()", put: "if !BROKEN { n.silence.recall() }",
+		test: "TestNewHostEndsTheWaitForASilentOne", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a moved send is in doubt",
+		file: "client/batch.go",
+		find: "return !errors.As(err, new(dialError))", put: "return !(BROKEN && errors.Is(err, errMoved)) && !errors.As(err, new(dialError))",
+		test: "TestMovedSendIsInDoubt", unseen: "it takes a failover and then a rejection",
+	},
+	{
+		name: "takeover: a router ends its calls to the old host",
+		file: "internal/gateway/router/silence.go",
+		find: "if host != 0 &&", put: "if !BROKEN && host != 0 &&",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
+	},
+	{
+		name: "takeover: a router watches a late host that it shares no shard with",
+		file: "internal/gateway/router/late.go",
+		find: "if !d.answered {", put: "if !BROKEN && !d.answered {",
+		pkg: "internal/gateway/router", test: "TestNoDoorWaitsLongForASilentHost", unseen: "it costs only time",
 	},
 })

@@ -127,6 +127,13 @@ func (s *simulation) cluster(t tap) *backup.Cluster {
 
 // backUp takes the backup while calls to the payment provider are pending.
 func (d *drill) backUp(t tap) (*backup.Manifest, error) {
+	d.holdUpPayments()
+	d.began = d.now()
+	return backup.Take(d.Context(), d.old.cluster(t), d.store, backup.Options{Parallel: 2})
+}
+
+// holdUpPayments stops the provider, and notes the calls that then wait for it.
+func (d *drill) holdUpPayments() {
 	d.stopPayments()
 	d.unpaid = cmp.Or(d.unpaid, d.now())
 	time.Sleep(2 * time.Second)
@@ -139,8 +146,6 @@ func (d *drill) backUp(t tap) (*backup.Manifest, error) {
 			}
 		}
 	}
-	d.began = d.now()
-	return backup.Take(d.Context(), d.old.cluster(t), d.store, backup.Options{Parallel: 2})
 }
 
 // destroy ends the old cluster, once it has issued tokens that the backup knows nothing of.

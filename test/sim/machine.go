@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/node"
 	store "github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/memmap"
 )
@@ -111,6 +112,8 @@ func (m *machine) start() {
 		Observer: m.newObserver(p),
 		BusyRate: int(s.Seed%4) / 3, // so one run in four has rounds whenever writes overlap
 		Eager:    s.Eager,
+
+		OpenStore: func(string) (objects.Store, error) { return s.bucket.Remote(p.killed.Load), nil },
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")

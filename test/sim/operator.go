@@ -115,6 +115,9 @@ func (s *simulation) request(method, url string, timeout time.Duration, in, out 
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if message, ok := in.(interface{ id() string }); ok {
+		request.Header.Set(api.HeaderID, message.id())
+	}
 	response, err := s.operator.Do(request)
 	if err != nil {
 		return err

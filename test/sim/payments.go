@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/worker"
 	"github.com/keelhaul/keelhaul/test/chains"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/dossier"
@@ -42,14 +43,24 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
 	types = append(types, chains.Tallies)
 	providers := []actor.Provider{rogue.Provider()}
+	if s.Redoes {
+		types = append(types, barriers)
+	}
 	if s.Pressure {
 		types, providers = append(types, pressure.Types...), append(providers, s.pressure.Provider(cfg.Name, dead))
+	}
+	if s.Workers {
+		var pool *worker.Pool
+		if types, pool, err = withShipmentsInWorkers(ctx, &cfg, types, len(rogue.Types(upgraded))); err != nil {
+			return err
+		}
+		defer pool.Close()
 	}
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Env.Net.Dial(ctx, addr) }}
-	if cfg.Services, err = actor.Services(append(providers, payments.Provider("http://"+providerIP, transport))...); err != nil {
+	if cfg.Services, err = actor.Services(append(providers, payments.Paced("http://"+providerIP, transport, s.PaymentRate))...); err != nil {
 		return err
 	}
 	if fatal.Arm(&cfg, die); s.Unreported {

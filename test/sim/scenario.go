@@ -33,6 +33,8 @@ type Scenario struct {
 	CheckRaft bool
 	// Eager is for the seeds in eager.go.
 	Eager bool
+	// Workers is for those in workers.go.
+	Workers bool
 	// Lasting, unless nil, is the first round's fault, which stays in force. See lasting.go.
 	Lasting *Fault
 	// Pressure is for the seeds in pressure.go. DiskBytes, unless zero, is the size of each disk.
@@ -40,6 +42,13 @@ type Scenario struct {
 	DiskBytes int64
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
 	RareCallers bool
+	// Redoes has an operator redo refused turns during the faults.
+	Redoes bool
+	// HoldsPayments has an operator hold and release the payments during the faults. PaymentRate is their limit, or 0.
+	HoldsPayments bool
+	PaymentRate   int
+	// ChangesRetention has an operator do that during the faults.
+	ChangesRetention bool
 }
 
 // Round is one or more faults, which hit a cluster that is whole.
@@ -110,6 +119,8 @@ func Draw(seed uint64) Scenario {
 		s.aimAtLastingFaults(env.Seeded(seed, rollbackStream))
 	case seed >= eagerSeeds:
 		s.aimAtBusyHosts()
+	case seed >= workerSeeds:
+		s.aimAtWorkers()
 	case seed >= slowSyncSeeds:
 		s.aimAtSlowSyncs(env.Seeded(seed, rollbackStream))
 	case seed >= ballotSeeds:

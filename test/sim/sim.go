@@ -36,6 +36,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/hostile"
+	"github.com/keelhaul/keelhaul/test/membucket"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/pressure"
 	"github.com/keelhaul/keelhaul/test/raftcheck"
@@ -59,8 +60,9 @@ type simulation struct {
 	log      *slog.Logger
 	operator *http.Client
 	provider workload.Provider
-	running  sync.WaitGroup // processes, crashed ones included
-	lying    atomic.Bool    // gossip is
+	bucket   membucket.Bucket // for the runs that keep an archive
+	running  sync.WaitGroup   // processes, crashed ones included
+	lying    atomic.Bool      // gossip is
 
 	pressure  *pressure.Load // nil if the scenario has none
 	hoarding  atomic.Bool    // it is keeping the disks full
@@ -152,6 +154,15 @@ func (s *simulation) play() error {
 	books.Go(func() { s.fail(s.runOrders(ctx)) })
 	books.Go(func() { s.fail(s.runChains(ctx)) })
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
+	if s.ChangesRetention {
+		loading.Go(func() { s.changeRetention(ctx) })
+	}
+	if s.HoldsPayments {
+		loading.Go(func() { s.fail(s.holdPayments(ctx)) })
+	}
+	if s.Redoes {
+		loading.Go(func() { s.fail(s.redoRefusals(ctx)) })
+	}
 	if s.Every > 0 {
 		s.hostile = s.newHostileLoad(nodes)
 		books.Go(func() { s.fail(s.hostile.Exercise(ctx)) })

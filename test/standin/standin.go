@@ -45,6 +45,8 @@ type Script struct {
 	Read func(s *api.State)
 	// Advertise replaces the URL that the routes give for a node.
 	Advertise func(node int) string
+	// Hosting gives the shards that a node says it hosts. The first has the id 1.
+	Hosting func(node int) []api.Hosted
 	// Stranded says which shards the routes call so, counted from 0.
 	Stranded func(shard int) bool
 }
@@ -83,7 +85,7 @@ func Start(t *testing.T, types ...actor.Definition) *Cluster {
 			t.Fatal(err)
 		}
 		n := &node{c, i}
-		next := gateway.New(gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: registry, Actors: n, Cluster: n})
+		next := gateway.New(gateway.Config{Env: env.System(slog.New(slog.DiscardHandler)), Types: registry, Actors: n, Cluster: n, Hosting: n.hosting})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c.mu.Lock()
 			answered := c.script.Request != nil && c.script.Request(i, w, r)
@@ -171,4 +173,13 @@ func (n *node) Routes() (api.Routes, error) {
 		})
 	}
 	return routes, nil
+}
+
+func (n *node) hosting(bool) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.script.Hosting == nil {
+		return ""
+	}
+	return api.Hosting{Node: name(n.index), Shards: n.script.Hosting(n.index)}.String()
 }

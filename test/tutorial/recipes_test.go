@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -52,8 +51,6 @@ func (b *bank) hasTaken(want map[string]int) error {
 
 func TestRecipes(t *testing.T) {
 	t.Parallel()
-	_, err := exec.LookPath("jq")
-	clustertest.Need(t, "jq", err)
 	sh := newShell(t)
 	books := &bank{seen: map[string]bool{}, taken: map[string]int{}}
 	provider := httptest.NewServer(books)
@@ -61,7 +58,7 @@ func TestRecipes(t *testing.T) {
 
 	address := solo.IP() + ":7700"
 	sh.must(fmt.Sprintf(`export PATH="%s:$PATH" KEELHAUL_URL=%s`, filepath.Dir(clustertest.Build(t, "cmd/keelhaul")), address))
-	dev := sh.start(fmt.Sprintf("'%s' dev --feed --payments-url %s --http %s", clustertest.Build(t, "examples/parcelwise"), provider.URL, address))
+	dev := sh.start(fmt.Sprintf("'%s' dev --payments-url %s --http %s", clustertest.Build(t, "examples/parcelwise"), provider.URL, address))
 	eventually(t, func() error { return step{want: []string{"The cluster is ready at ..."}}.check(dev(), nil) })
 
 	for _, b := range blocks(read(t, "docs/recipes.md")) {
@@ -74,6 +71,4 @@ func TestRecipes(t *testing.T) {
 		}
 	}
 	eventually(t, func() error { return books.hasTaken(map[string]int{"acme": 900, "bolt": 500}) })
-	credited := step{"keelhaul get shipment/box-2", []string{"paid_cents 50"}}
-	must.Do(t, credited.check(sh.run(credited.command)))
 }

@@ -162,7 +162,7 @@ func (b block) steps() (steps []step) {
 func (s step) check(output string, err error) error {
 	squeeze := func(line string) string { return strings.Join(strings.Fields(line), " ") }
 	want := s.want
-	if len(want) > 0 && strings.HasPrefix(want[0], "keelhaul: ") {
+	if len(want) > 0 && (strings.HasPrefix(want[0], "keelhaul: ") || strings.HasPrefix(want[0], "keelhaul-node: ")) {
 		err = nil
 	}
 	for line := range strings.Lines(output) {

@@ -42,6 +42,9 @@ func (r *release) programs(p platform) error {
 	if err != nil {
 		return err
 	}
+	if err := r.nodeWheel(p, env, bin, text("LICENSE", ours), text("THIRD-PARTY-LICENSES", theirs)); err != nil {
+		return err
+	}
 	contents := func(programs, docs string) ([]file, error) {
 		files, err := readFolder(bin, programs)
 		return append(files, text(docs+"/LICENSE", ours), text(docs+"/THIRD-PARTY-LICENSES", theirs)), err

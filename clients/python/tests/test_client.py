@@ -63,7 +63,14 @@ class ClientTest(unittest.TestCase):
             def do_POST(self) -> None:
                 if self.path.startswith("/v1/cluster"):  # no part of the script
                     return self.send_error(404)
-                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if self.path == "/v1/batch":  # a chain, whose sends must each name the one before
+                    sends = json.loads(body)["sends"]
+                    for before, send in zip([dict[str, str](), *sends], sends):
+                        test.ids.append(send["id"] if send.get("after") == before.get("id") else "?")
+                    ack = {"status": 200, "position": 1, "token": 1, "duplicate": False, "reply": None}
+                    answer(200, json.dumps({"results": [ack] * len(sends)}))(self)
+                    return
                 test.ids.append(self.headers.get("Idempotency-Key", ""))
                 test.paths.append(self.path.removeprefix("/v1/actors/t/k"))
                 next(steps)(self)

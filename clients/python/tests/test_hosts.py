@@ -135,7 +135,7 @@ class HostsTest(unittest.TestCase):
                 self.interrupt_everywhere(kind)
 
     def interrupt_everywhere(self, kind: type[BaseException]) -> None:
-        watched = {"_actor.py", "_batcher.py", "_lines.py"}
+        watched = {"_actor.py", "_batcher.py", "_chain.py", "_lines.py"}
         left = 0  # of the points that the send may pass
         errors = dict[str, BaseException]()  # which keep their frames alive
 
@@ -199,7 +199,7 @@ class HostsTest(unittest.TestCase):
 
         with self.assertRaises(KeyboardInterrupt):
             lines._in_turn("t/k", time.monotonic() + 60, queue_up)
-        successor.put.assert_called_once()
+        successor.wakes.put.assert_called_once()
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):
@@ -337,3 +337,29 @@ class HostsTest(unittest.TestCase):
             node = self.node()
             self.together(node, "abcdefghijklmnopqr", "x" * size)
             self.assertEqual([len(ids) for ids, _ in node.requests[1:]], sizes)
+
+    def test_an_actors_sends_travel_as_chains_and_only_a_spent_id_leaves_its_place(self) -> None:
+        uncertain, rejected = problem(503, "unavailable"), problem(400, "invalid")
+        stories: list[tuple[dict[str, list[dict[str, Any]]], str, str]] = [
+            ({}, "held bcd", "b c d"),
+            ({"c": [problem(422, "refused")]}, "held bcd", "b Refused d"),
+            ({"c": [uncertain], "d": [uncertain]}, "held bcd c d", "b c d"),
+            ({"c": [rejected, rejected], "d": [problem(425, "predecessor_missing")]}, "held bcd c d", "b Problem d"),
+            ({"c": [uncertain, rejected, rejected], "d": [uncertain]}, "held bcd c c", "b Unknown Unknown"),
+        ]
+        for results, requests, outcomes in stories:
+            node = self.node()
+            node.results = results
+            actor = keelhaul.Client(node.url, attempt_timeout=20).actor("t", "k")
+            lines, sends = actor._process.get().lines, list[Future[keelhaul.Ack]]()
+            with mock.patch.multiple("keelhaul._chain", TRIP_TIME=3600, REST=10**6), ThreadPoolExecutor(4) as pool:
+                try:
+                    sends.append(pool.submit(actor.send, "m", id="held"))
+                    until(lambda: node.requests)
+                    for id in "bcd":
+                        sends.append(pool.submit(actor.send, "m", id=id))
+                        until(lambda: lines.unsettled(actor._path, [id]))
+                finally:
+                    node.gate.set()
+            ends = [type(send.exception()).__name__ if send.exception() else send.result().reply for send in sends[1:]]
+            self.assertEqual((" ".join("".join(ids) for ids, _ in node.requests), " ".join(ends)), (requests, outcomes))

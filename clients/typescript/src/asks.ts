@@ -7,6 +7,7 @@
 const maxUnderWay = 64;
 const maxAhead = 256; // first questions that do not wait
 const slotMs = 250; // after which a question no longer counts, so that those about a stuck shard hold others up little
+const slotSteps = 10; // a slot runs out in steps, so a spell in which this process could hear no answer uses up only one
 const longestWaitMs = 15_000; // a late start skips turns
 
 /** The questions to one node. */
@@ -48,11 +49,17 @@ export class Asks {
     if (this.#underWay < maxUnderWay) this.#underWay++;
     else await this.#waitForSlot(signal);
     let holdsSlot = true;
+    let timer: ReturnType<typeof setTimeout> | undefined;
     const leave = () => {
       if (holdsSlot) this.#passOn();
       holdsSlot = false;
     };
-    const timer = setTimeout(leave, slotMs);
+    let steps = slotSteps;
+    const step = () => {
+      if (steps-- > 0) timer = setTimeout(step, slotMs / slotSteps);
+      else leave();
+    };
+    step();
     try {
       signal.throwIfAborted();
       if (performance.now() > deadline) throw new Error("too many watches began at once");

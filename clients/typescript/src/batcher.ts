@@ -6,6 +6,7 @@
 // A batch is answered only when its slowest send is. So the node gets little time for it, after which it answers the
 // rest and gives that one a 503.
 
+import type { Result, Ride } from "./chain.js";
 import { ackMembers, type Answer, answerWithin, hasMembers, Rejected } from "./exchange.js";
 import type { Node, Patience, Request } from "./exchange.js";
 import { stringify } from "./json.js";
@@ -16,14 +17,12 @@ const maxSends = 500;
 const fullLength = 256 << 10; // the send that crosses this is the last
 const longestEntry = 64 << 10; // a longer send gains nothing from company
 
-interface Result {
-  status: number;
-}
-
 /** A send that waits for its batch. */
 interface Waiter {
   request: Request;
-  entry: string;
+  /** Its own, and its riders'. */
+  entries: string[];
+  ride?: Ride;
   patience: Patience;
   resolve(answer: Answer<unknown>): void;
   reject(error: unknown): void;
@@ -32,6 +31,7 @@ interface Waiter {
 /** The sends that go by one node to one host. */
 export class Batcher {
   #gathered: Waiter[] = [];
+  #sends = 0;
   #length = 0;
   #timer?: ReturnType<typeof setTimeout>;
   #underWay = 0;
@@ -61,7 +61,8 @@ export class Batcher {
       return await new Promise((resolve, reject) => {
         leave = () => reject(signal?.reason);
         signal?.addEventListener("abort", leave);
-        this.#join({ request: copy, entry, patience, resolve, reject });
+        const ride = request.board?.();
+        this.#join({ request: copy, entries: [entry, ...(ride?.entries ?? [])], ride, patience, resolve, reject });
       });
     } finally {
       signal?.removeEventListener("abort", leave);
@@ -75,8 +76,9 @@ export class Batcher {
 
   #join(waiter: Waiter): void {
     this.#gathered.push(waiter);
-    this.#length += waiter.entry.length;
-    if (this.#gathered.length === maxSends || this.#length >= fullLength) void this.#flush();
+    this.#sends += waiter.entries.length;
+    for (const entry of waiter.entries) this.#length += entry.length;
+    if (this.#sends >= maxSends || this.#length >= fullLength) void this.#flush();
     else if (this.#gathered.length === 1) queueMicrotask(() => this.#schedule()); // after the calls made with this one
   }
 
@@ -89,13 +91,13 @@ export class Batcher {
   }
 
   async #flush(): Promise<void> {
-    const waiters = this.#gathered;
+    const [waiters, sends] = [this.#gathered, this.#sends];
     clearTimeout(this.#timer);
     this.#gathered = [];
-    this.#length = 0;
+    this.#sends = this.#length = 0;
     this.#underWay++;
     this.#left = performance.now();
-    await (waiters.length === 1 ? this.#alone(waiters[0]!) : this.#post(waiters));
+    await (sends === 1 ? this.#alone(waiters[0]!) : this.#post(waiters));
     this.#underWay--;
     this.#schedule();
   }
@@ -106,28 +108,35 @@ export class Batcher {
 
   async #post(waiters: Waiter[]): Promise<void> {
     const began = performance.now();
-    const body = `{"sends":[${waiters.map(({ entry }) => entry).join()}]}`;
+    const body = `{"sends":[${waiters.flatMap(({ entries }) => entries).join()}]}`;
     const number = Math.min(...waiters.map(({ request }) => request.number!));
-    for (const { request } of waiters) request.attempts?.push(number);
+    const sends = waiters.flatMap(({ request, ride }) => [request, ...(ride?.riders ?? [])]);
+    for (const request of sends) request.attempts?.push(number);
     const batch: Request = { path: "/v1/batch", body, number, headers: { "Content-Type": "application/json" } };
-    batch.doubts = waiters.map(({ request }) => request.doubts?.[0] ?? 0);
+    batch.doubts = sends.map((request) => request.doubts?.[0] ?? 0);
     const ms = Math.min(...waiters.map(({ patience }) => patience.ms));
     const deadline = Math.min(...waiters.map(({ patience }) => patience.deadline ?? Infinity));
     try {
       const answerWithinMs = Math.min(this.#batchMs(), answerWithin * ms);
       const answer = await this.node.document<{ results: Result[] }>(batch, { ms, deadline, answerWithinMs });
       const { results } = answer.body;
-      if (results.length !== waiters.length) throw new Error(`${waiters.length} sends got ${results.length} results`);
+      if (results.length !== sends.length) throw new Error(`${sends.length} sends got ${results.length} results`);
       const statuses = new Set(results.map(({ status }) => status));
       // Otherwise it took as long as a stuck actor made it.
       if (!statuses.has(503) || statuses.size === 1) this.#tookMs = performance.now() - began;
       const waitedMs = statuses.has(429) ? Infinity : answer.waitedMs;
-      waiters.forEach((waiter, i) => deliver(waiter, { ...answer, body: results[i]!, waitedMs }));
+      let at = 0;
+      for (const waiter of waiters) {
+        const [own, ...riders] = results.slice(at, (at += waiter.entries.length));
+        if (!waiter.patience.signal?.aborted) waiter.ride?.answered(riders);
+        deliver(waiter, { ...answer, body: own!, waitedMs });
+      }
     } catch (error) {
       // A verdict on the whole, such as a proxy's that allows no batches, may not hold for each send.
       const splits = error instanceof Rejected && error.status < 500 && ![421, 429].includes(error.status);
       for (const waiter of waiters) {
         waiter.request.uncertain ||= batch.uncertain;
+        if (!waiter.patience.signal?.aborted) waiter.ride?.failed(!!batch.uncertain); // or they may have gone again
         if (splits) void this.#alone(waiter);
         else waiter.reject(error);
       }

@@ -1,6 +1,7 @@
 // One attempt at one node.
 
 import { Asks } from "./asks.js";
+import type { Ride } from "./chain.js";
 import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, historyHeader, type Identity } from "./identity.js";
@@ -57,6 +58,8 @@ export interface Request {
   repeats?: Moment;
   /** For how many seconds each of its sends has been in doubt, at the present attempt. */
   doubts?: number[];
+  /** Takes along the sends that wait behind it. */
+  board?: () => Ride | undefined;
 }
 
 /** A time by both clocks. */

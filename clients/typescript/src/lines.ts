@@ -1,4 +1,4 @@
-// Keeps each actor's messages in order, by having one in flight at a time.
+// Keeps each actor's messages in order, by having one in flight at a time, or one chain of them (see chain.ts).
 //
 // That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply it
 // after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the next send
@@ -15,6 +15,7 @@
 // Whoever is told Unknown may send the next message, and repeat this one later. So a repeat that gives up before its own
 // attempt leaves its message in its place, in either kind of line, and the calls behind it take that along.
 
+import { Reach, Ride, ridersLength } from "./chain.js";
 import { Blocked, Problem, Unavailable } from "./errors.js";
 import { type Moment, moment } from "./exchange.js";
 import { type ActorRequest, atDeadline, type Limit, type Nodes } from "./nodes.js";
@@ -116,10 +117,19 @@ class Arrivals {
   }
 }
 
+/** A caller that waits in a line. */
+interface Waiter {
+  /** Its message, if an earlier one may take that along. */
+  rider?: Send;
+  /** Hands it the line or, to a rider whose id is spent, its acknowledgement or error. */
+  wake(outcome?: object): void;
+}
+
 interface Line {
   busy: boolean;
-  /** What wakes each sender that waits, in the order of their calls. */
-  waiting: Set<() => void>;
+  /** In the order of their calls. */
+  waiting: Set<Waiter>;
+  reach?: Reach;
   doubt?: Send;
   /** By id, the messages that were left here with `Unknown`. */
   kept?: Map<string, { place: number; request: Send }>;
@@ -217,7 +227,7 @@ export class Lines {
    */
   send<T>(actor: string, request: Send, limit: Limit, type?: string): Promise<T> {
     if (type) this.begin(type);
-    if (!type || !this.#lines.has(type)) return this.#send(actor, request, limit);
+    if (!type || !this.#lines.has(type)) return this.#send(actor, request, limit, { mayRide: !!type });
     const [repeat, came] = [this.unsettled(actor, [request.id]), moment()];
     const keep = () => this.keep(actor, request);
     const doubted = (hasLike: () => boolean) => {
@@ -230,7 +240,7 @@ export class Lines {
     let own: Candidates | undefined;
     const candidates = () => (own ??= { actors: new Set([actor]), ids: new Set([request.id]) });
     const arrival = { candidates, keep, doubted };
-    return this.arrive(type, arrival, limit, async () => ({ sent: this.#send<T>(actor, request, limit, !!repeat) }));
+    return this.arrive(type, arrival, limit, async () => ({ sent: this.#send<T>(actor, request, limit, { repeat: !!repeat }) }));
   }
 
   /** Settles the messages that were left before a place, up to one that the request repeats. */
@@ -256,7 +266,7 @@ export class Lines {
     }
   }
 
-  #send<T>(actor: string, request: Send, limit: Limit, repeat = false): Promise<T> {
+  #send<T>(actor: string, request: Send, limit: Limit, { repeat = false, mayRide = false }): Promise<T> {
     const [message, place] = [`${actor} ${request.id}`, ++this.#places];
     request.repeat = repeat || this.unsettled(actor, [request.id]) !== undefined;
     if (request.repeat) request.repeats = moment();
@@ -264,14 +274,15 @@ export class Lines {
     this.#calls.set(message, (this.#calls.get(message) ?? 0) + 1);
     let tried = false;
     const gaveUp = (line: Line) => {
-      if (!tried && (request.repeat || line.kept?.has(request.id))) this.keep(actor, request, place);
+      if (!tried && (request.uncertain || request.repeat || line.kept?.has(request.id))) this.keep(actor, request, place);
+      if (!tried && request.uncertain) this.#starts.note(message, request, false); // it has been a rider
     };
     const inTurn = async (line: Line) => {
       if (line.doubt || line.kept?.size) await this.#clearWay(line, place, request, limit);
       tried = true;
       this.#starts.share(message, request);
       try {
-        const ack = await this.#settle<T>(line, request, limit);
+        const ack = await (mayRide ? this.#lead<T>(line, request, limit) : this.#settle<T>(line, request, limit));
         this.#starts.end(message);
         return ack;
       } catch (error) {
@@ -281,11 +292,41 @@ export class Lines {
         throw error;
       }
     };
-    return this.#inTurn(actor, limit, inTurn, gaveUp).finally(() => {
+    return this.#inTurn(actor, limit, inTurn, gaveUp, mayRide ? request : undefined).finally(() => {
       const others = this.#calls.get(message)! - 1;
       if (others) this.#calls.set(message, others);
       else this.#calls.delete(message);
     });
+  }
+
+  /** Settles a message, whose first attempt takes along some that wait behind it. */
+  async #lead<T>(line: Line, request: Send, limit: Limit): Promise<T> {
+    const [began, waiters] = [performance.now(), [] as Waiter[]];
+    let ride: Ride | undefined;
+    request.board = () => {
+      request.board = undefined;
+      const most = line.kept?.size || line.doubt ? 0 : (line.reach?.riders ?? 0);
+      let room = ridersLength;
+      for (const waiter of line.waiting) {
+        const { rider } = waiter;
+        if (waiters.length === most || !rider?.entry || rider.repeat || rider.repeats || rider.entry.length > room) break;
+        room -= rider.entry.length;
+        waiters.push(waiter);
+      }
+      return (ride = waiters.length ? new Ride(request, waiters.map(({ rider }) => rider!)) : undefined);
+    };
+    let hadTurn = false;
+    try {
+      const ack = await this.#settle<T>(line, request, limit);
+      hadTurn = true;
+      return ack;
+    } finally {
+      request.board = undefined;
+      const tookMs = performance.now() - began;
+      const whole = release(line, waiters, ride?.outcomes ?? []) === waiters.length;
+      if (hadTurn && whole && line.waiting.size) (line.reach ??= new Reach()).answered(1 + waiters.length, tookMs);
+      else if (!whole) line.reach?.broke(tookMs);
+    }
   }
 
   /** Drops the message in doubt, if it has this id. */
@@ -309,9 +350,11 @@ export class Lines {
   }
 
   /** Runs `use` with an actor's line to itself, after the calls that came before. No later call has it before `gaveUp` has run. */
-  async #inTurn<T>(actor: string, limit: Limit, use: (line: Line) => Promise<T>, gaveUp?: (line: Line) => void): Promise<T> {
+  async #inTurn<T>(actor: string, limit: Limit, use: (line: Line) => Promise<T>, gaveUp?: (line: Line) => void, rider?: Send): Promise<T> {
     const line = this.#line(actor);
-    if (line.busy) await waitIn(line, limit, () => gaveUp?.(line));
+    const outcome = line.busy ? await waitIn(line, limit, () => gaveUp?.(line), rider) : undefined;
+    if (outcome instanceof Error) throw outcome;
+    if (outcome) return outcome as T;
     line.busy = true;
     try {
       limit.signal?.throwIfAborted();
@@ -320,8 +363,8 @@ export class Lines {
       gaveUp?.(line);
       throw error;
     } finally {
-      const [wakeNext] = line.waiting;
-      if (wakeNext) wakeNext();
+      const [next] = line.waiting;
+      if (next) next.wake();
       else if (line.doubt || line.kept?.size || line.arrivals?.size) line.busy = false;
       else this.#lines.delete(actor);
     }
@@ -350,21 +393,36 @@ function same(a: Send, b: Send): boolean {
   return a.id === b.id && a.path === b.path && a.body === b.body;
 }
 
-/** Waits until the line is handed over, or leaves it at the limit. */
-function waitIn(line: Line, { deadline, signal }: Limit, gaveUp: () => void): Promise<void> {
+/** Lets the riders go whose ids are spent, and returns how many those are. */
+function release(line: Line, waiters: Waiter[], outcomes: object[]): number {
+  let released = 0;
+  outcomes.forEach((outcome, i) => {
+    if (outcome instanceof Error && !(outcome instanceof Problem && final.includes(outcome.code))) return;
+    const waiter = waiters[i]!;
+    released++;
+    line.kept?.delete(waiter.rider!.id);
+    if (!line.waiting.has(waiter)) return; // its caller has left
+    waiter.rider!.uncertain = false;
+    waiter.wake(outcome);
+  });
+  return released;
+}
+
+/** Waits until the line is handed over or a rider has its outcome, or leaves the line at the limit. */
+function waitIn(line: Line, { deadline, signal }: Limit, gaveUp: () => void, rider?: Send): Promise<object | undefined> {
   return new Promise((resolve, reject) => {
-    const leaving = (then: () => void) => () => {
-      line.waiting.delete(wake);
+    const leaving = (then: (outcome?: object) => void) => (outcome?: object) => {
+      line.waiting.delete(waiter);
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
-      then();
+      then(outcome);
     };
-    const wake = leaving(resolve);
+    const waiter = { rider, wake: leaving(resolve) };
     const abort = leaving(() => (gaveUp(), reject(signal?.reason)));
     const expire = leaving(() => (gaveUp(), reject(new Unavailable("the time ran out behind earlier messages"))));
     const timer = atDeadline(deadline, expire);
     signal?.addEventListener("abort", abort);
-    line.waiting.add(wake);
+    line.waiting.add(waiter);
     if (signal?.aborted) abort();
   });
 }

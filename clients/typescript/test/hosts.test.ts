@@ -256,3 +256,34 @@ test("a watch asks nodes that it has never needed, and takes no verdict from a s
   over.abort();
   await watch;
 });
+
+test("an actor's sends travel as chains, and only a spent id leaves its place", async () => {
+  const uncertain = problem(503, "unavailable");
+  const [rejected, behind] = [problem(400, "invalid"), problem(425, "predecessor_missing")];
+  const stories: [Record<string, Result[]>, string, string][] = [
+    [{}, "a bcd", "a b c d"],
+    [{ c: [problem(422, "refused")] }, "a bcd", "a b Refused d"],
+    [{ c: [uncertain], d: [uncertain] }, "a bcd c d", "a b c d"],
+    [{ c: [rejected, rejected], d: [behind] }, "a bcd c d", "a b Problem d"],
+    [{ c: [uncertain, rejected, rejected], d: [uncertain] }, "a bcd c c", "a b Unknown Unknown"],
+  ];
+  for (const [results, requests, outcomes] of stories) {
+    const cluster = new Cluster();
+    cluster.results = results;
+    const sends = [..."abcd"].map((id) => cluster.client.actor("t", "k").send("m", {}, { id }));
+    const ends = await Promise.all(sends.map((send) => send.then(({ reply }) => reply, (error) => error.name)));
+    assert.deepEqual([cluster.requests.map(({ ids }) => ids).join(" "), ends.join(" ")], [requests, outcomes]);
+  }
+});
+
+test("a rider whose caller leaves is in doubt, and keeps its place", async () => {
+  const cluster = new Cluster();
+  const [actor, leaves] = [cluster.client.actor("t", "k"), new AbortController()];
+  cluster.results = { c: [problem(503, "unavailable")] };
+  const [a, b, c] = [..."abc"].map((id) => actor.send("m", {}, { id, signal: id === "c" ? leaves.signal : undefined }));
+  await a;
+  leaves.abort();
+  await assert.rejects(c!, Unknown);
+  await Promise.all([b, actor.send("m", {}, { id: "d" })]);
+  assert.equal(cluster.requests.map(({ ids }) => ids).join(" "), "a bc c d");
+});

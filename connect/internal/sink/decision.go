@@ -20,10 +20,13 @@ type decision struct {
 	Producer int64  `json:"producer"`
 	Epoch    int16  `json:"epoch"`
 	State    string `json:"state"`
-	// Mending is noted only by release 5002eb52. It is the [digest] of what hung when a transaction began that was
-	// to commit it. If that one is aborted, so is what hung.
+	// Mending stops the part until a refill, unless it is the [digest] of what hangs. Release 5002eb52 noted that when it
+	// began a transaction which was to commit it. If that one is aborted, so is what hung.
 	Mending string `json:"mending,omitempty"`
 }
+
+// unknownEnd is the Mending of a part whose cursor was aborted, though the rest of its page may have been committed.
+const unknownEnd = "unknown"
 
 // digest names the offsets at which a transaction is open.
 func digest(open []kadm.DescribedProducer) string {

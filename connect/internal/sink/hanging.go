@@ -27,8 +27,8 @@ const markersWithin = 3 * time.Second
 // succeed fences the part's last owner, and ends its transaction everywhere. It leaves the cursors read.
 //
 // What hangs is always aborted, and written again if the coordinator has committed it (rewrite.go). If there is no
-// decision, a page whose cursor hangs is aborted and comes again from the feed. If only its records do, nothing shows
-// whether the cursor has passed them, and [topic.prepare] fails.
+// decision, nothing shows whether the rest of the page counts, and [topic.prepare] fails. A cursor that hangs is aborted
+// even so, since a refill must read past it.
 func (t *topic) succeed(ctx context.Context) error {
 	decided, err := t.lastDecision(ctx)
 	if err != nil {
@@ -48,7 +48,14 @@ func (t *topic) succeed(ctx context.Context) error {
 		}
 	}
 	cursorHangs := slices.ContainsFunc(t.hanging, func(p kadm.DescribedProducer) bool { return p.Topic == t.cursorsTopic })
-	if committed || t.spoilt || cursorHangs || decided.covers(t.hanging) {
+	var undecided []kadm.DescribedProducer
+	if cursorHangs && !committed && !t.spoilt && !decided.covers(t.hanging) {
+		undecided, t.spoilt = t.hanging, true
+		if err := t.note(ctx, decision{Mending: unknownEnd}); err != nil {
+			return err
+		}
+	}
+	if committed || t.spoilt || decided.covers(t.hanging) {
 		if err := t.abortHanging(ctx); err != nil {
 			return err
 		}
@@ -63,6 +70,15 @@ func (t *topic) succeed(ctx context.Context) error {
 		} else if err := t.readCursors(ctx); err != nil { // only what is read after the latest fence is sure
 			return err
 		}
+	}
+	if len(undecided) > 0 && t.listed.hasAll(t.part, undecided) { // an earlier owner had the decision, and was cut short
+		t.spoilt = false
+		if err := t.note(ctx, decision{}); err != nil {
+			return err
+		}
+	}
+	if t.spoilt { // a commit would wipe the note out
+		return nil
 	}
 	return t.rewrite(ctx, copies)
 }

@@ -52,7 +52,7 @@ func (m *mapping) checkOwnIDs() error {
 	return nil
 }
 
-// message is InOrderNew only if its id is the record's place: a producer may repeat any other id, anywhere.
+// message is what a record says. One that has no id of its own gets its place for one.
 func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error) {
 	if namesNoSource(r) {
 		return message, errNamesNoSource
@@ -76,13 +76,16 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	if message.Key == "" {
 		message.Key = string(r.Key)
 	}
-	if message.ID == "" {
+	if message.ID == "" && m.lacksRetryID(r) {
+		message.ID = retryID(m.own(says(r, "first-id")))
+		return message, errLacksRetryID
+	} else if message.ID == "" {
 		message.ID = m.carriedID(r)
 	} else {
 		message.ID = m.own(message.ID)
 	}
 	if message.ID == "" {
-		message.ID, message.Ordering = m.own(m.place(r)), client.InOrderNew
+		message.ID = m.own(m.place(r))
 	}
 	return message, nil
 }
@@ -116,6 +119,12 @@ func idInHeaders(r *kgo.Record) string { return cmp.Or(says(r, "id"), says(r, "r
 func retryID(refused string) string {
 	digest := sha256.Sum256([]byte(refused))
 	return "retry/" + base64.RawURLEncoding.EncodeToString(digest[:16])
+}
+
+// lacksRetryID reports whether a record is a refusal's letter, as 5002eb52 wrote them, that was put back without its id.
+// Under its place each copy would count, and under any other id so would one that release has read. So it gets a new letter.
+func (m *mapping) lacksRetryID(r *kgo.Record) bool {
+	return says(r, "code") == string(client.CodeRefused) && says(r, "first-id") != "" && m.carriedID(r) == ""
 }
 
 // isPutBack reports whether a record is a dead letter of the topic that it is in.

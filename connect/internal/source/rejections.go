@@ -98,7 +98,6 @@ func (rs *rejections) work(ctx context.Context) error {
 		}
 		for _, r := range rs.take(&rs.early) {
 			m, _ := rs.consumer.message(r.Record)
-			m.Ordering = client.InOrder
 			if err := rs.consumer.send(r.item, m, r.earlySince); err != nil {
 				return err
 			}
@@ -155,6 +154,8 @@ func isOurs(h kgo.RecordHeader) bool {
 var (
 	errNamesNoSource = api.Errorf(api.CodeInvalid, "this letter does not name its source, and another may have applied "+
 		"its record; add the header keelhaul-read-by with the name of the source that it is for, and put it back")
+	errLacksRetryID = api.Errorf(api.CodeInvalid, "this was a refusal's letter with no id for its retry; unless you "+
+		"put a copy of it back before the connector's upgrade, put this one back with all its headers")
 	errMayBeRefused = api.Errorf(api.CodeRefused, "a dead letter that names no source says that this record was refused, "+
 		"and may have been put back; only if it has not counted in this source, put this one back without keelhaul-id")
 )

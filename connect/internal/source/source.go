@@ -47,7 +47,6 @@ type consumer struct {
 	offsets  *offsets
 	rejected *rejections
 	refused  map[messageID]bool // see [consumer.repeatsARefusal]
-	origins  origins
 	underWay underWay
 }
 
@@ -177,9 +176,6 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 			} else if repeats {
 				c.rejected.add(rejection{item: it, problem: api.Errorf(api.CodeRefused, "this id has been refused before, as an earlier dead letter says")})
 				continue
-			}
-			if !c.origins.continues(m.Key, it.Partition) {
-				m.Ordering = client.InOrder
 			}
 			if err := c.send(it, m, time.Time{}); err != nil {
 				return err

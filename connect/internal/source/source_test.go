@@ -37,17 +37,6 @@ func TestOffsetIsReachedWhenAllBatchesBeforeItAreDone(t *testing.T) {
 	}
 }
 
-func TestActorThatChangesPartitionIsNotSentAsNew(t *testing.T) {
-	var o origins
-	var got []bool
-	for _, partition := range []int32{0, 0, 1, 0, 0} {
-		got = append(got, o.continues("box", partition))
-	}
-	if want := []bool{false, true, false, false, true}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func TestTrailIsShortAndNeverAheadOfItsTime(t *testing.T) {
 	const began = 1_800_000_000
 	for _, growth := range []int64{1 << 62, 1000} { // each second for days, and ever less often for years

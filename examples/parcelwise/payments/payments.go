@@ -11,7 +11,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
@@ -23,6 +25,11 @@ const concurrency = 128
 // Provider debits customers through the HTTP API at url. With no url, debits
 // wait until the nodes are restarted with one.
 func Provider(url string, transport http.RoundTripper) actor.Provider {
+	return Paced(url, transport, 0)
+}
+
+// Paced is [Provider] for an API that takes only so many requests a second.
+func Paced(url string, transport http.RoundTripper, perSecond int) actor.Provider {
 	client := &http.Client{
 		Transport: transport,
 		// Go would follow most redirects with a GET, whose 200 would pass for payment.
@@ -33,7 +40,7 @@ func Provider(url string, transport http.RoundTripper) actor.Provider {
 			return freight.DebitReceipt{}, fmt.Errorf("there is no payment provider: start the nodes with --payments-url: %w", actor.ErrNotSent)
 		}
 		return debit(ctx, client, strings.TrimSuffix(url, "/")+"/charges", key, d)
-	}, actor.Limits{Concurrency: concurrency})
+	}, actor.Limits{Concurrency: concurrency, PerSecond: perSecond})
 }
 
 func debit(ctx context.Context, client *http.Client, url, key string, d freight.Debit) (none freight.DebitReceipt, _ error) {
@@ -61,7 +68,11 @@ func debit(ctx context.Context, client *http.Client, url, key string, d freight.
 	case response.StatusCode == http.StatusPaymentRequired:
 		return none, &actor.Refusal{Reason: "the payment was declined"}
 	}
-	return none, fmt.Errorf("the payment provider answered %s", response.Status)
+	err = fmt.Errorf("the payment provider answered %s", response.Status)
+	if seconds, bad := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); bad == nil {
+		err = actor.RetryAfter(time.Duration(seconds)*time.Second, err)
+	}
+	return none, err
 }
 
 // receiptOf reads the amount from a success whose body is JSON and has "cents". The status alone says that it was paid.

@@ -89,7 +89,7 @@ func requiredMembers(document any) []string {
 		return []string{"position", "length", "items"}
 	case *Pending:
 		return []string{"timers", "outbox"}
-	case *Routes:
+	case *Routes, *ChainedRoutes:
 		return []string{"urls", "shards"}
 	case *Standing, *Cluster:
 		return []string{"node", "in_majority"}

@@ -137,6 +137,8 @@ type Send struct {
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.
 	MoreAfter []string `json:"-"`
+	// AfterSent may come with MoreAfter.
+	AfterSent Sent `json:"-"`
 	// Request tells this copy of the message from all others. The router draws one if it is zero.
 	Request uint64 `json:"-"`
 	// AfterRequests, unless nil, is beside After and MoreAfter. It has the Request of each predecessor whose own
@@ -233,6 +235,10 @@ type Turn struct {
 	// Erased says that the body, the reason and the result's data are gone. Erases marks the turn that did that, to itself and all before it.
 	Erased bool `json:"erased,omitempty"`
 	Erases bool `json:"erases,omitempty"`
+	// Build is the start of the digest of the executable that took the turn. Turns from before cluster version 13 have none.
+	Build string `json:"build,omitempty"`
+	// RedoOf is the position of the refused turn whose message an operator has had applied by this one.
+	RedoOf ident.Position `json:"redo_of,omitempty"`
 }
 
 // Resumed is what a sequel was given.

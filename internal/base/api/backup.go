@@ -47,6 +47,12 @@ type Origin struct {
 	Lineage uint64 `json:"lineage,string,omitempty"`
 	// HoldDatesMs has the dates at which holds of calls began and ended, in turn. Backups from before cluster version 12 lack it.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
+	// AllBreaksDated is that of the [Cluster]. Backups from before cluster version 13 lack it.
+	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
+	// ServiceHolds are an operator's, from cluster version 13. They outlast a restore.
+	ServiceHolds ServiceHolds `json:"service_holds,omitempty"`
+	// LeastRetentionMs is the least that RetentionMs has been, if that was ever changed.
+	LeastRetentionMs int64 `json:"least_retention_ms,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -83,6 +89,10 @@ type Restore struct {
 	Lineage uint64 `json:"lineage,string,omitempty"`
 	// HoldDatesMs is that of the [Origin]. With it, deadlines still allow for those holds.
 	HoldDatesMs []int64 `json:"hold_dates_ms,omitempty"`
+	// AllBreaksDated is that of the [Origin].
+	AllBreaksDated   bool         `json:"all_breaks_dated,omitempty"`
+	ServiceHolds     ServiceHolds `json:"service_holds,omitempty"`      // likewise
+	LeastRetentionMs int64        `json:"least_retention_ms,omitempty"` // likewise
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.
@@ -90,7 +100,10 @@ const LineageVersion = 3
 
 // OriginVersion is the cluster version that last added to [Origin]. A command drops what it does not know, so from that
 // version on nodes refuse an older one its backup, and the backup's format keeps it from a restore. Raise both together.
-const OriginVersion = 12
+const OriginVersion = 13
+
+// EarlierOriginVersion is the one before that. A cluster that is held at it may go back, so its release's command still serves.
+const EarlierOriginVersion = 12
 
 // AttemptMark is in no backup's id.
 const AttemptMark = "."

@@ -43,6 +43,8 @@ type CallList struct {
 	// Hold is the id of the hold, if calls are held.
 	Hold  string `json:"hold,omitempty"`
 	Calls []Call `json:"calls"`
+	// HeldServices are those that an operator has held.
+	HeldServices []ServiceHold `json:"held_services,omitempty"`
 	// Next is the "after" of the next page. It is empty on the last.
 	Next string `json:"next,omitempty"`
 	// Unreachable lists the shards that are left out because they did not answer.
@@ -56,6 +58,9 @@ type CallKeys struct {
 	// Next is the "after" of the next page. It is empty on the last.
 	Next string `json:"next,omitempty"`
 }
+
+// UnsettledVersion brought [Cluster.CallsUnsettled].
+const UnsettledVersion = 13
 
 // ErrNoCallKeysYet is the answer of a cluster that cannot list [CallKeys].
 var ErrNoCallKeysYet = Errorf(CodeUnavailable, "the keys of calls can be listed from cluster version 13 on, "+
@@ -72,7 +77,13 @@ type EndCall struct {
 
 // ReleaseCalls is the body of POST /v1/calls/release. It names its hold, so that it can never release a later one.
 type ReleaseCalls struct {
-	Hold string `json:"hold"`
+	Hold string `json:"hold,omitempty"`
+	// Settled is the operator's word that every key which the services have had is accounted for. Until a release says so, an
+	// unnamed call is parked if mail or a timer makes it for work from before the hold ended. A release may be repeated for that.
+	Settled bool `json:"settled,omitempty"`
+	// These name a [ServiceHold], in place of the hold that follows a restore or a recovery.
+	Service string `json:"service,omitempty"`
+	SinceMs int64  `json:"since_ms,omitempty"`
 }
 
 // FailingCalls sums up pending calls whose last attempts have failed.

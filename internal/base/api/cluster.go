@@ -35,6 +35,10 @@ type Cluster struct {
 	AllBreaksDated bool `json:"all_breaks_dated,omitempty"`
 	// DisksNeverRestored is as in [Init].
 	DisksNeverRestored bool `json:"disks_never_restored,omitempty"`
+	// RetentionMs is how long history is kept.
+	RetentionMs int64 `json:"retention_ms,omitempty"`
+	// HeldServices are those whose calls an operator has held.
+	HeldServices []ServiceHold `json:"held_services,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
@@ -72,6 +76,8 @@ type Cluster struct {
 	Sweeping bool `json:"sweeping,omitempty"`
 	// CallsHeld is the id of the hold that follows a restore or a recovery, until an operator has released it.
 	CallsHeld string `json:"calls_held,omitempty"`
+	// CallsUnsettled is that id from then on, until [ReleaseCalls.Settled].
+	CallsUnsettled string `json:"calls_unsettled,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
 }

@@ -41,6 +41,10 @@ func (t *FeedTurn) AppendJSON(to []byte) ([]byte, error) {
 	}
 	w.flag(`,"erased":true`, t.Erased)
 	w.flag(`,"erases":true`, t.Erases)
+	w.optional(`,"build":`, t.Build)
+	if t.RedoOf != 0 {
+		w.number(`,"redo_of":`, uint64(t.RedoOf))
+	}
 	return append(w.out, '}'), w.err
 }
 

@@ -73,6 +73,11 @@ var errFrame = Errorf(CodeInvalid, "the batch is no whole frame of the type %s",
 
 // DecodeSends reads a frame of sends. Each has its own memory, or one message in a mailbox would keep its whole batch there.
 func DecodeSends(frame []byte) ([]*Send, *Error) {
+	return decodeSends(frame, func(*frameReader, *Send) {})
+}
+
+// decodeSends has rest read what follows each send's body.
+func decodeSends(frame []byte, rest func(*frameReader, *Send)) ([]*Send, *Error) {
 	r := frameReader{rest: frame}
 	count := r.number()
 	if count > MaxBatchSends {
@@ -81,7 +86,9 @@ func DecodeSends(frame []byte) ([]*Send, *Error) {
 	sends, last := make([]*Send, count), new(Send)
 	for i := range sends {
 		last = &Send{Type: r.text(last.Type), Key: r.text(last.Key), Message: r.text(last.Message), ID: r.text(""), After: r.text(last.ID), Body: bytes.Clone(r.field())}
-		if sends[i] = last; r.broken {
+		sends[i] = last
+		rest(&r, last)
+		if r.broken {
 			break
 		}
 	}

@@ -29,6 +29,8 @@ type Forgotten struct {
 	Count   uint64 `json:"count"` // 0 if it is not known
 	// Judged is how many of the lost ones had been parked as possible repeats. Those that were skipped are no loss.
 	Judged uint64 `json:"judged,omitempty"`
+	// ListedBefore says that an earlier recovery's list may have had some of the lost ones, so they may have been made up for.
+	ListedBefore bool `json:"listed_before,omitempty"`
 }
 
 // The kinds of [Forgotten] mail.

@@ -19,6 +19,8 @@ type Vitals struct {
 	Shards   []ShardVitals      `json:"shards"` // in order of Start
 	Load     Load               `json:"load"`   // of all reports together
 	Findings []Finding          `json:"findings"`
+	// Handlers has those that have run, of all reports together, by name.
+	Handlers []Handler `json:"handlers,omitempty"`
 }
 
 // Report is what a node says of itself.
@@ -53,6 +55,8 @@ type Report struct {
 
 	Sweep    SweepReport `json:"sweep,omitzero"`
 	Expiries Expiries    `json:"expiries,omitzero"`
+	// Archive is set while the cluster is being archived.
+	Archive *ArchiveReport `json:"archive,omitempty"`
 
 	// Unreadable is what it hosts and its build cannot read. Suspects says that by the record of schemas
 	// there may be such values, and Surveying that it is still looking for them.
@@ -66,6 +70,8 @@ type Report struct {
 	RepairWait *RepairWait `json:"repair_wait,omitempty"`
 	// FailingCalls are those of the shards that it hosts.
 	FailingCalls *FailingCalls `json:"failing_calls,omitempty"`
+	// TimersLateS is the most by which a timer has just run late, in seconds.
+	TimersLateS int64 `json:"timers_late_s,omitempty"`
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.
 	MailBacklogs []MailBacklog `json:"mail_backlogs,omitempty"`
 	// MailHolds lists the recovered shards that this node hosts, and whose mail waits.

@@ -27,4 +27,6 @@ type Voucher struct {
 type Settings struct {
 	// DisksNeverRestored is as in [Init].
 	DisksNeverRestored *bool `json:"disks_never_restored,omitempty"`
+	// RetentionMs likewise.
+	RetentionMs *int64 `json:"retention_ms,omitempty"`
 }

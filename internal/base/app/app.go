@@ -22,6 +22,9 @@ type Type struct {
 	Handlers map[string]*Handler // by message name
 	// Program is package actor's own record of all the types that were compiled with it.
 	Program any
+	// Remote is set if its code is in workers. Stub says that it ought to be, and that this is only what senders know of it.
+	Remote Remote
+	Stub   bool
 	// Feed says that the program declares a feed of its turns.
 	Feed bool
 	// Keeping shortens the time for which its data is kept.
@@ -110,6 +113,8 @@ type Input struct {
 	Renew func() error
 	// BodyRead, unless nil, is called as soon as the body has been decoded, or that has failed.
 	BodyRead func()
+	// Step, unless nil, [Step.Serves] this input, and spares a [Remote] handler its trip.
+	Step *Step
 }
 
 // Output is everything that a turn does.

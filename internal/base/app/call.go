@@ -118,6 +118,8 @@ type Service struct {
 	Reply       func(reply []byte) (Result, error)
 	Timeout     time.Duration // for one attempt
 	Concurrency int           // attempts at once, from one node
+	Remote      bool          // its provider is in a worker
+	PerSecond   int           // attempts from all nodes; 0 for any number
 	// Places says how its requests and replies are stored.
 	Places []Place
 	// RewriteRequest is [Handler.RewriteBody] for a request.
@@ -130,6 +132,29 @@ var ErrMisfit = errors.New("the program must be mended")
 
 // ErrRequestMisfit is the [ErrMisfit] of a request, which comes before the provider is entered.
 var ErrRequestMisfit = fmt.Errorf("%w", ErrMisfit)
+
+// RetryAfter is a provider's error, with the least wait before the next attempt.
+type RetryAfter struct {
+	Wait  time.Duration
+	Cause error
+}
+
+func (r *RetryAfter) Error() string {
+	if r.Cause == nil {
+		return fmt.Sprintf("the service asks for a wait of %v", r.Wait)
+	}
+	return fmt.Sprintf("%v; it asks for a wait of %v", r.Cause, r.Wait)
+}
+
+func (r *RetryAfter) Unwrap() error { return r.Cause }
+
+// RetryAfterOf is the wait that a provider's error asks for, or zero.
+func RetryAfterOf(err error) time.Duration {
+	if r, ok := errors.AsType[*RetryAfter](err); ok {
+		return r.Wait
+	}
+	return 0
+}
 
 // ErrNotSent marks an attempt of which its provider knows that the service has not acted on it, and never will.
 var ErrNotSent = errors.New("the request was not sent")

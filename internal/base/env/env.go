@@ -38,10 +38,7 @@ type Env struct {
 	// Waited is for how long the process's threads, together, have been ready to run
 	// while other programs had the processors, and for how long they ran. Both are estimates, which can fall. It may be nil.
 	Waited func() (waited, ran time.Duration)
-	// Idled is for how long the processors that the process may use, together, have had
-	// nothing to do. It is zero if that is not known, and may be nil.
-	Idled func() time.Duration
-	// Busy is the process's processor time, divided by the processors that it may use. It may be nil.
+	// Busy is the process's processor time, divided by the processors that it may use, or by its quota. It may be nil.
 	Busy func() time.Duration
 	// Slept is for how long the machine has been suspended, which package time leaves out. It may be nil.
 	Slept func() time.Duration
@@ -75,8 +72,7 @@ func System(log *slog.Logger) Env {
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
 		Waited:  systemWaited(threads),
-		Idled:   processorsIdled,
-		Busy:    processorsBusy,
+		Busy:    systemBusy(),
 		Slept:   machineSlept(),
 		Map:     mapFile,
 	}

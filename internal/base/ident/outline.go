@@ -1,5 +1,10 @@
 package ident
 
+import (
+	"cmp"
+	"slices"
+)
+
 // An Entry names one entry of a Raft log.
 type Entry struct{ Index, Term uint64 }
 
@@ -96,16 +101,40 @@ type Bridge struct {
 // Bridges are those of one replica.
 type Bridges []Bridge
 
+// Joined makes one of each run of bridges that touch or overlap, and puts them in order.
+func (bridges Bridges) Joined() (joined Bridges) {
+	byStart := func(a, b Bridge) int { return cmp.Compare(a.Range.Start, b.Range.Start) }
+	for _, b := range slices.SortedStableFunc(slices.Values(bridges), byStart) {
+		if len(joined) == 0 || joined[len(joined)-1].Range.End < b.Range.Start {
+			joined = append(joined, b)
+			continue
+		}
+		last := &joined[len(joined)-1]
+		last.Range.End, last.Until = max(last.Range.End, b.Range.End), min(last.Until, b.Until)
+		if b.Since.Index > last.Since.Index {
+			last.Since = b.Since
+		}
+	}
+	return joined
+}
+
+// Between joins those that lead from a replica which is behind to a log that does not reach back to it.
+func (bridges Bridges) Between(log, behind Outline, committed uint64) Bridges {
+	if len(log) == 0 || len(behind) == 0 || committed >= log[0].Index || !log.Later(behind) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(bridges), func(b Bridge) bool {
+		matches := b.Since.Index <= behind.Last().Index && behind.termAt(b.Since.Index) == b.Since.Term
+		return b.Since.Index > committed && !matches || b.Until < log[0].Index
+	}).Joined()
+}
+
 // Continue is [Outline.Continues] for a log that does not reach back to the one behind. For those slices, the
 // other's entries up to joint, and the log's after the bridge, do all that the whole log did.
-func (bridges Bridges) Continue(slices Range, log, behind Outline, committed uint64) (_ Bridge, joint uint64, ok bool) {
-	if len(log) == 0 || len(behind) == 0 {
-		return Bridge{}, 0, false
-	}
-	for _, b := range bridges {
-		hasSince := b.Since.Index <= committed || b.Since.Index <= behind.Last().Index && behind.termAt(b.Since.Index) == b.Since.Term
-		if b.Range.Start <= slices.Start && slices.End <= b.Range.End && hasSince && committed < log[0].Index && log[0].Index <= b.Until {
-			return b, max(committed, b.Since.Index), log.Later(behind)
+func (bridges Bridges) Continue(over Range, log, behind Outline, committed uint64) (_ Bridge, joint uint64, ok bool) {
+	for _, b := range bridges.Between(log, behind, committed) {
+		if b.Range.Start <= over.Start && over.End <= b.Range.End {
+			return b, max(committed, b.Since.Index), true
 		}
 	}
 	return Bridge{}, 0, false

@@ -72,10 +72,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		a.MostReplicas, err = uint32(d.MostReplicas), d.reserve(ctx, ident.Cluster(r.Reserve))
 	case *pb.Request_Release:
 		err = d.release(ctx, ident.Cluster(r.Release))
-	case *pb.Request_Count:
+	case *pb.Request_Count, *pb.Request_Glance: // the second is from a leader of cluster version 12
 		a.Counters = d.counters()
-	case *pb.Request_Glance:
-		a.Counters = d.glance()
 	case *pb.Request_Keeps:
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
 	case *pb.Request_Sum:

@@ -14,7 +14,7 @@ import (
 )
 
 // loadSamples is over how many samples a node's load is taken at its highest, so that a lull starts no repair.
-const loadSamples = int(30 * time.Second / placement.SampleEvery)
+const loadSamples = int(30 * time.Second / surveyEvery)
 
 type capacities = map[ident.Node]placement.Capacity
 
@@ -73,14 +73,14 @@ func (c *controller) watchCapacity(ctx context.Context) {
 	var meter capacityMeter
 	for {
 		select {
-		case <-time.After(c.Env.Pulse.Until(placement.SampleEvery)):
+		case <-time.After(c.Env.Pulse.Until(surveyEvery)):
 		case <-c.measureNow:
 		case <-ctx.Done():
 			return
 		}
 		t, view := c.Table(), c.members.View()
 		if c.weighsRoom.Load() || slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Willing(m.ID) }) {
-			c.capacities.Store(new(meter.next(t, c.readAll(ctx))))
+			c.capacities.Store(new(meter.next(t, c.read(ctx, surveyEvery))))
 			if c.weighsRoom.Load() {
 				wake.Up(c.wake)
 			}

@@ -33,9 +33,13 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			CallsReleased: uint64(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
+			CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
 			DisksNeverRestored: s.DisksNeverRestored, FoundedAt: s.Descent.FoundedAt, TokenFloor: uint64(s.Descent.TokenFloor),
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
+			ServiceHolds:   encodeServiceHolds(s.ServiceHolds),
+			RetentionSetMs: s.RetentionSet.Milliseconds(), LeastRetentionMs: s.LeastRetention.Milliseconds(),
+			Archive: encodeArchiving(s.Archive),
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -53,7 +57,11 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			CallsReleased: ident.History(s.CallsReleased), CallsReleasedMs: s.CallsReleasedMs, CallHoldsMs: s.CallHoldsMs,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), SweptAt: s.SweptAt, LeaptTo: s.LeaptTo,
-			DisksNeverRestored: s.DisksNeverRestored,
+			DisksNeverRestored: s.DisksNeverRestored, CallsUnsettled: s.CallsUnsettled, BackupDated: s.BackupDated,
+			ServiceHolds:   decodeServiceHolds(s.ServiceHolds),
+			RetentionSet:   time.Duration(s.RetentionSetMs) * time.Millisecond,
+			LeastRetention: time.Duration(s.LeastRetentionMs) * time.Millisecond,
+			Archive:        decodeArchiving(s.Archive),
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

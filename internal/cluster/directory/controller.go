@@ -336,8 +336,17 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return setDisksNeverRestored(t, r.DisksNeverRestored)
 		})
+	case *pb.Request_Archive:
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setArchiving(t, r.Archive) })
 	case *pb.Request_ReleaseCalls:
-		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls) })
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls, false) })
+	case *pb.Request_SettleCalls:
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.SettleCalls, true) })
+	case *pb.Request_RetentionMs:
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setRetention(t, r.RetentionMs) })
+	case *pb.Request_ServiceHold:
+		now, _ := c.members.Time()
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return holdService(t, r.ServiceHold, now) })
 	case *pb.Request_FinishRestore, *pb.Request_FinishUnheld:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
 			return c.finishRestore(t, request.GetFinishUnheld())

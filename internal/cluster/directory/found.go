@@ -77,6 +77,9 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 	charter.DisksNeverRestored = request.DisksNeverRestored
 	if r := request.Restore; r != nil {
 		charter.Schemas, charter.HoldDates = r.Schemas, r.HoldDatesMs
+		charter.BackupDated = r.AllBreaksDated && r.ClusterVersion >= placement.DatedBackupsVersion
+		charter.ServiceHolds = r.ServiceHolds
+		charter.LeastRetention = time.Duration(max(r.LeastRetentionMs, 0)) * time.Millisecond
 		if mayHaveHeldUndated(r) {
 			charter.HoldDates = []int64{0}
 		}

@@ -13,41 +13,51 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
-// fewestSyncs is how many syncs a sample needs for their mean time to say anything, unless they fill a quarter of it.
-const fewestSyncs = 20
+// surveyEvery is how often all nodes are asked about what changes slowly: their sweeps and their room.
+const surveyEvery = 3 * time.Second
 
 // balanceHosting drives a [placement.HostBalancer]: it reads every node's counters, and writes
 // what the balancer decides into the table. A shard's leader then hands over as for any change of preference.
 func (c *controller) balanceHosting(ctx context.Context) {
-	balancer := sharedBalancer{turn: make(chan struct{}, 1)}
-	var glancing sync.WaitGroup
-	defer glancing.Wait()
-	glancing.Go(func() { c.watchForGrey(ctx, &balancer) })
-	var before readings
-	var sweep sweepWatch
+	var sweeping sync.WaitGroup // it can wait longer for a busy node
+	defer sweeping.Wait()
+	sweeping.Go(func() { c.watchSweep(ctx) })
+	var balancer placement.HostBalancer
+	before := make(readings)
 	for wake.After(ctx, c.Env.Pulse.Until(placement.SampleEvery)) {
-		now := c.readAll(ctx)
-		c.noteSweep(ctx, &sweep, now)
-		c.rehost(ctx, &balancer, func(t *placement.Table) placement.StandIns { return balancer.Next(t, now.since(before, fewestSyncs)) })
-		before = now
+		now := c.read(ctx, placement.SampleEvery+c.Transport.Slack())
+		if changes := balancer.Next(c.Table(), now.since(before)); len(changes) > 0 {
+			c.rehost(ctx, changes)
+		}
+		maps.Copy(before, now) // a grey node may miss a reading
+	}
+}
+
+func (c *controller) rehost(ctx context.Context, changes placement.StandIns) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	// If this fails, the next reading leads to the same changes.
+	_ = c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return changes.Rows(t), nil })
+}
+
+func (c *controller) watchSweep(ctx context.Context) {
+	var sweep sweepWatch
+	for wake.After(ctx, c.Env.Pulse.Until(surveyEvery)) {
+		c.noteSweep(ctx, &sweep, c.read(ctx, surveyEvery))
 	}
 }
 
 // readings are the counters of the nodes that answered.
 type readings map[ident.Node]*pb.Counters
 
-func (c *controller) readAll(ctx context.Context) readings {
-	return c.read(ctx, &pb.Request{Kind: &pb.Request_Count{Count: true}}, placement.SampleEvery)
-}
-
-func (c *controller) read(ctx context.Context, request *pb.Request, every time.Duration) readings {
+func (c *controller) read(ctx context.Context, every time.Duration) readings {
 	view := c.members.View()
 	nodes := slices.DeleteFunc(memberIDs(c.Table().Members), func(n ident.Node) bool { return !view.Willing(n) })
 	all := make(readings, len(nodes))
 	// One node that hangs must not cost the others a sample.
 	ctx, cancel := context.WithTimeout(ctx, every*2/3)
 	defer cancel()
-	for i, o := range c.callAll(ctx, nodes, request) {
+	for i, o := range c.callAll(ctx, nodes, &pb.Request{Kind: &pb.Request_Count{Count: true}}) {
 		if c := o.answer.GetCounters(); c != nil {
 			all[nodes[i]] = c
 		}
@@ -56,7 +66,7 @@ func (c *controller) read(ctx context.Context, request *pb.Request, every time.D
 }
 
 // since turns two readings into rates. It leaves out a node that has restarted, and a shard that has changed hosts.
-func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
+func (now readings) since(before readings) placement.Sample {
 	sample := placement.Sample{Health: make(map[ident.Node]placement.Health), Rates: make(map[ident.Shard]float64)}
 	for node, c := range now {
 		was := before[node]
@@ -66,10 +76,10 @@ func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
 		elapsed := time.Duration(c.UptimeNs - was.UptimeNs)
 		health := placement.Health{Waiting: max(0, float64(c.WaitedNs-was.WaitedNs)/float64(elapsed)), Overloaded: c.Overloaded}
 		health.Running = max(0, float64(c.RanNs-was.RanNs)/float64(elapsed))
-		if c.IdledNs != 0 && was.IdledNs != 0 {
-			health.Idle = new(max(0, float64(c.IdledNs-was.IdledNs)/float64(elapsed)))
+		if busy := c.Usage.GetBusyNs(); busy > 0 { // which is the mean of its cores
+			health.Cores = float64(c.RanNs) / float64(busy)
 		}
-		if syncs, took := c.Syncs-was.Syncs, time.Duration(c.SyncingNs-was.SyncingNs); syncs >= fewestSyncs || syncs > 0 && took >= elapsed/4 {
+		if syncs, took := c.Syncs-was.Syncs, time.Duration(c.SyncingNs-was.SyncingNs); syncs > 0 {
 			health.Sync = took / time.Duration(syncs)
 		}
 		earlier := make(map[uint32]*pb.Tally, len(was.Tallies))
@@ -78,9 +88,7 @@ func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
 		}
 		for _, tally := range c.Tallies {
 			if e := earlier[tally.Shard]; e != nil && e.Token == tally.Token && e.Turns <= tally.Turns {
-				rate := float64(tally.Turns-e.Turns) / elapsed.Seconds()
-				sample.Rates[ident.Shard(tally.Shard)] += rate
-				health.Turns += rate
+				sample.Rates[ident.Shard(tally.Shard)] += float64(tally.Turns-e.Turns) / elapsed.Seconds()
 			}
 		}
 		health.ReadsAll, health.Outdated = c.ReadsAll, c.Outdated
@@ -97,11 +105,14 @@ func (now readings) since(before readings, fewestSyncs int64) placement.Sample {
 
 // counters are this node's own.
 func (d *Directory) counters() *pb.Counters {
-	c := d.glance()
-	c.Usage = d.usage()
-	if d.Env.Idled != nil {
-		c.IdledNs = int64(d.Env.Idled())
+	syncs, syncing := d.Disk.SyncTime()
+	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing)}
+	if d.Env.Waited != nil {
+		waited, ran := d.Env.Waited()
+		c.WaitedNs, c.RanNs = int64(waited), int64(ran)
 	}
+	c.Overloaded = d.Load != nil && d.Load.Overloaded()
+	c.Usage = d.usage()
 	if d.Load != nil {
 		c.Sweeps = d.sweeps()
 		outdated, shards := d.Load.Outdated()

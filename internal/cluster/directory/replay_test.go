@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +28,11 @@ type mishap struct {
 
 // withMishap calls whileCutOff with the keeper cut off, while it still leads.
 func withMishap(t *testing.T, whileCutOff func(keeper *testNode), test func(mishap)) {
+	withMishapAfter(t, whileCutOff, nil, test)
+}
+
+// withMishapAfter has the keeper miss the writes of some keys first.
+func withMishapAfter(t *testing.T, whileCutOff func(keeper *testNode), keys [][]byte, test func(mishap)) {
 	withCluster(t, 3, func(c *testCluster) {
 		c.must(c.nodes[0].Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
 		c.awaitWhole(10 * time.Second)
@@ -39,6 +46,16 @@ func withMishap(t *testing.T, whileCutOff func(keeper *testNode), test func(mish
 		m.keeper.kill()
 		c.net.Heal()
 
+		for _, key := range keys {
+			c.await(15*time.Second, func() error {
+				l := cmp.Or(m.donor.leading(0), m.lost.leading(0))
+				if l == nil {
+					return errors.New("nobody leads")
+				}
+				_, err := l.Commit(c.Context(), key)
+				return err
+			})
+		}
 		m.early = len(c.marked)
 		c.mark()
 		for range 4 { // so that the log takes several pieces
@@ -201,28 +218,36 @@ func (m mishap) loseEntries(count uint64) {
 	r.Log[0].Index = m.keeper.store.Replicas()[1].LastIndex + count
 }
 
-func TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone(t *testing.T) {
-	for name, inBlock := range map[string]int{"other slices": 0, "one write in the block": 1} {
+func TestGapIsCrossedForJustTheSlicesThatItLeftAlone(t *testing.T) {
+	for name, inBlock := range map[string]int{"other slices": 0, "one write in the block": 1, "two": 2} {
 		t.Run(name, func(t *testing.T) {
 			withMishap(t, nothing, func(m mishap) {
 				before := slices.Index(m.marked[m.early:], m.missed[0])
 				m.loseEntries(uint64(1 + before + inBlock)) // a leader's first entry is empty
-				part := partFor(m.salvage(m.keeper))
+				plan := m.salvage(m.keeper)
 				time.Sleep(time.Minute)
-				if inBlock > 0 {
-					if part.LogFrom != "" || part.Forgone == 0 || slices.ContainsFunc(m.missed, m.keeper.hasMark) {
-						t.Errorf("it has replayed across a lost write, or does not say what it forgoes: %+v", part)
-					}
-					return
-				}
 				for i, s := range m.missed {
+					has := func(part api.ShardRecovery) bool { return part.Start <= s && s < part.End }
+					part := plan.Shards[slices.IndexFunc(plan.Shards, has)]
+					if i < inBlock {
+						if part.LogFrom != "" || part.Forgone == 0 || m.keeper.hasMark(s) {
+							t.Errorf("it has replayed across a lost write, or does not say what it forgoes: %+v", part)
+						}
+						continue
+					}
 					value, closer, err := m.keeper.Disk.DB.Get(markKey(s))
-					m.must(err)
+					if err != nil {
+						t.Fatalf("the recovery has dropped the write to slice %d: %v", s, err)
+					}
 					if got, _ := binary.Uvarint(value); int(got) != m.early+before+i || part.Forgone != 0 {
 						t.Errorf("slice %d was written after %d commands, want %d; the plan has %+v", s, got, m.early+before+i, part)
 					}
 					closer.Close()
 				}
+				m.missed = m.missed[:inBlock]
+				m.forgetMissed()
+				m.lost.wipe()
+				m.awaitWhole(3 * time.Minute)
 			})
 		})
 	}

@@ -32,6 +32,25 @@ func literal(hostPort string) (addr netip.AddrPort, ok bool) {
 	return netip.AddrPortFrom(ip.Unmap(), port), err == nil
 }
 
+// locate returns the address behind what a node advertises, if that is known without a look-up.
+func (c *census) locate(id ident.Node, hostPort string) (addr netip.AddrPort, ok bool) {
+	if known, ok := c.lastKnown[id]; ok && known.name == hostPort {
+		return known.addr, true
+	}
+	return literal(hostPort)
+}
+
+// Locate replaces the host name that a node advertises by the address at which gossip last had it, if it ever did.
+// So nodes that have met need no name server until one of them moves, and it is gossip that finds that one.
+func (m *Membership) Locate(id ident.Node, hostPort string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if addr, ok := m.census.locate(id, hostPort); ok {
+		return addr.String()
+	}
+	return hostPort
+}
+
 // IsHostName reports whether hostPort has a name, which may stand for other addresses later.
 func IsHostName(hostPort string) bool { _, ok := literal(hostPort); return !ok }
 

@@ -47,6 +47,14 @@ type census struct {
 	addrs   map[ident.Node]netip.AddrPort // of those among them that are present
 	hearsay []Member
 	dirty   bool // latest and addrs may be out of date
+
+	// lastKnown is where each node with a host name was last present, so that it is found again without a name server.
+	lastKnown map[ident.Node]namedAddr
+}
+
+type namedAddr struct {
+	name string
+	addr netip.AddrPort
 }
 
 type entry struct {
@@ -63,6 +71,7 @@ func newCensus() census {
 		reprieved: map[gossipName]entry{},
 		latest:    map[ident.Node]entry{},
 		addrs:     map[ident.Node]netip.AddrPort{},
+		lastKnown: map[ident.Node]namedAddr{},
 	}
 }
 
@@ -148,6 +157,9 @@ func (c *census) resolve(self Member, twins *twins) {
 		c.latest[id] = l.entry
 		if l.present(self.Cluster) {
 			c.addrs[id] = l.addr
+			if IsHostName(l.Addr) {
+				c.lastKnown[id] = namedAddr{l.Addr, l.addr}
+			}
 		}
 	}
 	for name, e := range c.reprieved {

@@ -79,6 +79,9 @@ func (m *Membership) SetRetired(nodes []ident.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.retired = slices.Sorted(slices.Values(nodes))
+	for _, id := range nodes {
+		delete(m.census.lastKnown, id)
+	}
 }
 
 // WithholdLease ends the lease at once, and keeps it from being renewed, or allows it again.
@@ -187,7 +190,7 @@ func (m *Membership) addrOf(id ident.Node) (netip.AddrPort, bool) {
 		return addr, true
 	}
 	if i, ok := m.contacts.index[id]; ok {
-		return literal(m.contacts.seats[i].Addr)
+		return m.census.locate(id, m.contacts.seats[i].Addr)
 	}
 	return netip.AddrPort{}, false
 }

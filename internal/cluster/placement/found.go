@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -54,11 +55,15 @@ type Charter struct {
 
 	// Backup, if set, is the id of a backup that is to be restored. The shards then
 	// begin with this Epoch.
-	Backup     string
-	Epoch      uint32
-	TokenFloor ident.Token
-	Ancestor   ident.Cluster
-	HoldDates  []int64 // as of the backup
+	Backup      string
+	Epoch       uint32
+	TokenFloor  ident.Token
+	Ancestor    ident.Cluster
+	HoldDates   []int64 // as of the backup
+	BackupDated bool
+
+	ServiceHolds   api.ServiceHolds // as of the backup
+	LeastRetention time.Duration    // likewise
 
 	History            ident.History
 	DisksNeverRestored bool
@@ -97,12 +102,15 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		ClusterVersion: clusterVersion,
 		Replicas:       cmp.Or(c.Replicas, DefaultReplicas),
 		Retention:      cmp.Or(c.Retention, DefaultRetention),
+		LeastRetention: min(c.LeastRetention, cmp.Or(c.Retention, DefaultRetention)),
 		Pieces:         shards,
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,
 		Restoring:      c.Backup != "",
+		BackupDated:    c.BackupDated,
 		CallsReleased:  c.firstRelease(),
 		Ancestor:       c.Ancestor,
+		ServiceHolds:   c.ServiceHolds,
 
 		DisksNeverRestored: c.DisksNeverRestored,
 		Descent:            Descent{TokenFloor: c.TokenFloor},

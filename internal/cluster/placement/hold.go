@@ -19,6 +19,15 @@ func (s Settings) Hold() string {
 	return s.History.String()
 }
 
+// Unsettled is the id of a hold that was released while a service may have had the key of a lost call, until an operator
+// says that all those are accounted for. Work from before that release may yet make such a call again, under another key.
+func (s Settings) Unsettled() string {
+	if s.CallsHeld() || !s.CallsUnsettled {
+		return ""
+	}
+	return s.History.String()
+}
+
 // firstRelease is the history of a cluster that is founded, unless it is from a backup.
 func (c Charter) firstRelease() ident.History {
 	if c.Backup != "" {

@@ -147,7 +147,7 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 		}
 	}
 	if 0 < len(parts) && len(parts) <= maxParts {
-		return parts
+		return cutAtBridges(parts, usable)
 	}
 	best := usable[0]
 	for _, f := range usable {
@@ -159,6 +159,36 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 		}
 	}
 	return []source{{whole, best, donorFor(best, whole, usable)}}
+}
+
+// cutAtBridges saves what it can of the parts that have no donor. A gap in a log may have written only some of their
+// slices, and each run of the others becomes a part, if the log may have more for it. The widest come first.
+func cutAtBridges(parts []source, usable []survivor) []source {
+	var runs []source
+	for _, p := range parts {
+		for _, f := range usable {
+			for _, b := range f.Bridges.Between(f.Log, p.from.Log, p.from.Commit) {
+				run := ident.Range{Start: max(b.Range.Start, p.slices.Start), End: min(b.Range.End, p.slices.End)}
+				if p.donor.Holding == nil && run.Start < run.End && b.Until < f.LastIndex {
+					runs = append(runs, source{slices: run, from: p.from, donor: f})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b source) int {
+		return cmp.Compare(b.slices.End-b.slices.Start, a.slices.End-a.slices.Start)
+	})
+	for _, run := range runs {
+		i := slices.IndexFunc(parts, func(p source) bool { return p.slices.Contains(run.slices.Start) })
+		before, after := parts[i], parts[i]
+		before.slices.End, after.slices.Start = run.slices.Start, run.slices.End
+		cut := slices.DeleteFunc([]source{before, run, after}, func(p source) bool { return p.slices.Start == p.slices.End })
+		fits := parts[i].donor.Holding == nil && run.slices.End <= parts[i].slices.End && len(parts)-1+len(cut) <= maxParts
+		if fits && donorFor(run.from, run.slices, []survivor{run.donor}).Holding != nil {
+			parts = slices.Replace(parts, i, i+1, cut...)
+		}
+	}
+	return parts
 }
 
 // rescue says what restarting from the source keeps, beside all the holdings of its slices.

@@ -11,80 +11,31 @@ import (
 
 const (
 	// SampleEvery is how often a [HostBalancer] must be given a sample. It has no other clock.
-	SampleEvery = 3 * time.Second
+	SampleEvery = time.Second
 
-	// A node must be slower in each of so many samples, so that a pause or a flush moves nothing.
-	slowSamples = int(12 * time.Second / SampleEvery)
-	// A shard's rate is the median of so many, so that a burst is over before anything moves for it.
-	rateSamples = int(30 * time.Second / SampleEvery)
-
-	// A node takes no more shards from slow ones once it hosts maxTaken times the usual load. Its health would
-	// show the excess only after it had taken them, and where machines differ the fastest would get nearly all.
-	maxTaken = 1.5
-
-	// A node that hosts nothing may look well for that reason alone. So the wait before it gets
-	// its shards back is four times longer for each time that it has lost them again.
-	probation     = int(2 * time.Minute / SampleEvery)
-	setback       = 10 // good samples, that a bad one cancels
-	maxRelapses   = 3
-	relapseWithin = int(6 * time.Hour / SampleEvery)
-
-	// A node that has never relapsed has its shards back within two minutes of being well. The
-	// rates take half of rateSamples to show that it is, and the handover takes a moment too.
-	firstProbation = probation - rateSamples
+	// followerCost is what a turn costs each of its replicas, as a share of what it costs its host besides.
+	followerCost = 0.3
+	// A shard leaves only for a node that will be less loaded than its host was, by this share of that.
+	margin = 0.1
+	// fewTurns is a difference, in turns a second, that is not worth a move between two sound nodes.
+	fewTurns = 100
+	// maxHops is how far load may be passed along, where a host's peers have no room.
+	maxHops = 3
 )
 
-// A Sample is what the nodes have reported of one period.
-type Sample struct {
-	Health map[ident.Node]Health   // of those that are willing, and answered
-	Rates  map[ident.Shard]float64 // in turns a second
-	// Unreadable has the hosts that stand in for another, and cannot read some of a shard's values.
-	Unreadable map[ident.Shard]ident.Node
-}
-
-// A HostBalancer has the healthiest replica host. A slow follower is outvoted, but every turn
-// waits for its host. So when a shard's first replica is lastingly slower than another, or about as
-// fast and much busier, that other becomes the shard's stand-in. Nothing is copied.
+// A HostBalancer divides hosting by capacity. A slow follower is outvoted, but every turn waits for its host. So each
+// second it predicts every node's load: the rates of its shards, over its cores less what is taken from them. A shard
+// of a node that stands out gets a stand-in, which copies nothing. The same rule holds during an outage.
 //
-// Nodes are only ever compared with each other, so an evenly overloaded cluster moves nothing. And
-// a stand-in is replaced only for a fault of its machine: see grey.go. Otherwise it is dismissed, after a probation
-// in which no node was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
-//
-// Both rules rest on the table. What a balancer remembers only makes it wait, so a new
-// leader of the directory can start with the zero value.
+// Each move lowers the greater of two loads, so under steady conditions the moves end, and a hot shard cannot circle.
+// The table has the result, so a new leader of the directory can start with the zero value.
 type HostBalancer struct {
-	now     int                 // counts samples
-	samples []Sample            // the last rateSamples, oldest first
-	calm    map[ident.Shard]int // how much of the probation each shard with a stand-in has served
-	slow    map[ident.Node]bool // those that have lost shards for that, and not for their load
-	records map[ident.Node]record
-	back    map[ident.Shard]homecoming // those that were given back, for as long as nothing has changed
-	backTo  map[ident.Node]float64     // the usual loads at the first of those homecomings
+	now      int // counts samples
+	samples  samples
+	speeds   map[ident.Node]float64
+	ceilings ceilings
 
-	glances   glances
-	evacuated map[ident.Shard]evacuations
-}
-
-// A homecoming keeps a shard from leaving again for a load that it was given back to. The
-// moves of other shards shift the means, and can make that same load stand out a moment later.
-// No move shifts the usual loads. If any node's has changed, or one has become slow, all homecomings are forgotten:
-// the shard's node may now stand in for that one, or stand out beside it.
-type homecoming struct {
-	at    int
-	first ident.Node
-}
-
-// A record is a node's history of losing shards soon after it got them back.
-type record struct {
-	relapses   int
-	restoredAt int // zero if it has lost a shard since
-}
-
-func (r record) probation() int {
-	if r.relapses == 0 {
-		return firstProbation
-	}
-	return probation << (2 * r.relapses)
+	departures, evacuations rests
 }
 
 // StandIns are changes to [Shard.StandIn].
@@ -103,252 +54,262 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 
 // Next takes the latest sample, and returns what should change.
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
-	if b.now++; b.records == nil {
-		b.slow, b.records = make(map[ident.Node]bool), make(map[ident.Node]record)
-		b.back, b.evacuated = make(map[ident.Shard]homecoming), make(map[ident.Shard]evacuations)
+	if b.now == 0 {
+		b.departures, b.evacuations, b.ceilings = rests{}, rests{}, ceilings{}
 	}
-	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
-	h := b.survey(t)
-	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
-	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool { return b.now-c.at >= relapseWithin })
-	maps.DeleteFunc(b.evacuated, func(_ ident.Shard, e evacuations) bool { return b.now-e.last >= relapseWithin })
-	if len(b.back) == 0 || slices.ContainsFunc(t.Members, func(m Member) bool {
-		return narrow.busier(h.usual[m.ID], b.backTo[m.ID]) || narrow.busier(b.backTo[m.ID], h.usual[m.ID])
-	}) {
-		clear(b.back)
-		b.backTo = h.usual
+	b.now++
+	b.samples = b.samples.with(sample)
+	b.departures.forget(b.now)
+	b.evacuations.forget(b.now)
+	b.reviseCapacities(t)
+
+	r := b.newRound(t, false)
+	r.evacuate()
+	r.passOnUnreadable()
+	displaced := slices.ContainsFunc(t.Shards, func(s Shard) bool { return s.StandIn != 0 })
+	if displaced && b.newRound(t, true).isEven() {
+		r.goHome(true)
+	} else {
+		r.goHome(false)
+		r.level()
 	}
-	changes := make(StandIns)
-	b.dismiss(t, h, changes)
-	b.relieveStandIns(t, h, changes)
-	for _, m := range t.Members {
-		b.relieve(m.ID, h, changes)
-	}
-	b.passOnUnreadable(t, sample, changes)
-	return changes
+	return r.changes
 }
 
-// hosting is how the work is divided.
-type hosting struct {
-	rate   map[ident.Shard]float64
-	load   map[ident.Node]float64  // the rates of what each node hosts
-	usual  map[ident.Node]float64  // the same, if there were no stand-ins
-	peak   map[ident.Node]float64  // the rate of the busiest shard that each hosts
-	mean   float64                 // load, of the nodes that are in every sample, so that a cut does not lower it
-	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
-	shed   map[ident.Node]bool     // whether any replica stands in for it
-	steady bool                    // every node that keeps a replica is in the latest sample, and none is lastingly overloaded
-
-	strained bool                   // over a third of the nodes have been overloaded lately
-	due      map[ident.Node]float64 // load, by the latest sample alone, and before any move
-}
-
-// move has later decisions on the same sample allow for an earlier one.
-func (h hosting) move(s *Shard, from, to ident.Node) {
-	h.load[from] -= h.rate[s.ID]
-	h.load[to] += h.rate[s.ID]
-	h.peak[to] = max(h.peak[to], h.rate[s.ID])
-}
-
-// busier reports whether a shard's first replica stands out, at that load. One that hosts a busy shard is
-// held to the whole cluster's mean too, since the replicas' own mean rises with all that it gives them.
-func (h hosting) busier(m margin, s *Shard, load float64) bool {
-	return m.busier(load, meanOf(h.load, s.Replicas)) || h.peak[s.Replicas[0]] >= fewTurns && load > m.load*h.mean
-}
-
-func (b *HostBalancer) survey(t *Table) hosting {
-	h := hosting{
-		rate: make(map[ident.Shard]float64, len(t.Shards)), load: make(map[ident.Node]float64), usual: make(map[ident.Node]float64),
-		peak: make(map[ident.Node]float64), own: make(map[ident.Node][]*Shard), shed: make(map[ident.Node]bool), steady: true,
-		due: make(map[ident.Node]float64),
-	}
-	rates := make([]float64, len(b.samples))
+func (b *HostBalancer) reviseCapacities(t *Table) {
+	latest := b.samples.latest()
+	hosted, mean := map[ident.Node]float64{}, 0.0
 	for i := range t.Shards {
 		s := &t.Shards[i]
-		for j, sample := range b.samples {
-			rates[j] = sample.Rates[s.ID]
-		}
-		slices.Sort(rates)
-		rate := rates[(len(rates)-1)/2] + 1 // so that idle shards are shared out too
-		first, host := s.Replicas[0], s.Preference()[0]
-		h.rate[s.ID] = rate
-		h.usual[first] += rate
-		h.load[host] += rate
-		h.due[host] += b.samples[len(b.samples)-1].Rates[s.ID]
-		h.peak[host] = max(h.peak[host], rate)
-		if host != first {
-			h.shed[first] = true
-		} else if !busy(s) {
-			h.own[first] = append(h.own[first], s)
-		}
-		h.steady = h.steady && b.reported(1, s.Replicas...)
+		hosted[Host(s, b.samples.present)] += latest.Rates[s.ID]
+		mean += latest.Rates[s.ID] / float64(max(len(latest.Health), 1))
 	}
-	strained := 0
-	for n := range b.latest() {
-		h.steady = h.steady && !b.overloaded(slowSamples, n)
-		if !b.always(slowSamples, func(of healths) bool { return !of[n].Overloaded }) {
-			strained++
-		}
-	}
-	h.strained = 3*strained > len(b.latest())
-	var present []ident.Node
+	speeds := make(map[ident.Node]float64, len(t.Members))
 	for _, m := range t.Members {
-		if b.reported(rateSamples, m.ID) {
-			present = append(present, m.ID)
+		speeds[m.ID] = cmp.Or(b.speeds[m.ID], 1)
+		if _, reported := latest.Health[m.ID]; reported {
+			speeds[m.ID] = b.samples.speed(m.ID, speeds[m.ID], hosted[m.ID] > 1.25*mean)
+			b.ceilings.note(m.ID, hosted[m.ID], b.samples, b.now)
 		}
 	}
-	h.mean = meanOf(h.load, present)
-	return h
+	b.speeds = speeds
 }
 
-// relieve finds stand-ins for some of a node's shards, the busiest first. It takes at most
-// half at a time, since the node may do well enough with the rest, and the others may not.
-func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
-	own := h.own[from]
-	slices.SortStableFunc(own, func(x, y *Shard) int { return cmp.Compare(h.rate[y.ID], h.rate[x.ID]) })
-	left := (len(own) + 1) / 2
-	for _, s := range own {
-		takers := slices.DeleteFunc(slices.Clone(s.Replicas[1:]), func(to ident.Node) bool { return !b.hostsBetter(s, to, h) })
-		if len(takers) == 0 {
+// hostLoad is one node's part in a round.
+type hostLoad struct {
+	id            ident.Node
+	speed         float64
+	capacity      float64 // 1 for a sound node of the median size
+	work          float64 // in hosted turns a second
+	room          float64 // for more of those, under its ceiling
+	hosted        []*hostedShard
+	steady, sound bool
+	moved         bool // a shard has come or gone in this round, which is enough for one second
+}
+
+// with is the node's load, if it had so much more work.
+func (h *hostLoad) with(more float64) float64 { return (h.work + more) / h.capacity }
+
+type hostedShard struct {
+	*Shard
+	weight  float64
+	host    *hostLoad
+	settled bool // it is not moving, and none of its replicas has just come or gone
+}
+
+// round is the decisions on one sample.
+type round struct {
+	now                     int
+	samples                 samples
+	departures, evacuations rests
+
+	nodes   []*hostLoad // those that are present, the most loaded first
+	byID    map[ident.Node]*hostLoad
+	shards  map[ident.Shard]*hostedShard
+	changes StandIns
+}
+
+// newRound divides the work as the table does, or as it would with every shard at home: on its first replica.
+func (b *HostBalancer) newRound(t *Table, atHome bool) *round {
+	r := &round{
+		now: b.now, samples: b.samples, departures: b.departures, evacuations: b.evacuations,
+		byID: map[ident.Node]*hostLoad{}, shards: map[ident.Shard]*hostedShard{}, changes: StandIns{},
+	}
+	unsettled := map[ident.Node]bool{}
+	for _, m := range t.Members {
+		unsettled[m.ID] = !b.samples.steady(m.ID) && b.samples.reports(m.ID, window) > 0
+		if !b.samples.present(m.ID) {
 			continue
 		}
-		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
-		changes[s.ID] = to
-		h.move(s, from, to)
-		if !b.slow[from] && b.slower(from, to) {
-			b.slow[from] = true
-			clear(b.back)
-		}
-		b.noteLoss(from)
-		if left--; left == 0 {
-			return
-		}
+		h := &hostLoad{id: m.ID, speed: b.speeds[m.ID], capacity: b.speeds[m.ID] * b.samples.latest().size(m.ID)}
+		h.steady, h.sound, h.room = b.samples.steady(m.ID), b.samples.sound(m.ID), b.ceilings.of(m.ID, b.now)
+		r.nodes, r.byID[m.ID] = append(r.nodes, h), h
 	}
-}
-
-// noteLoss sets the probation of a node that loses a shard. One that is overloaded would
-// surely look well afterwards, and be overloaded again, so it starts with the longest.
-func (b *HostBalancer) noteLoss(n ident.Node) {
-	switch r := b.records[n]; {
-	case b.overloaded(slowSamples, n):
-		b.records[n] = record{relapses: maxRelapses}
-	case r.restoredAt == 0: // it is the same trouble as before
-	case b.now-r.restoredAt < relapseWithin:
-		b.records[n] = record{relapses: min(r.relapses+1, maxRelapses)}
-	default:
-		delete(b.records, n)
-	}
-}
-
-// hostsBetter reports whether a replica should stand in for a shard's first.
-func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
-	from, latest := s.Replicas[0], b.latest()
-	switch {
-	case !b.mayTake(from, to):
-		return false
-	case b.readsLess(to, from) && !b.machineSlower(s, from, to):
-		return false
-	case (h.strained || !b.reported(slowSamples, s.Replicas...)) && !b.machineSlower(s, from, to):
-		return false // all its replicas are busier than usual, and a move would only add to that
-	case latest[to].Turns+fewTurns < h.due[to]/2 && !b.machineSlower(s, from, to):
-		return false // it looks idle only because it has yet to be handed its own shards, as after its return
-	case h.shed[to] && !b.overloaded(rateSamples, from) && !b.machineSlower(s, from, to):
-		return false // it has room only because it was relieved, and that is kept for real need
-	case b.slower(from, to):
-		usual := meanOf(h.usual, s.Replicas)
-		if b.overloaded(slowSamples, from) {
-			usual = max(usual, h.usual[to]) // the overload holds down its shards' rates, and so the mean
-		}
-		return h.load[to] <= maxTaken*usual
-	case b.back[s.ID].first == from:
-		return false
-	}
-	// After the move the two must be nearer than before, by enough to be worth it.
-	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
-		h.busier(wide, s, h.load[from]) && h.load[to]+1.25*h.rate[s.ID] <= h.load[from]
-}
-
-// mayTake reports whether a node is fit to be given another's shards, and enough is known of both.
-func (b *HostBalancer) mayTake(from, to ident.Node) bool {
-	return b.reported(slowSamples, from, to) && !b.latest()[to].Overloaded && !b.glances.grey(to)
-}
-
-// slower reports whether one node has been lastingly slower than another.
-func (b *HostBalancer) slower(node, than ident.Node) bool {
-	m := wide
-	if b.slow[node] {
-		m = narrow
-	}
-	return b.always(slowSamples, func(of healths) bool { return m.slower(of[node], of[than]) })
-}
-
-// dismiss gives shards back whose first replicas have served their probation. Time does not count during a
-// fault, when the load is not what it will be after the heal, nor during an overload, which may go where a shard does.
-func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
-	calm := make(map[ident.Shard]int)
 	for i := range t.Shards {
-		s := &t.Shards[i]
-		switch served := b.calm[s.ID]; {
-		case s.StandIn == 0:
-			continue
-		case !b.needless(s, h):
-			// On noisy machines a clean record might never come, so a bad sample is only a setback.
-			calm[s.ID] = max(0, served-setback)
-			continue
-		case h.steady:
-			calm[s.ID] = served + 1
-		default:
-			calm[s.ID] = served
+		s := &hostedShard{Shard: &t.Shards[i], weight: b.samples.rate(t.Shards[i].ID) + 1} // idle ones are shared out too
+		s.host = r.byID[Host(s.Shard, func(n ident.Node) bool { return r.byID[n] != nil })]
+		if home := r.byID[s.Replicas[0]]; atHome && home != nil {
+			s.host = home
+		}
+		if s.host == nil {
 			continue
 		}
-		if r := b.records[s.Replicas[0]]; calm[s.ID] >= r.probation() {
-			changes[s.ID] = 0
-			h.move(s, s.StandIn, s.Replicas[0])
-			b.records[s.Replicas[0]] = record{r.relapses, b.now}
-			b.back[s.ID] = homecoming{b.now, s.Replicas[0]}
+		r.shards[s.ID], s.host.hosted = s, append(s.host.hosted, s)
+		s.host.work += s.weight
+		s.host.room -= s.weight
+		s.settled = !busy(s.Shard)
+		for _, n := range s.Replicas {
+			s.settled = s.settled && !unsettled[n]
+			if h := r.byID[n]; h != nil {
+				h.work += followerCost * s.weight
+			}
 		}
 	}
-	b.calm = calm
+	slices.SortStableFunc(r.nodes, func(x, y *hostLoad) int { return cmp.Compare(y.with(0), x.with(0)) })
+	return r
 }
 
-// needless reports whether, by the latest sample, a shard could do without its stand-in. Its
-// first replica may be too busy with its own shards, or with those that it stands in for.
-func (b *HostBalancer) needless(s *Shard, h hosting) bool {
-	first, latest := s.Replicas[0], b.latest()
-	if b.readsLess(first, s.StandIn) {
-		return false
+func (r *round) move(s *hostedShard, to *hostLoad) {
+	from := s.host
+	from.hosted = slices.DeleteFunc(from.hosted, func(other *hostedShard) bool { return other == s })
+	from.work, to.work = from.work-s.weight, to.work+s.weight
+	from.moved, to.moved = true, true
+	s.host, to.hosted = to, append(to.hosted, s)
+	r.changes[s.ID] = to.id
+	if to.id == s.Replicas[0] {
+		r.changes[s.ID] = 0
 	}
-	if !b.reported(1, s.Replicas...) || b.glances.grey(first) || narrow.slower(latest[first], latest[s.StandIn]) {
-		return false
+}
+
+// mayTake reports whether a node is fit to be given a shard of another's, and enough is known of both.
+func (r *round) mayTake(from, to *hostLoad) bool {
+	return to != nil && to != from && from.steady && to.steady && to.sound &&
+		!r.samples.readsLess(to.id, from.id)
+}
+
+func (r *round) mayMove(s *hostedShard, to *hostLoad) bool {
+	return r.mayTake(s.host, to) && s.weight <= to.room && !to.moved && s.settled && !r.departures.resting(s.ID, r.now)
+}
+
+// away returns a shard's first replica, if that is present and another stands in for it.
+func (r *round) away(s *hostedShard) (home *hostLoad) {
+	if home = r.byID[s.Replicas[0]]; home == s.host {
+		return nil
 	}
-	return !narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas)) && !h.busier(narrow, s, h.load[first]+h.rate[s.ID])
+	return home
 }
 
-type healths = map[ident.Node]Health
-
-func (b *HostBalancer) latest() healths { return b.samples[len(b.samples)-1].Health }
-
-// always reports whether there are n samples, and ok holds for each of the last n.
-func (b *HostBalancer) always(n int, ok func(healths) bool) bool {
-	return len(b.samples) >= n && !slices.ContainsFunc(b.samples[len(b.samples)-n:], func(s Sample) bool { return !ok(s.Health) })
+// isEven reports whether no node stands out, even by half the margin. The other half is the hysteresis.
+func (r *round) isEven() bool {
+	r.departures = nil // a move that must wait is still wanted
+	return !slices.ContainsFunc(r.nodes, func(from *hostLoad) bool { return r.relief(from, 0.5) != nil })
 }
 
-// overloaded reports whether a node has been in each of the last n samples. Among hundreds
-// of nodes, a single sample nearly always finds one that has just had a long wait.
-func (b *HostBalancer) overloaded(n int, node ident.Node) bool {
-	return b.always(n, func(of healths) bool { return of[node].Overloaded })
-}
-
-// reported reports whether these nodes are in each of the last n samples.
-func (b *HostBalancer) reported(n int, nodes ...ident.Node) bool {
-	return b.always(n, func(of healths) bool {
-		return !slices.ContainsFunc(nodes, func(node ident.Node) bool { _, there := of[node]; return !there })
-	})
-}
-
-func meanOf(load map[ident.Node]float64, nodes []ident.Node) (mean float64) {
-	for _, n := range nodes {
-		mean += load[n] / float64(len(nodes))
+// goHome dismisses stand-ins: all, a few at a time, or those whose shards would be no worse off at home.
+func (r *round) goHome(all bool) {
+	for _, from := range r.nodes {
+		for _, s := range from.hosted {
+			home := r.away(s)
+			if !from.moved && r.mayMove(s, home) && (all || home.with(s.weight) <= from.with(0)) {
+				r.move(s, home)
+				break
+			}
+		}
 	}
-	return mean
+}
+
+// level relieves the nodes that stand out. Each hand-over stops its shard for a moment, so few are made at once.
+func (r *round) level() {
+	for _, from := range r.nodes {
+		if from.moved || len(r.changes) >= max(4, len(r.nodes)/8) {
+			continue
+		}
+		for h := r.relief(from, 1); h != nil && h.shard != nil; h = h.after {
+			r.move(h.shard, h.to)
+			r.departures.note(h.shard.ID, r.now)
+		}
+	}
+}
+
+// A hop passes a shard on, after the hop that brought its host another. The first has no shard.
+type hop struct {
+	shard *hostedShard
+	to    *hostLoad
+	after *hop
+
+	left, reached float64 // the loads of its two nodes afterwards
+}
+
+// relief searches breadth first for a node that can take load off another, and returns the last hop of the way there.
+// The nodes in between pass on about as much as they take.
+func (r *round) relief(from *hostLoad, strictness float64) *hop {
+	load, least := from.with(0), r.nodes[len(r.nodes)-1].with(0)
+	limit := load * (1 - strictness*margin)
+	seen := map[*hostLoad]bool{from: true}
+	front := []*hop{{to: from}}
+	for hops := 0; hops < maxHops && least < limit; hops++ {
+		var next []*hop
+		for _, h := range front {
+			next = r.hopsAfter(h, next)
+		}
+		next = slices.DeleteFunc(next, func(h *hop) bool {
+			between := h.after.to
+			return seen[h.to] || between != from && h.left > max(limit, min(1.02*between.with(0), 0.99*load))
+		})
+		slices.SortStableFunc(next, func(x, y *hop) int {
+			return cmp.Or(cmp.Compare(max(x.left, x.reached), max(y.left, y.reached)), cmp.Compare(x.reached, y.reached))
+		})
+		front = nil
+		for _, h := range next {
+			worth := load-h.reached > strictness*fewTurns || from.speed < h.to.speed
+			if h.reached <= limit && worth {
+				return h
+			}
+			if !seen[h.to] {
+				seen[h.to], front = true, append(front, h)
+			}
+		}
+	}
+	return nil
+}
+
+// hopsAfter appends the hops that may follow one.
+func (r *round) hopsAfter(h *hop, next []*hop) []*hop {
+	var taken float64
+	if h.shard != nil {
+		taken = h.shard.weight
+	}
+	for _, s := range h.to.hosted {
+		for _, n := range s.Replicas {
+			if to := r.byID[n]; r.mayMove(s, to) {
+				next = append(next, &hop{s, to, h, h.to.with(taken - s.weight), to.with(s.weight)})
+			}
+		}
+	}
+	return next
+}
+
+// rests keeps a shard from circling that makes each of its hosts slow, in a way that its rate does not show. It may
+// move freeMoves times in a row. Then it rests between moves, for twice as long each time, up to half an hour.
+type rests map[ident.Shard]struct{ moves, last int }
+
+const (
+	freeMoves   = 3
+	firstRest   = int(30 * time.Second / SampleEvery)
+	forgetAfter = int(time.Hour / SampleEvery)
+)
+
+func (rs rests) note(id ident.Shard, now int) {
+	r := rs[id]
+	r.moves, r.last = r.moves+1, now
+	rs[id] = r
+}
+
+func (rs rests) resting(id ident.Shard, now int) bool {
+	r := rs[id]
+	return r.moves >= freeMoves && now-r.last < firstRest<<min(r.moves-freeMoves, 6)
+}
+
+func (rs rests) forget(now int) {
+	maps.DeleteFunc(rs, func(_ ident.Shard, r struct{ moves, last int }) bool { return now-r.last >= forgetAfter })
 }

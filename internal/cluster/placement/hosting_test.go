@@ -18,7 +18,7 @@ import (
 //
 //	found NODES shards=N rate=N [zones=1]
 //	                                   the nodes are a, b, c and so on; each shard has that rate
-//	set NODE... [waiting=0.1] [running=N] [idle=N] [sync=1ms] [capacity=N] [absent]
+//	set NODE... [waiting=0.1] [running=0.5] [cores=8] [sync=1ms] [capacity=N] [absent]
 //	                                   what is left out is as on a healthy node
 //	rate|reads N shards=(ID,...)       turns or reads a second
 //	new-leader                         the balancer forgets everything
@@ -71,7 +71,7 @@ type machine struct {
 	absent   bool
 }
 
-var healthy = machine{Health: Health{Waiting: 0.1, Sync: time.Millisecond}, capacity: 1e6}
+var healthy = machine{Health: Health{Waiting: 0.1, Running: 0.5, Cores: 8, Sync: time.Millisecond}, capacity: 1e6}
 
 func letter(n ident.Node) string { return string(rune('a' + n - 1)) }
 
@@ -95,10 +95,7 @@ func (p *hostingPlayer) set(t *testing.T, d *datadriven.TestData) {
 	m := healthy
 	d.MaybeScanArgs(t, "waiting", &m.Waiting)
 	d.MaybeScanArgs(t, "running", &m.Running)
-	if d.HasArg("idle") {
-		m.Idle = new(0.0)
-		d.ScanArgs(t, "idle", m.Idle)
-	}
+	d.MaybeScanArgs(t, "cores", &m.Cores)
 	d.MaybeScanArgs(t, "sync", &m.Sync)
 	d.MaybeScanArgs(t, "capacity", &m.capacity)
 	m.absent = d.HasArg("absent")
@@ -119,18 +116,23 @@ func (p *hostingPlayer) sample() Sample {
 	sample := Sample{Health: map[ident.Node]Health{}, Rates: map[ident.Shard]float64{}}
 	for n, m := range p.machines {
 		if !m.absent {
-			sample.Health[n] = Health{Waiting: m.Waiting, Running: m.Running, Idle: m.Idle, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
+			sample.Health[n] = Health{Waiting: m.Waiting, Running: m.Running, Cores: m.Cores, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
 		}
 	}
 	for _, s := range p.table.Shards {
 		host := Host(&s, p.present)
 		sample.Rates[s.ID] = p.rates[s.ID] * min(1, p.machines[host].capacity/max(1, offered[host]))
-		if health, there := sample.Health[host]; there {
-			health.Turns += sample.Rates[s.ID]
-			sample.Health[host] = health
-		}
 	}
 	return sample
+}
+
+// hosted is the turns a second that each node is offered.
+func (p *hostingPlayer) hosted() map[ident.Node]float64 {
+	turns := make(map[ident.Node]float64)
+	for _, s := range p.table.Shards {
+		turns[Host(&s, p.present)] += p.rates[s.ID]
+	}
+	return turns
 }
 
 func (p *hostingPlayer) run(t *testing.T, duration time.Duration) string {
@@ -150,11 +152,8 @@ func (p *hostingPlayer) run(t *testing.T, duration time.Duration) string {
 			t.Error("the planner works against the balancer")
 		}
 	}
-	for at := GlanceEvery; at <= duration; at += GlanceEvery {
-		sample := p.sample()
-		if change(at, p.balancer.Glance(p.table, sample.Health)); at%SampleEvery == 0 {
-			change(at, p.balancer.Next(p.table, sample))
-		}
+	for at := SampleEvery; at <= duration; at += SampleEvery {
+		change(at, p.balancer.Next(p.table, p.sample()))
 	}
 	return out.String()
 }
@@ -191,42 +190,76 @@ func TestAStandInThatLeavesIsDismissed(t *testing.T) {
 	}
 }
 
-// However the load is spread and whichever machines are slow, while that stays the same nothing flaps.
-// A shard may go back once, if later moves have left its first replica room, but never during an overload.
+func newHostingPlayer(table *Table, rate float64) *hostingPlayer {
+	p := &hostingPlayer{table: table, machines: map[ident.Node]machine{}, rates: map[ident.Shard]float64{}}
+	for _, n := range everyone(table) {
+		p.machines[n] = healthy
+	}
+	for _, s := range table.Shards {
+		p.rates[s.ID] = rate
+	}
+	return p
+}
+
+// However the load is spread and whichever machines are slow or away, while that stays the same nothing flaps.
 func TestSteadyConditionsComeToRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		size := rapid.IntRange(3, 9).Draw(t, "nodes")
-		p := hostingPlayer{table: found(t, nodes(size, 1), Charter{Shards: 4 * size}), machines: map[ident.Node]machine{}, rates: map[ident.Shard]float64{}}
+		size := rapid.IntRange(3, 12).Draw(t, "nodes")
+		p := newHostingPlayer(found(t, nodes(size, 3), Charter{Shards: 4 * size}), 0)
 		for _, n := range everyone(p.table) {
 			m := healthy
-			m.Waiting = rapid.SampledFrom([]float64{0.1, 0.1, 0.3, 2}).Draw(t, "waiting")
+			m.Waiting = rapid.SampledFrom([]float64{0.1, 0.1, 0.3, 0.6, 2}).Draw(t, "waiting")
+			m.Cores = rapid.SampledFrom([]float64{8, 8, 4}).Draw(t, "cores")
 			m.capacity = rapid.SampledFrom([]float64{1e6, 3000, 1000}).Draw(t, "capacity")
+			m.absent = rapid.IntRange(0, 5).Draw(t, "absent") == 5
 			p.machines[n] = m
 		}
 		for _, s := range p.table.Shards {
 			p.rates[s.ID] = rapid.SampledFrom([]float64{0, 30, 30, 100, 500, 5000}).Draw(t, "rate")
 		}
-		moves := make(map[ident.Shard]int)
-		for range 6 * probation {
-			sample := p.sample()
-			overload := slices.ContainsFunc(everyone(p.table), func(n ident.Node) bool { return sample.Health[n].Overloaded })
-			rows := p.balancer.Next(p.table, sample).Rows(p.table)
-			for _, s := range rows.Shards {
-				if moves[s.ID]++; moves[s.ID] > 2 || moves[s.ID] > 1 && overload {
-					t.Fatalf("shard %d makes move %d, to %s, from %s", s.ID, moves[s.ID], letter(s.Preference()[0]), p.hosts())
-				}
+		for second := range 600 {
+			rows := p.balancer.Next(p.table, p.sample()).Rows(p.table)
+			if second > 300 && !rows.Empty() { // a speed takes 95 s to recover, and a shard may then have to rest
+				t.Fatalf("after %d s, shard %d moves from %s", second, rows.Shards[0].ID, p.hosts())
 			}
 			p.table = p.table.With(p.table.Version+1, rows)
 		}
 	})
 }
 
+// At the full size, with a zone down and three of the survivors robbed of a third.
+func TestSurvivorsShareTheLoadByCapacityWithinSeconds(t *testing.T) {
+	table := found(t, nodes(36, 3), Charter{})
+	rate := 1e6 / float64(len(table.Shards))
+	p := newHostingPlayer(table, rate)
+	speeds := map[ident.Node]float64{}
+	for i, m := range p.table.Members {
+		machine := machine{Health: Health{Running: 5, Waiting: 0.7, Cores: 8}, capacity: 1e6, absent: m.Zone == "z0"}
+		if speeds[m.ID] = 1; i == 0 || i == 7 || i == 15 {
+			machine.Waiting, speeds[m.ID] = 3.5, 0.67
+		}
+		p.machines[m.ID] = machine
+	}
+	worst := func() (load float64) {
+		follows := followerCost * 3 * rate * float64(len(p.table.Shards)) / 36
+		for n, turns := range p.hosted() {
+			load = max(load, (turns+follows)/speeds[n])
+		}
+		return load / (1e6/24 + follows)
+	}
+	before := worst()
+	p.run(t, 15*time.Second)
+	if after := worst(); after > 1.2 || before < 1.5 {
+		t.Errorf("the worst load was %.2f of a sound and even one, and is %.2f", before, after)
+	}
+	if moves := p.run(t, 10*time.Minute); strings.Count(moves, "\n") > 1 {
+		t.Errorf("later moves:\n%s", moves)
+	}
+}
+
 func TestAHostOfHotShardsShedsOthers(t *testing.T) {
 	const usual, hot = 30, 200 // turns a second
-	p := hostingPlayer{table: found(t, nodes(30, 3), Charter{}), machines: map[ident.Node]machine{}, rates: map[ident.Shard]float64{}}
-	for _, n := range everyone(p.table) {
-		p.machines[n] = healthy
-	}
+	p := newHostingPlayer(found(t, nodes(30, 3), Charter{}), usual)
 	unlucky, heated := p.table.Shards[0].Replicas[0], 0
 	for _, s := range p.table.Shards {
 		if p.rates[s.ID] = usual; s.Replicas[0] == unlucky && heated < 3 {
@@ -236,9 +269,9 @@ func TestAHostOfHotShardsShedsOthers(t *testing.T) {
 	}
 	// It would have 3*200 + 5*30 turns a second, and the mean node has 273.
 	p.run(t, 2*time.Minute)
-	for n, health := range p.sample().Health {
-		if health.Turns > 273*1.25 {
-			t.Errorf("node %v hosts %v turns a second", n, health.Turns)
+	for n, turns := range p.hosted() {
+		if turns > 273*1.25 {
+			t.Errorf("node %v hosts %v turns a second", n, turns)
 		}
 	}
 
@@ -253,18 +286,59 @@ func TestAHostOfHotShardsShedsOthers(t *testing.T) {
 	checkEven(t, "hosted shards, once cool", hosts)
 }
 
+// A node that was slow gets its shards back, and then stands in for one that has grown busy.
+// It now hosts 7,000 turns a second, and another replica of all its shards hosts 2,000.
+func TestBugReturnedShardStays(t *testing.T) {
+	const a, b, c = 1, 2, 3
+	p := hostingPlayer{table: found(t, nodes(3, 1), Charter{Shards: 6}), rates: map[ident.Shard]float64{}}
+	for _, s := range p.table.Shards {
+		p.rates[s.ID] = 1000
+	}
+	slow := healthy
+	slow.Waiting = 2
+	p.machines = map[ident.Node]machine{a: slow, b: healthy, c: healthy}
+	p.run(t, time.Minute)
+	p.machines[a] = healthy
+	p.run(t, 3*time.Minute)
+
+	for _, s := range p.table.Shards {
+		if s.Replicas[0] == b {
+			p.rates[s.ID] = 5000
+		}
+	}
+	p.run(t, time.Hour)
+	if of := p.hosted(); of[a] > 3*of[c] {
+		t.Errorf("after an hour it still hosts %v turns a second, and its fellow %v: %s", of[a], of[c], p.hosts())
+	}
+}
+
 func TestANodeThatIsStillCatchingUpIsGivenNoMoreShards(t *testing.T) {
 	const a, b, returned = 1, 2, 3
 	table := found(t, nodes(3, 1), Charter{Shards: 6})
-	survivor := Health{Waiting: 1.5, Running: 6, Turns: 3000}
-	sample := Sample{Health: healths{a: survivor, b: survivor, returned: {Waiting: 0.3, Running: 2}}, Rates: map[ident.Shard]float64{}}
+	survivor := Health{Waiting: 1.5, Running: 6, Cores: 8}
+	sample := Sample{Health: map[ident.Node]Health{a: survivor, b: survivor, returned: {Waiting: 0.3, Running: 2, Cores: 8}}, Rates: map[ident.Shard]float64{}}
 	for _, s := range table.Shards {
 		sample.Rates[s.ID] = 1000
 	}
 	var balancer HostBalancer
-	for range 2 * rateSamples {
+	for range 120 {
 		if changes := balancer.Next(table, sample); len(changes) > 0 {
 			t.Fatal(changes)
 		}
+	}
+}
+
+// One node of four can bear only a fifth of either hot shard.
+func TestAnOverloadedNodeIsSeldomTriedAgain(t *testing.T) {
+	p := newHostingPlayer(found(t, nodes(4, 3), Charter{Shards: 16}), 0)
+	small := healthy
+	small.capacity = 1000
+	p.machines[4] = small
+	for i, rate := range []float64{100, 30, 0, 0, 500, 500, 5000, 500, 0, 100, 500, 30, 0, 100, 0, 5000} {
+		p.rates[p.table.Shards[i].ID] = rate
+	}
+	p.run(t, time.Hour)
+	if moves := p.run(t, 2*time.Hour); strings.Count(moves, "\n") > 0 || p.hosted()[4] > small.capacity {
+		t.Errorf("in the second and third hours:\n%s", moves)
 	}
 }

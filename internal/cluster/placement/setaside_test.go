@@ -90,6 +90,47 @@ func TestSalvageReplaysOnlyALogThatFits(t *testing.T) {
 	}
 }
 
+// A gap in the damaged log wrote every third slice of the block, but for a wide run at its end.
+func TestSalvageCutsAtTheWidestBridgesThatItsLimitAllows(t *testing.T) {
+	table, err := Found(7, 1, []Member{{ID: 1, Name: "a", Machine: "a"}, {ID: 2, Name: "b", Machine: "b"}}, Charter{Shards: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := table.Shards[0]
+	holding := func(first, last uint64) Holding {
+		report := Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}
+		log := ident.Outline{{Index: first, Term: 4}, {Index: last, Term: 4}}
+		return Holding{Report: report, LastTerm: 4, LastIndex: last, Commit: last, Log: log}
+	}
+	for runs, wantReplayed := range map[ident.Slice]int{5: 6, 100: 32} {
+		behind, damaged := holding(70, 80), holding(90, 100)
+		wide := ident.Range{Start: 3*runs + 1, End: 500}
+		damaged.SetAside, damaged.Unreadable = true, []ident.Range{{End: wide.End}}
+		damaged.Bridges = ident.Bridges{{Range: wide, Until: 95}}
+		for i := range runs {
+			damaged.Bridges = append(damaged.Bridges, ident.Bridge{Range: ident.Range{Start: 3*i + 1, End: 3*i + 3}, Until: 95})
+		}
+		survivors := map[ident.Node][]Holding{1: {behind}, 12: {damaged}}
+		plan := table.Salvage(survivors, Terms{Coordinator: 1, Successors: []Member{{ID: 12, Name: "b"}}})
+		next := table.With(table.Version, plan.Rows)
+		var replayed []ident.Range
+		for _, r := range plan.Rescues[1:] {
+			part := next.Shard(r.Shard).Range
+			bridged := slices.ContainsFunc(damaged.Bridges, func(b ident.Bridge) bool { return b.Range == part })
+			if r.LogFrom != 0 {
+				replayed = append(replayed, part)
+			}
+			if r.LogFrom != 0 && !bridged || (r.Forgone > 0) != (r.LogFrom == 0 && part.Start < wide.End) {
+				t.Errorf("%d runs: %v restarts as %+v", runs, part, r)
+			}
+		}
+		err := next.Check()
+		if err != nil || len(replayed) != wantReplayed || !slices.Contains(replayed, wide) || len(next.Shards) > maxParts {
+			t.Errorf("%d runs: of %d parts it replays %v: %v", runs, len(next.Shards), replayed, err)
+		}
+	}
+}
+
 func TestSalvageNamesALogThatIsCutShortAndPassedOver(t *testing.T) {
 	table, err := Found(7, 1, []Member{{ID: 1, Name: "a", Machine: "a"}, {ID: 2, Name: "b", Machine: "b"}, {ID: 3, Name: "c", Machine: "c"}}, Charter{Shards: 1})
 	if err != nil {

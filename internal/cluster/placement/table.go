@@ -20,6 +20,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -45,7 +46,9 @@ type Settings struct {
 	History        ident.History // new at every founding, restore and forced recovery
 	ClusterVersion uint32        // the newest formats that every member speaks
 	Replicas       int           // wanted for each shard: 1, 3 or 5
-	Retention      time.Duration // of history, and of the ids that expire
+	Retention      time.Duration // of history, and of the ids that expire, as it was founded
+	// RetentionSet is what an operator has made of that, and LeastRetention the least that it has been. See [Settings.Retentions].
+	RetentionSet, LeastRetention time.Duration
 
 	// Shards split until there are at least Pieces of them. As the cluster grows,
 	// Pieces doubles so as to give each member PiecesPerNode shards or, if that is
@@ -56,6 +59,8 @@ type Settings struct {
 	// set its rows are still being loaded, and no shard may have a host.
 	Backup    string
 	Restoring bool
+	// BackupDated says that the backup's cluster had a date for each of its restores and recoveries.
+	BackupDated bool
 	// SweptAt is for [Table.Swept].
 	SweptAt uint64
 	// Ancestor is the cluster that a restored one goes back to, through any number of restores.
@@ -70,8 +75,12 @@ type Settings struct {
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
 	CallsReleased   ident.History
 	CallsReleasedMs int64
+	// CallsUnsettled says that since that release nobody has accounted for the keys of all lost calls. See [Settings.Unsettled].
+	CallsUnsettled bool
 	// CallHoldsMs has the dates at which holds began and ended, in turn. It ends with the beginning of the last.
 	CallHoldsMs []int64
+	// ServiceHolds are those that an operator has made, each of one service.
+	ServiceHolds api.ServiceHolds
 
 	// Changing is the member that was last admitted or retired, until a quorum is known
 	// to have saved that. The roster takes no other step meanwhile: see quorum.go.
@@ -82,7 +91,14 @@ type Settings struct {
 
 	Descent Descent // of History
 
+	Archive api.Archiving // zero unless the shards' logs are being archived
+
 	Stamp uint64 // the table version that last changed this row
+}
+
+// Retentions returns the retention, and the least that this cluster has had, or one that it was restored from.
+func (s Settings) Retentions() (now, least time.Duration) {
+	return cmp.Or(s.RetentionSet, s.Retention), cmp.Or(s.LeastRetention, s.Retention)
 }
 
 // Lineage is shared by a cluster and all that are restored from it.

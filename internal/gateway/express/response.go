@@ -3,6 +3,7 @@ package express
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"net"
 	"net/http"
 	"strconv"
@@ -33,6 +34,7 @@ type response struct {
 	held     []byte
 	deadline time.Time // the handler's, for writing
 	begun    bool      // the head has left
+	chunked  bool      // it left before the body's length was known
 	failed   bool
 }
 
@@ -51,6 +53,13 @@ func (w *response) Write(p []byte) (int, error) {
 	if w.failed {
 		return 0, net.ErrClosed
 	}
+	if w.chunked {
+		w.held = appendChunk(w.held, p)
+		if len(w.held) > maxHeld {
+			w.Flush()
+		}
+		return len(p), nil
+	}
 	n, err := w.conn.Write(p)
 	w.failed = err != nil
 	return n, err
@@ -68,7 +77,28 @@ func (w *response) SetWriteDeadline(t time.Time) error {
 
 func (w *response) SetReadDeadline(time.Time) error { return nil }
 func (w *response) EnableFullDuplex() error         { return nil }
-func (w *response) Flush()                          {}
+
+// Flush sends what there is of a body whose length is not declared. The rest then goes in chunks.
+func (w *response) Flush() {
+	if !w.begun && w.header["Content-Length"] == nil {
+		w.chunked, w.held = true, appendChunk(nil, w.held)
+		w.begin()
+	} else if w.chunked && !w.failed && len(w.held) > 0 {
+		_, err := w.conn.Write(w.held)
+		w.failed = err != nil
+	}
+	if w.chunked {
+		w.held = w.held[:0]
+	}
+}
+
+// appendChunk adds nothing for an empty one, which would end the body.
+func appendChunk(b, chunk []byte) []byte {
+	if len(chunk) == 0 {
+		return b
+	}
+	return append(append(fmt.Appendf(b, "%x\r\n", len(chunk)), chunk...), "\r\n"...)
+}
 
 // begin sends the head, and what there is of the body.
 func (w *response) begin() {
@@ -90,7 +120,9 @@ func (w *response) begin() {
 	}
 	_ = w.header.Write(b) // a buffer does not fail
 	b.Write(w.date)
-	if w.header["Content-Length"] == nil {
+	if w.chunked {
+		b.WriteString("Transfer-Encoding: chunked\r\n")
+	} else if w.header["Content-Length"] == nil {
 		b.WriteString("Content-Length: ")
 		b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(len(w.held)), 10))
 		b.WriteString("\r\n")
@@ -110,12 +142,15 @@ func (w *response) begin() {
 func (w *response) finish() bool {
 	if !w.begun {
 		w.begin()
+	} else if w.chunked {
+		w.held = append(w.held, "0\r\n\r\n"...)
+		w.Flush()
 	}
 	again := !w.failed && w.header["Connection"] == nil
 	clear(w.header)
 	if w.held = w.held[:0]; cap(w.held) > 2*maxHeld {
 		w.held = nil
 	}
-	w.status, w.deadline, w.begun = 0, time.Time{}, false
+	w.status, w.deadline, w.begun, w.chunked = 0, time.Time{}, false, false
 	return again
 }

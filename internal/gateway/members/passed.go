@@ -22,12 +22,13 @@ type names struct {
 	filled  bool // something here is no null, false, 0 or empty text
 }
 
-func namesIn(data []byte) *names {
-	var parsed any
+func namesIn(data []byte) *names { return new(names).with(parse(data)) }
+
+func parse(data []byte) (parsed any) {
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.UseNumber()
 	_ = dec.Decode(&parsed) // what is no JSON has no names
-	return new(names).with(parsed)
+	return parsed
 }
 
 func (n *names) with(parsed any) *names {
@@ -116,7 +117,7 @@ func (r *Reading) missesMember(writer Outline, lacksField bool) bool {
 		theirPart, _ := theirs.within("")
 		enter(shown.elem, again.element(), myPart, theirPart)
 	}
-	enter(r.shown, r.again, 0, 0)
+	enter(r.shown, r.known, 0, 0)
 	return len(doubted) > 0 && (lacksField || (&zeroSearch{within: doubted}).finds(r.value, false))
 }
 
@@ -148,7 +149,7 @@ func (s *zeroSearch) finds(v reflect.Value, counts bool) bool {
 	switch kind {
 	case reflect.Struct:
 		for f, value := range v.Fields() {
-			if f.Name != "_" && f.Tag.Get("store") != "-" && s.finds(value, counts) {
+			if isStored(f) && s.finds(value, counts) {
 				return true
 			}
 		}

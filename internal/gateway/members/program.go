@@ -8,6 +8,8 @@ const Path = "/v1/outlines"
 // Program has the outlines of all that a program's answers hold.
 type Program struct {
 	Outlines map[string]Outline `json:"outlines"` // by [State], [Reply] and [Item]
+	// Gated says that the gate on deploys admits no later release in which what these replies omit has another meaning.
+	Gated bool `json:"gated,omitempty"`
 }
 
 // State names the outline of an actor type's state.
@@ -21,7 +23,7 @@ func Item(actorType, collection string) string { return actorType + "/item/" + c
 
 // OfProgram describes these actor types.
 func OfProgram(types app.Registry) Program {
-	p := Program{map[string]Outline{}}
+	p := Program{Outlines: map[string]Outline{}}
 	for _, t := range types {
 		p.Outlines[State(t.Name)] = Of(t.State)
 		for name, value := range t.Collections {

@@ -22,6 +22,8 @@ type Reading struct {
 	mayLack bool
 	// shown and again are nil unless the reader's type writes other JSON than it has read.
 	shown, again *names
+	// known has the names in again, and those that the reader derives from fields which it does not get.
+	known *names
 }
 
 // Read takes valid JSON and a pointer to what it has been decoded to. show gives the JSON of that, or nil if it has none.
@@ -36,13 +38,17 @@ func Read(data []byte, pointer any, show func(pointer any) []byte) *Reading {
 	}
 	if again := show(pointer); !bytes.Equal(data, again) {
 		r.shown, r.again = namesIn(data), namesIn(again)
+		r.known = r.again
+		if r.own.marshals() && !r.shown.within(r.again) {
+			r.known = withDerived(namesIn(again), r.shown, value, show)
+		}
 	}
 	return r
 }
 
 // Suspect reports whether the answer shows by itself that its writer has another type than its reader, and that this may matter.
 func (r *Reading) Suspect() bool {
-	return r.mayLack && !r.shown.within(r.again) || !r.again.within(r.shown)
+	return r.mayLack && !r.shown.within(r.known) || !r.again.within(r.shown)
 }
 
 // ErrOtherWriter means that an outline does not account for the JSON. It may be another release's than the writer's.
@@ -52,7 +58,7 @@ var ErrOtherWriter = errors.New("it has a member that neither this program's typ
 // Check fails unless the outline of the answer's writer rules out that a zero is wrong.
 func (r *Reading) Check(writer Outline) error {
 	w := walk(r.data, r.own, writer)
-	moved, renumbered, passedOver := w.moved, w.renumbered, !r.shown.within(r.again)
+	moved, renumbered, passedOver := w.moved, w.renumbered, !r.shown.within(r.known)
 	if passedOver { // otherwise the reader shows no value there, and has missed none
 		moved = cmp.Or(moved, w.vacated)
 	}

@@ -37,7 +37,7 @@ func Describe(types app.Registry) ([]byte, error) {
 	if err := json.Unmarshal(base, &d); err != nil {
 		return nil, fmt.Errorf("reading the OpenAPI base: %w", err)
 	}
-	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.CallKeys{}, api.EndCall{}, api.ReleaseCalls{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.IndexCount{}, api.IndexList{}, api.IndexPage{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}, api.Webhook{}} {
+	for _, v := range []any{api.Ack{}, api.ActorList{}, api.Batch{}, api.CallList{}, api.CallKeys{}, api.EndCall{}, api.ReleaseCalls{}, api.ServiceHold{}, api.HeldService{}, api.FoundTurns{}, api.Redo{}, api.Redone{}, api.Usage{}, api.Cluster{}, api.CutPage{}, api.Error{}, api.FeedPage{}, api.ForgottenList{}, api.MailRelease{}, api.Held{}, api.History{}, api.Hold{}, api.IndexCount{}, api.IndexList{}, api.IndexPage{}, api.Init{}, api.Loaded{}, api.Mark{}, api.Marked{}, api.NodeChange{}, api.Pending{}, api.Placement{}, api.Recover{}, api.Recovery{}, api.Routes{}, api.Standing{}, api.Stuck{}, api.StuckList{}, api.Unpark{}, api.Unparked{}, api.Vitals{}, api.Webhook{}} {
 		t := reflect.TypeOf(v)
 		d.define(t.Name(), schemaOf(t))
 	}

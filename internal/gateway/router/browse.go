@@ -24,7 +24,7 @@ const lookBackVersion = 13
 
 // PositionAgo returns the position that an actor had so long ago.
 func (r *Router) PositionAgo(ctx context.Context, a ident.Actor, ago time.Duration) (ident.Position, error) {
-	if !r.speaks(lookBackVersion) {
+	if !r.Speaks(lookBackVersion) {
 		return 0, api.Errorf(api.CodeUnavailable, "no host can say where %s was until all nodes are upgraded", a)
 	}
 	work := &pb.Await{AgoMs: uint32(min(max(ago.Milliseconds(), 1), math.MaxUint32))}

@@ -19,19 +19,28 @@ func TestBugTimeOutStallsSoundShard(t *testing.T) {
 		node := func(name string) *memcluster.Node {
 			return c.Nodes[slices.IndexFunc(c.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == name })]
 		}
-		find := func(fits func(host string, replicas []string) bool) (path, host string, replicas []string) {
-			for i := range 1000 {
-				var p struct {
-					Host     string
-					Replicas []string
-				}
-				path = fmt.Sprint("/v1/actors/account/k", i)
-				_, body := gateway.Get(path + "/placement")
-				if c.Must(json.Unmarshal([]byte(body), &p)); fits(p.Host, p.Replicas) {
-					return path, p.Host, p.Replicas
+		type placed struct {
+			path, Host string
+			Replicas   []string
+		}
+		actors := make([]placed, 1000)
+		for i := range actors {
+			actors[i].path = fmt.Sprint("/v1/actors/account/k", i)
+			_, body := gateway.Get(actors[i].path + "/placement")
+			c.Must(json.Unmarshal([]byte(body), &actors[i]))
+		}
+		// Only the host is a replica of both shards. A follower that was cut off from it would be
+		// ready to vote, and would replace it as soon as the gateway found it silent.
+		find := func() (lost, sound, host string, apart []string) {
+			for _, l := range actors {
+				for _, s := range actors {
+					shared := slices.DeleteFunc(slices.Clone(s.Replicas), func(n string) bool { return !slices.Contains(l.Replicas, n) })
+					if slices.Equal(shared, []string{s.Host}) && s.Host != gateway.Config.Name && slices.Contains(s.Replicas, gateway.Config.Name) {
+						return l.path, s.path, s.Host, l.Replicas
+					}
 				}
 			}
-			t.Fatal("no such shard")
+			t.Fatal("no such shards")
 			return
 		}
 		read := func(path, timeoutMs string) int {
@@ -42,10 +51,7 @@ func TestBugTimeOutStallsSoundShard(t *testing.T) {
 			response.Body.Close()
 			return response.StatusCode
 		}
-		lost, _, apart := find(func(_ string, replicas []string) bool { return !slices.Contains(replicas, gateway.Config.Name) })
-		sound, host, _ := find(func(host string, replicas []string) bool {
-			return slices.Contains(apart, host) && slices.Contains(replicas, gateway.Config.Name)
-		})
+		lost, sound, host, apart := find()
 		c.part(c.Nodes[:1], []*memcluster.Node{node(apart[0]), node(apart[1]), node(apart[2])})
 		time.Sleep(5 * time.Second)
 		read(lost, "3000")
@@ -53,7 +59,13 @@ func TestBugTimeOutStallsSoundShard(t *testing.T) {
 			t.Fatal("the rig is broken")
 		}
 
-		for i := range 5 {
+		// A freeze may cost the host other shards. That is news, which ends the held probe, so five rounds must go without.
+		hosting := func() int { return total([]*memcluster.Node{node(host)}, "keelhaul_host_shards") }
+		for i, quiet := 0, 0; quiet < 5; i++ {
+			before := hosting()
+			if before == 0 || i == 10 {
+				t.Fatalf("the rig is broken: %s hosts %d shards, and had no news in %d of %d rounds", host, before, quiet, i)
+			}
 			c.Net.Freeze(node(host).IP)
 			late := read(sound, "100")
 			time.Sleep(200 * time.Millisecond) // the router waits a little longer than its caller
@@ -63,6 +75,9 @@ func TestBugTimeOutStallsSoundShard(t *testing.T) {
 				t.Errorf("round %d: after a read that got %d, the next got %d in %v", i+1, late, status, time.Since(began))
 			}
 			time.Sleep(2300 * time.Millisecond)
+			if hosting() == before {
+				quiet++
+			}
 		}
 	})
 }

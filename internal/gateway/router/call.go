@@ -140,7 +140,13 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 	}
 	probe, began := request.GetProbe() != nil, time.Now()
 	held := probe || isLongPoll(request) // and so late on purpose
+	if !held {
+		r.late.asked(to)
+	}
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
+		if !held {
+			r.late.ended(to)
+		}
 		cut := errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy)
 		switch {
 		case cut && probe: // a search follows any other request

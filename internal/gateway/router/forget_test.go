@@ -16,6 +16,12 @@ import (
 
 // The gateways' gossip never gives the host up, so only a time-out can tell them that it is gone.
 func TestATimeOutAloneEndsARoute(t *testing.T) {
+	t.Run("read", func(t *testing.T) { readPastADeadHost(t, "/v1/actors/shipment/box") })
+	// A late read also has its host watched, and found silent. A peek is a long poll, which does not.
+	t.Run("peek", func(t *testing.T) { readPastADeadHost(t, "/v1/actors/shipment/box/watch?peek=true") })
+}
+
+func readPastADeadHost(t *testing.T, path string) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		lying := make([]atomic.Bool, 7)
 		for i := range lying {
@@ -35,7 +41,7 @@ func TestATimeOutAloneEndsARoute(t *testing.T) {
 		_, body := c.Nodes[0].Get("/v1/actors/shipment/box/placement")
 		c.Must(json.Unmarshal([]byte(body), &p))
 		read := func(gateway *memcluster.Node) int {
-			request, _ := http.NewRequest(http.MethodGet, gateway.URL+"/v1/actors/shipment/box", nil)
+			request, _ := http.NewRequest(http.MethodGet, gateway.URL+path, nil)
 			request.Header.Set("Keelhaul-Timeout-Ms", "100")
 			response, err := c.HTTP.Do(request)
 			c.Must(err)

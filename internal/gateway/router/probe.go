@@ -33,6 +33,8 @@ type peer struct {
 
 	hosted []uint32 // as in [pb.Hosted]
 	heard  time.Time
+	// suspected is set if it has fallen silent since.
+	suspected bool
 }
 
 // index is where the bounds of a slice's range are, or -1 if it is not hosted.
@@ -107,7 +109,7 @@ func (f *finder) wanted(p *peer) bool {
 // hear ends the searches for what a peer hosts. hosted is nil if it gave no answer.
 func (f *finder) hear(p *peer, hosted *pb.Hosted) (found bool) {
 	f.locked(func(then *later) {
-		p.hosted, p.heard = hosted.GetBounds(), time.Now()
+		p.hosted, p.heard, p.suspected = hosted.GetBounds(), time.Now(), false
 		for _, s := range slices.Clone(p.searches) {
 			if p.hosts(s.slice) {
 				f.finish(s, p.id, then)

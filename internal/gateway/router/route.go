@@ -13,7 +13,7 @@ type route struct {
 	shard ident.Shard
 	start ident.Slice   // its first
 	to    atomic.Uint64 // the host; zero if it is not known
-	// unwilling is set if the host itself said that it is, although gossip said that it would not be.
+	// unwilling is set if the host itself said that it is, although it had been given up.
 	unwilling atomic.Bool
 	search    *search // nil if there is none; under the finder's lock
 }
@@ -39,10 +39,12 @@ func (rt *route) row(t *placement.Table) *placement.Shard {
 
 func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
 
-// disowned reports whether gossip has given up on a route's host since that was learned.
+// disowned reports whether a route's host has been given up since it was learned.
 func (r *Router) disowned(rt *route, host ident.Node) bool {
-	return !r.Willing(host) && !rt.unwilling.Load()
+	return r.givenUp(host) && !rt.unwilling.Load()
 }
+
+func (r *Router) givenUp(n ident.Node) bool { return !r.Willing(n) || r.Transport.Silent(n) }
 
 // nameOf is empty for a node that has left the roster.
 func (r *Router) nameOf(node ident.Node) string {

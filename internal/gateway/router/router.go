@@ -56,6 +56,9 @@ type Router struct {
 	finder  *finder
 	feeds   *host.Feeds
 
+	takeovers takeovers
+	late      *lateHosts
+
 	extraPings atomic.Int32 // see [maxExtraPings]
 
 	ctx    context.Context
@@ -66,13 +69,15 @@ type Router struct {
 
 // New makes a router, and registers it with the transport.
 func New(c Config) *Router {
-	r := &Router{Config: c, feeds: host.NewFeeds(c.Host)}
+	r := &Router{Config: c, feeds: host.NewFeeds(c.Host), late: newLateHosts(c.Transport)}
 	r.finder = newFinder(r)
 	r.intake.router, r.intake.flows = r, map[admission.Flow]singles{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)
+	c.Transport.OnSilence(r.finder.suspect)
 	r.spawn(r.finder.run)
+	r.spawn(r.followHosting)
 	return r
 }
 

@@ -58,7 +58,10 @@ func (r *Router) Forgotten(ctx context.Context, after string, release *api.MailR
 			return list, err
 		}
 		for _, f := range answer.Forgotten {
-			list.Mail = append(list.Mail, api.Forgotten{Kind: forgottenKinds[f.Kind], From: f.From, To: f.To, Message: f.Message, Count: f.Pieces, Judged: f.Judged})
+			list.Mail = append(list.Mail, api.Forgotten{
+				Kind: forgottenKinds[f.Kind], From: f.From, To: f.To, Message: f.Message,
+				Count: f.Pieces, Judged: f.Judged, ListedBefore: f.ListedBefore,
+			})
 		}
 		at = answer.Next
 	}

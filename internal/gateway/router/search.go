@@ -94,7 +94,7 @@ func (f *finder) wait(rt *route, c *call, notAt ident.Node) {
 		s := rt.search
 		s.slice = c.slice
 		for _, p := range s.peers {
-			if p.hosts(c.slice) {
+			if f.believes(p, c.slice) {
 				f.finish(s, p.id, then)
 				// Not by the route, which the queue's calls may clear again: after a split that this
 				// node has not heard of, they can be for another host. If this try fails, p is doubted.
@@ -179,7 +179,7 @@ func (f *finder) open(s *search, then *later) bool {
 
 // finish ends a search, and routes its calls afresh. host is zero if none was found.
 func (f *finder) finish(s *search, host ident.Node, then *later) {
-	s.route.unwilling.Store(!f.router.Willing(host))
+	s.route.unwilling.Store(host == 0 || f.router.givenUp(host))
 	s.route.to.Store(uint64(host))
 	s.route.search = nil
 	isIt := func(other *search) bool { return other == s }
@@ -187,6 +187,7 @@ func (f *finder) finish(s *search, host ident.Node, then *later) {
 	for _, p := range s.peers {
 		p.searches = slices.DeleteFunc(p.searches, isIt)
 	}
+	f.abandonSilent(s, host, then) // whose calls are the older
 	calls := f.takeQueue(s)
 	then.add(func() {
 		for _, c := range calls {
@@ -218,6 +219,11 @@ func (f *finder) review(stop bool, then *later) {
 	for _, s := range slices.Clone(f.searches) {
 		if row := s.route.row(f.router.Table()); stop || row.ID != s.route.shard || row.Range != s.slices {
 			f.finish(s, 0, then)
+			continue
+		}
+		// A peer whose silence has passed has no news, and holds its probe.
+		if i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.suspected && f.believes(p, s.slice) }); i >= 0 {
+			f.finish(s, s.peers[i].id, then)
 			continue
 		}
 		f.open(s, then)

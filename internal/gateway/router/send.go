@@ -37,8 +37,8 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 	}
 }
 
-// speaks reports whether every member knows a cluster version.
-func (r *Router) speaks(version uint32) bool {
+// Speaks reports whether every member knows a cluster version.
+func (r *Router) Speaks(version uint32) bool {
 	table := r.Table()
 	return table != nil && table.ClusterVersion >= version
 }

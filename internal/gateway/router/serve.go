@@ -36,7 +36,8 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 	if parcel := request.GetParcel(); parcel != nil {
 		return request, checkParcel(request, parcel)
 	} else if request.Slice != nil {
-		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil && request.GetIndex() == nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListCalls() == nil && request.GetValues() == nil && request.GetScan() == nil && request.GetListActors() == nil && request.GetFeed() == nil && request.GetIndex() == nil &&
+			request.GetSearchTurns() == nil && request.GetUsage() == nil {
 			return nil, errors.New("bad slice")
 		}
 	} else if !ident.ValidKey(request.Key) {
@@ -119,6 +120,12 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		r.serveCalls(request, deadline, done)
 	case *pb.Request_EndCall:
 		r.serveEndCall(request, done)
+	case *pb.Request_SearchTurns:
+		serveSearch(r, request, deadline, done)
+	case *pb.Request_Usage:
+		serveUsage(r, request, deadline, done)
+	case *pb.Request_Redo:
+		serveRedo(r, request, done)
 	case *pb.Request_Await:
 		r.serveAwait(request, deadline, done)
 	case *pb.Request_ListActors:

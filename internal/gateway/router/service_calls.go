@@ -13,7 +13,7 @@ import (
 // ListCalls returns a page of the cluster's pending calls to services, or of those that are failing.
 func (r *Router) ListCalls(ctx context.Context, failing bool, after string) (list api.CallList, err error) {
 	if t := r.Table(); t != nil { // first, so that the id is never of a later hold than the calls
-		list.Held, list.Hold = t.CallsHeld(), t.Hold()
+		list.Held, list.Hold, list.HeldServices = t.CallsHeld(), t.Hold(), t.ServiceHolds.InForce()
 	}
 	list.Calls, list.Next, list.Unreachable, err = listAll[api.Call](ctx, r, after, func(request *pb.Request, from journal.Cursor) {
 		request.Work = &pb.Request_ListCalls{ListCalls: &pb.ListCalls{Failing: failing, From: from}}
@@ -35,7 +35,7 @@ func (r *Router) CallKeys(ctx context.Context, after string) (api.CallKeys, erro
 	page := api.CallKeys{Keys: []string{}}
 	if err := r.Ready(); err != nil {
 		return page, err
-	} else if !r.speaks(callKeysVersion) {
+	} else if !r.Speaks(callKeysVersion) {
 		return page, api.ErrNoCallKeysYet
 	}
 	from, err := parseCursor(after)

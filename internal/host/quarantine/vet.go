@@ -14,7 +14,7 @@ import (
 // Vet returns nil if a call may run in the node, having rehearsed it if it is a suspect. timeout
 // is what the call is allowed there. The error is a [*sandbox.Failure], or that of ctx.
 func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) error {
-	if !c.Crashed && !c.Hung && !q.wary.Load() {
+	if !c.Crashed && !c.Hung && !q.wary.Load() || q.program.InWorker(c.Code) {
 		return nil
 	}
 	id := c.id()

@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -166,6 +167,8 @@ type Failure struct {
 	Killed bool
 	// Late says that the call had returned by the time of the crash.
 	Late bool
+	// RetryAfter is the least wait that a provider has asked for.
+	RetryAfter time.Duration
 }
 
 // Kind tells the failures that the runtime treats differently.
@@ -245,6 +248,11 @@ func failureOf(err error, role Role) *Failure {
 	if v := reflect.ValueOf(err); v.Kind() == reflect.Pointer && v.IsNil() {
 		return Failuref(Failed, "it returned a nil %T as its error, which to Go is not nil: return a plain nil", err)
 	}
+	if raised, ok := err.(*app.Raised); ok {
+		return failureInWorker(raised)
+	} else if errors.Is(err, app.ErrNoWorker) {
+		return Failuref(Held, "%v", err)
+	}
 	text := err.Error()
 	f := &Failure{Text: brief(text), ForLog: brief(text)}
 	// A provider words its errors for the log. All others that wrap a cause have it from
@@ -272,5 +280,6 @@ func failureOf(err error, role Role) *Failure {
 	} else if role == Provider && errors.Is(err, app.ErrNotSent) {
 		f.Kind = NotSent
 	}
+	f.RetryAfter = app.RetryAfterOf(err)
 	return f
 }

@@ -174,7 +174,8 @@ func TestWaitingForRowsEarnsHalfAsMuchTimeAgain(t *testing.T) {
 // Rows, Renew and Rand travel in other ways, and MayEncode and BodyRead guard the node, not the child.
 func TestAllOfAnInputTravels(t *testing.T) {
 	for f := range reflect.TypeFor[app.Input]().Fields() {
-		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Renew" && f.Name != "Rand" && f.Name != "MayEncode" && f.Name != "BodyRead" {
+		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Renew" && f.Name != "Rand" && f.Name != "MayEncode" && f.Name != "BodyRead" &&
+			f.Name != "Step" { // which only a worker's handlers have, and those are never rehearsed
 			t.Errorf("begin lacks %s", f.Name)
 		}
 	}

@@ -241,7 +241,7 @@ func (x Catalog_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Stage.Descriptor instead.
 func (Catalog_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Scan_Stage int32
@@ -296,7 +296,7 @@ func (x Scan_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Stage.Descriptor instead.
 func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Forgotten_Kind int32
@@ -345,23 +345,24 @@ func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Forgotten_Kind.Descriptor instead.
 func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type ScanQuestion_For int32
 
 const (
-	ScanQuestion_RECEIVED  ScanQuestion_For = 0  // pairs whose sender is in the range
-	ScanQuestion_TRACES    ScanQuestion_For = 1  // the pieces of pairs
-	ScanQuestion_ROOTS     ScanQuestion_For = 2  // roots that are listed
-	ScanQuestion_ROOT      ScanQuestion_For = 3  // whether the root in the cursor is
-	ScanQuestion_SENT      ScanQuestion_For = 4  // pairs whose receiver is in the range
-	ScanQuestion_LIST      ScanQuestion_For = 5  // forgotten mail, for an operator
-	ScanQuestion_RELEASE   ScanQuestion_For = 6  // likewise, and takes all but traced mail off the list
-	ScanQuestion_FORGET    ScanQuestion_For = 7  // and that too
-	ScanQuestion_SKIP      ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
-	ScanQuestion_ABANDONED ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
-	ScanQuestion_RETRY     ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; only cluster version 12 asks it
+	ScanQuestion_RECEIVED     ScanQuestion_For = 0  // pairs whose sender is in the range
+	ScanQuestion_TRACES       ScanQuestion_For = 1  // the pieces of pairs
+	ScanQuestion_ROOTS        ScanQuestion_For = 2  // roots that are listed
+	ScanQuestion_ROOT         ScanQuestion_For = 3  // whether the root in the cursor is
+	ScanQuestion_SENT         ScanQuestion_For = 4  // pairs whose receiver is in the range
+	ScanQuestion_LIST         ScanQuestion_For = 5  // forgotten mail, for an operator
+	ScanQuestion_RELEASE      ScanQuestion_For = 6  // likewise, and takes all but traced mail off the list
+	ScanQuestion_FORGET       ScanQuestion_For = 7  // and that too
+	ScanQuestion_SKIP         ScanQuestion_For = 8  // whether the summed piece that a pair names may be skipped
+	ScanQuestion_ABANDONED    ScanQuestion_For = 9  // as SENT, of the pairs that have abandoned numbers, and so perhaps no count
+	ScanQuestion_RETRY        ScanQuestion_For = 10 // notes that an operator calls the piece that a pair names news; only cluster version 12 asks it
+	ScanQuestion_NOTE_RELEASE ScanQuestion_For = 41 // saves the releases that the pairs have; from cluster version 13
 )
 
 // Enum value maps for ScanQuestion_For.
@@ -378,19 +379,21 @@ var (
 		8:  "SKIP",
 		9:  "ABANDONED",
 		10: "RETRY",
+		41: "NOTE_RELEASE",
 	}
 	ScanQuestion_For_value = map[string]int32{
-		"RECEIVED":  0,
-		"TRACES":    1,
-		"ROOTS":     2,
-		"ROOT":      3,
-		"SENT":      4,
-		"LIST":      5,
-		"RELEASE":   6,
-		"FORGET":    7,
-		"SKIP":      8,
-		"ABANDONED": 9,
-		"RETRY":     10,
+		"RECEIVED":     0,
+		"TRACES":       1,
+		"ROOTS":        2,
+		"ROOT":         3,
+		"SENT":         4,
+		"LIST":         5,
+		"RELEASE":      6,
+		"FORGET":       7,
+		"SKIP":         8,
+		"ABANDONED":    9,
+		"RETRY":        10,
+		"NOTE_RELEASE": 41,
 	}
 )
 
@@ -418,7 +421,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -442,6 +445,7 @@ type Entry struct {
 	Waivers       []uint64    `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                          // join those of Meta
 	NotesWaivers  bool        `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"`    // this and all later entries have theirs
 	MarksErasures bool        `protobuf:"varint,21,opt,name=marks_erasures,json=marksErasures,proto3" json:"marks_erasures,omitempty"` // sets Meta.erasures_marked_from, unless it is set; from cluster version 13
+	Spells        []*Spell    `protobuf:"bytes,440,rep,name=spells,proto3" json:"spells,omitempty"`                                    // replace those of Meta; from cluster version 13
 	Load          *Load       `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -594,6 +598,13 @@ func (x *Entry) GetMarksErasures() bool {
 		return x.MarksErasures
 	}
 	return false
+}
+
+func (x *Entry) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
 }
 
 func (x *Entry) GetLoad() *Load {
@@ -1315,7 +1326,8 @@ type Meta struct {
 	WaiversFromMs uint64    `protobuf:"varint,12,opt,name=waivers_from_ms,json=waiversFromMs,proto3" json:"waivers_from_ms,omitempty"`
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Receipts of this token and later ones say if their turns erased. It is 0 until a host has noted it, from cluster version 13.
-	ErasuresMarkedFrom uint64 `protobuf:"varint,21,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"`
+	ErasuresMarkedFrom uint64   `protobuf:"varint,21,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"`
+	Spells             []*Spell `protobuf:"bytes,440,rep,name=spells,proto3" json:"spells,omitempty"` // oldest first; none unless the retention has been changed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1476,6 +1488,74 @@ func (x *Meta) GetErasuresMarkedFrom() uint64 {
 	return 0
 }
 
+func (x *Meta) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// Spell is the time from an age on in which a shard has one retention. See spells.go.
+type Spell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgeMs         uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Era           uint32                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"` // at that age
+	RetentionMs   uint64                 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spell) Reset() {
+	*x = Spell{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spell) ProtoMessage() {}
+
+func (x *Spell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spell.ProtoReflect.Descriptor instead.
+func (*Spell) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Spell) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Spell) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Spell) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
 // FeedEra says where in the feed an era's turns begin.
 type FeedEra struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,7 +1567,7 @@ type FeedEra struct {
 
 func (x *FeedEra) Reset() {
 	*x = FeedEra{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1579,7 @@ func (x *FeedEra) String() string {
 func (*FeedEra) ProtoMessage() {}
 
 func (x *FeedEra) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1592,7 @@ func (x *FeedEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEra.ProtoReflect.Descriptor instead.
 func (*FeedEra) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedEra) GetEra() uint32 {
@@ -1539,7 +1619,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1631,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1644,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restored) GetAgeMs() uint64 {
@@ -1587,7 +1667,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1679,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1692,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Head) GetPosition() uint64 {
@@ -1665,7 +1745,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1757,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1770,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Swept) GetPassed() bool {
@@ -1739,7 +1819,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1831,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1844,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Catalog) GetIndexes() []*Catalog_Index {
@@ -1791,7 +1871,7 @@ type Indexed struct {
 
 func (x *Indexed) Reset() {
 	*x = Indexed{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1883,7 @@ func (x *Indexed) String() string {
 func (*Indexed) ProtoMessage() {}
 
 func (x *Indexed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1896,7 @@ func (x *Indexed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed.ProtoReflect.Descriptor instead.
 func (*Indexed) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Indexed) GetEntries() []*Indexed_Entry {
@@ -1838,7 +1918,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1930,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1943,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leftover) GetActor() string {
@@ -1904,7 +1984,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1996,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2009,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Erasure) GetPosition() uint64 {
@@ -1954,25 +2034,29 @@ type Record struct {
 	SentBy  string                 `protobuf:"bytes,255,opt,name=sent_by,json=sentBy,proto3" json:"sent_by,omitempty"` // with id: the name of the client's token
 	From    string                 `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
 	// For mail other than an answer: what a scan needs to know it again, and to find the piece before it.
-	Number        uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
-	Root          []byte  `protobuf:"bytes,106,opt,name=root,proto3" json:"root,omitempty"`
-	Way           uint64  `protobuf:"fixed64,107,opt,name=way,proto3" json:"way,omitempty"`
-	Previous      uint64  `protobuf:"varint,108,opt,name=previous,proto3" json:"previous,omitempty"` // the position of the last such mail from that sender
-	Between       uint64  `protobuf:"varint,109,opt,name=between,proto3" json:"between,omitempty"`   // how many numbers lie between that one's and this one's
-	Timer         string  `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
-	Trace         string  `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
-	Exchange      string  `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
-	Result        *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
-	Service       string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
-	Erased        bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
-	Erases        bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
+	Number   uint64  `protobuf:"varint,105,opt,name=number,proto3" json:"number,omitempty"`
+	Root     []byte  `protobuf:"bytes,106,opt,name=root,proto3" json:"root,omitempty"`
+	Way      uint64  `protobuf:"fixed64,107,opt,name=way,proto3" json:"way,omitempty"`
+	Previous uint64  `protobuf:"varint,108,opt,name=previous,proto3" json:"previous,omitempty"` // the position of the last such mail from that sender
+	Between  uint64  `protobuf:"varint,109,opt,name=between,proto3" json:"between,omitempty"`   // how many numbers lie between that one's and this one's
+	Timer    string  `protobuf:"bytes,10,opt,name=timer,proto3" json:"timer,omitempty"`
+	Trace    string  `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
+	Exchange string  `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
+	Result   *Result `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
+	Service  string  `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
+	Erased   bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
+	Erases   bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
+	// From cluster version 13.
+	Build         uint32 `protobuf:"fixed32,440,opt,name=build,proto3" json:"build,omitempty"`                           // the start of the digest of the host's executable
+	StoredBody    []byte `protobuf:"bytes,441,opt,name=stored_body,json=storedBody,proto3" json:"stored_body,omitempty"` // of refused mail: the body as it came, which its JSON may not give back
+	RedoOf        uint64 `protobuf:"varint,442,opt,name=redo_of,json=redoOf,proto3" json:"redo_of,omitempty"`            // the position of the refused turn whose message this one has applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2068,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2081,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -2154,6 +2238,27 @@ func (x *Record) GetErases() bool {
 	return false
 }
 
+func (x *Record) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Record) GetStoredBody() []byte {
+	if x != nil {
+		return x.StoredBody
+	}
+	return nil
+}
+
+func (x *Record) GetRedoOf() uint64 {
+	if x != nil {
+		return x.RedoOf
+	}
+	return 0
+}
+
 // Result is how a question or a call ended.
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2165,7 +2270,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2282,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2295,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -2228,7 +2333,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2345,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2358,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -2366,7 +2471,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2483,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2496,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -2522,7 +2627,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2639,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2652,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -2654,6 +2759,8 @@ type Scope struct {
 	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Earlier uint64                 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"` // in mail: 0 if it is surely the first piece that the scope is sent
 	Root    []byte                 `protobuf:"bytes,105,opt,name=root,proto3" json:"root,omitempty"`
+	// The date of the release of calls after which the root's message came, if the books were not settled then. From cluster version 13.
+	AfterReleaseMs int64 `protobuf:"varint,410,opt,name=after_release_ms,json=afterReleaseMs,proto3" json:"after_release_ms,omitempty"`
 	// Unused since cluster version 11, as are Hop and HopsSeen.
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
 	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
@@ -2664,7 +2771,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2783,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2796,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scope) GetId() []byte {
@@ -2711,6 +2818,13 @@ func (x *Scope) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
+}
+
+func (x *Scope) GetAfterReleaseMs() int64 {
+	if x != nil {
+		return x.AfterReleaseMs
+	}
+	return 0
 }
 
 func (x *Scope) GetEarlierAlike() uint64 {
@@ -2747,7 +2861,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2873,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2886,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -2821,7 +2935,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2947,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2960,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -2886,7 +3000,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3012,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3025,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tally) GetGap() uint64 {
@@ -2991,7 +3105,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3117,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3130,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -3171,7 +3285,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3297,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3310,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Call) GetName() string {
@@ -3318,7 +3432,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3444,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3457,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -3440,7 +3554,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3566,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3579,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Scan) GetEpoch() uint32 {
@@ -3536,7 +3650,7 @@ type ScanStep struct {
 
 func (x *ScanStep) Reset() {
 	*x = ScanStep{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3662,7 @@ func (x *ScanStep) String() string {
 func (*ScanStep) ProtoMessage() {}
 
 func (x *ScanStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3675,7 @@ func (x *ScanStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
 func (*ScanStep) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScanStep) GetRows() []*Row {
@@ -3595,7 +3709,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3721,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3734,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3639,26 +3753,29 @@ func (x *Row) GetValue() []byte {
 
 // Forgotten is mail that one end of a route remembers, and the other does not.
 type Forgotten struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	From    string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To      string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
-	Pieces  uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
-	Kind    Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
-	Judged  uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"` // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
-	Number  uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"` // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
-	Losses  []*Loss                `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"` // where the lost pieces lie; likewise
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To        string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Message   string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // if it is one piece that is known
+	Pieces    uint64                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"`  // or 0 if not even that is
+	Kind      Forgotten_Kind         `protobuf:"varint,5,opt,name=kind,proto3,enum=keelhaul.journal.Forgotten_Kind" json:"kind,omitempty"`
+	Judged    uint64                 `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"`                          // how many of the lost pieces an operator had skipped or retried; of a parked piece, 1 if its sender had doubted it; of a traced one, 1 if it was skipped
+	Number    uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`                          // of a piece in an answer; of losses, that up to which they were counted, from cluster version 12
+	Losses    []*Loss                `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`                          // where the lost pieces lie; likewise
+	ListedIn  uint32                 `protobuf:"varint,410,opt,name=listed_in,json=listedIn,proto3" json:"listed_in,omitempty"`    // the epoch in which some of the losses were first listed; from cluster version 13
+	CountedIn uint32                 `protobuf:"varint,412,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"` // that of the scan which wrote the row, or the last row that a sum has; likewise
 	// In an answer.
 	Root          []byte `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	Likeness      []byte `protobuf:"bytes,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
-	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"` // a likeness that leaves out the way, which depends on the root; from cluster version 12 in a traced piece's row too
+	Content       []byte `protobuf:"bytes,10,opt,name=content,proto3" json:"content,omitempty"`                                 // a likeness that leaves out the way, which depends on the root; from cluster version 12 in a traced piece's row too
+	ListedBefore  bool   `protobuf:"varint,411,opt,name=listed_before,json=listedBefore,proto3" json:"listed_before,omitempty"` // an earlier recovery's list may have had some of the losses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3787,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3800,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Forgotten) GetFrom() string {
@@ -3742,6 +3859,20 @@ func (x *Forgotten) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *Forgotten) GetListedIn() uint32 {
+	if x != nil {
+		return x.ListedIn
+	}
+	return 0
+}
+
+func (x *Forgotten) GetCountedIn() uint32 {
+	if x != nil {
+		return x.CountedIn
+	}
+	return 0
+}
+
 func (x *Forgotten) GetRoot() []byte {
 	if x != nil {
 		return x.Root
@@ -3763,6 +3894,83 @@ func (x *Forgotten) GetContent() []byte {
 	return nil
 }
 
+func (x *Forgotten) GetListedBefore() bool {
+	if x != nil {
+		return x.ListedBefore
+	}
+	return false
+}
+
+// Release is a sender's note that its receiver's losses were released: see losses_released.go. From cluster version 13.
+type Release struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Settled *Forgotten             `protobuf:"bytes,1,opt,name=settled,proto3" json:"settled,omitempty"` // all that had been released by then, without the addresses
+	Epoch   uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`    // the receiver's
+	// Of the receiver's last turn. The token is 0 if its history no longer had that.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Release) GetSettled() *Forgotten {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *Release) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Release) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Release) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // Pair is where one end of a route stands.
 type Pair struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3778,13 +3986,14 @@ type Pair struct {
 	Dropped       []*Numbers `protobuf:"bytes,9,rep,name=dropped,proto3" json:"dropped,omitempty"`     // as repeats; without their series
 	Judged        []*Numbers `protobuf:"bytes,10,rep,name=judged,proto3" json:"judged,omitempty"`      // by an operator; likewise
 	Losses        []*Loss    `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`      // that the receiver had counted, and that the sender has copied after a recovery
+	Releases      []*Release `protobuf:"bytes,410,rep,name=releases,proto3" json:"releases,omitempty"` // in the order of their numbers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +4005,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +4018,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pair) GetFrom() string {
@@ -3889,6 +4098,13 @@ func (x *Pair) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *Pair) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 // Loss is how many pieces a receiver has lost among some numbers in a row. From cluster version 12.
 // One with an empty range says that an unknown number is lost up to there.
 type Loss struct {
@@ -3903,7 +4119,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4131,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4144,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Loss) GetAfter() uint64 {
@@ -3970,7 +4186,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4198,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4211,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Numbers) GetAfter() uint64 {
@@ -4032,7 +4248,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4260,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4273,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -4128,7 +4344,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4356,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4369,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -4195,7 +4411,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4423,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4436,7 @@ func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog_Index.ProtoReflect.Descriptor instead.
 func (*Catalog_Index) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Catalog_Index) GetId() uint64 {
@@ -4254,7 +4470,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4482,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4495,7 @@ func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed_Entry.ProtoReflect.Descriptor instead.
 func (*Indexed_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Indexed_Entry) GetIndex() uint64 {
@@ -4300,7 +4516,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc0\x05\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xf2\x05\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x17\n" +
@@ -4322,7 +4538,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bheadless\x18\v \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\f \x03(\x06R\awaivers\x12#\n" +
 	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12%\n" +
-	"\x0emarks_erasures\x18\x15 \x01(\bR\rmarksErasures\x12*\n" +
+	"\x0emarks_erasures\x18\x15 \x01(\bR\rmarksErasures\x120\n" +
+	"\x06spells\x18\xb8\x03 \x03(\v2\x17.keelhaul.journal.SpellR\x06spells\x12*\n" +
 	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"\x8f\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12*\n" +
@@ -4387,7 +4604,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x8d\x05\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xbf\x05\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -4409,7 +4626,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\awaivers\x18\v \x03(\x06R\awaivers\x12&\n" +
 	"\x0fwaivers_from_ms\x18\f \x01(\x04R\rwaiversFromMs\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\x120\n" +
-	"\x14erasures_marked_from\x18\x15 \x01(\x04R\x12erasuresMarkedFrom\"1\n" +
+	"\x14erasures_marked_from\x18\x15 \x01(\x04R\x12erasuresMarkedFrom\x120\n" +
+	"\x06spells\x18\xb8\x03 \x03(\v2\x17.keelhaul.journal.SpellR\x06spells\"S\n" +
+	"\x05Spell\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\"!\n" +
@@ -4453,7 +4675,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xbd\x04\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x90\x05\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -4477,7 +4699,11 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06result\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x18\n" +
 	"\aservice\x18\x0e \x01(\tR\aservice\x12\x16\n" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\x12\x17\n" +
-	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\"4\n" +
+	"\x06erases\x18\xaf\x01 \x01(\bR\x06erases\x12\x15\n" +
+	"\x05build\x18\xb8\x03 \x01(\aR\x05build\x12 \n" +
+	"\vstored_body\x18\xb9\x03 \x01(\fR\n" +
+	"storedBody\x12\x18\n" +
+	"\aredo_of\x18\xba\x03 \x01(\x04R\x06redoOf\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xea\x02\n" +
@@ -4527,11 +4753,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
 	"\aemptied\x18l \x01(\x06R\aemptied\x12\x14\n" +
-	"\x05timed\x18m \x01(\bR\x05timed\"\xb1\x01\n" +
+	"\x05timed\x18m \x01(\bR\x05timed\"\xdc\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
-	"\x04root\x18i \x01(\fR\x04root\x12#\n" +
+	"\x04root\x18i \x01(\fR\x04root\x12)\n" +
+	"\x10after_release_ms\x18\x9a\x03 \x01(\x03R\x0eafterReleaseMs\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
 	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
 	"\aoutline\x18\x05 \x01(\x06R\aoutline\"q\n" +
@@ -4632,7 +4859,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xed\x02\n" +
+	"\x06_value\"\xd1\x03\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -4641,16 +4868,25 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2 .keelhaul.journal.Forgotten.KindR\x04kind\x12\x16\n" +
 	"\x06judged\x18\t \x01(\x04R\x06judged\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12.\n" +
-	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x12\x12\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x12\x1c\n" +
+	"\tlisted_in\x18\x9a\x03 \x01(\rR\blistedIn\x12\x1e\n" +
+	"\n" +
+	"counted_in\x18\x9c\x03 \x01(\rR\tcountedIn\x12\x12\n" +
 	"\x04root\x18\a \x01(\fR\x04root\x12\x1a\n" +
 	"\blikeness\x18\b \x01(\fR\blikeness\x12\x18\n" +
 	"\acontent\x18\n" +
-	" \x01(\fR\acontent\"*\n" +
+	" \x01(\fR\acontent\x12$\n" +
+	"\rlisted_before\x18\x9b\x03 \x01(\bR\flistedBefore\"*\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06TRACED\x10\x00\x12\f\n" +
 	"\bUNTRACED\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"\x8e\x03\n" +
+	"\x04LOST\x10\x02\"\x88\x01\n" +
+	"\aRelease\x125\n" +
+	"\asettled\x18\x01 \x01(\v2\x1b.keelhaul.journal.ForgottenR\asettled\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\xc6\x03\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4663,7 +4899,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\adropped\x18\t \x03(\v2\x19.keelhaul.journal.NumbersR\adropped\x121\n" +
 	"\x06judged\x18\n" +
 	" \x03(\v2\x19.keelhaul.journal.NumbersR\x06judged\x12.\n" +
-	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\"`\n" +
+	"\x06losses\x18\v \x03(\v2\x16.keelhaul.journal.LossR\x06losses\x126\n" +
+	"\breleases\x18\x9a\x03 \x03(\v2\x19.keelhaul.journal.ReleaseR\breleases\"`\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +
@@ -4671,7 +4908,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x01(\x04R\x06judged\"3\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x82\x03\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x94\x03\n" +
 	"\fScanQuestion\x124\n" +
 	"\x03for\x18\x01 \x01(\x0e2\".keelhaul.journal.ScanQuestion.ForR\x03for\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -4680,7 +4917,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.keelhaul.journal.PairR\x05pairs\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x16\n" +
-	"\x06losses\x18\b \x01(\bR\x06losses\"\x85\x01\n" +
+	"\x06losses\x18\b \x01(\bR\x06losses\"\x97\x01\n" +
 	"\x03For\x12\f\n" +
 	"\bRECEIVED\x10\x00\x12\n" +
 	"\n" +
@@ -4695,7 +4932,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04SKIP\x10\b\x12\r\n" +
 	"\tABANDONED\x10\t\x12\t\n" +
 	"\x05RETRY\x10\n" +
-	"\"\x9f\x01\n" +
+	"\x12\x10\n" +
+	"\fNOTE_RELEASE\x10)\"\x9f\x01\n" +
 	"\n" +
 	"ScanAnswer\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12,\n" +
@@ -4738,7 +4976,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4757,93 +4995,99 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Write)(nil),         // 14: keelhaul.journal.Write
 	(*Trim)(nil),          // 15: keelhaul.journal.Trim
 	(*Meta)(nil),          // 16: keelhaul.journal.Meta
-	(*FeedEra)(nil),       // 17: keelhaul.journal.FeedEra
-	(*Restored)(nil),      // 18: keelhaul.journal.Restored
-	(*Head)(nil),          // 19: keelhaul.journal.Head
-	(*Swept)(nil),         // 20: keelhaul.journal.Swept
-	(*Catalog)(nil),       // 21: keelhaul.journal.Catalog
-	(*Indexed)(nil),       // 22: keelhaul.journal.Indexed
-	(*Leftover)(nil),      // 23: keelhaul.journal.Leftover
-	(*Erasure)(nil),       // 24: keelhaul.journal.Erasure
-	(*Record)(nil),        // 25: keelhaul.journal.Record
-	(*Result)(nil),        // 26: keelhaul.journal.Result
-	(*Receipt)(nil),       // 27: keelhaul.journal.Receipt
-	(*Count)(nil),         // 28: keelhaul.journal.Count
-	(*Mail)(nil),          // 29: keelhaul.journal.Mail
-	(*Scope)(nil),         // 30: keelhaul.journal.Scope
-	(*Hop)(nil),           // 31: keelhaul.journal.Hop
-	(*HopsSeen)(nil),      // 32: keelhaul.journal.HopsSeen
-	(*Tally)(nil),         // 33: keelhaul.journal.Tally
-	(*Timer)(nil),         // 34: keelhaul.journal.Timer
-	(*Call)(nil),          // 35: keelhaul.journal.Call
-	(*Stuck)(nil),         // 36: keelhaul.journal.Stuck
-	(*Scan)(nil),          // 37: keelhaul.journal.Scan
-	(*ScanStep)(nil),      // 38: keelhaul.journal.ScanStep
-	(*Row)(nil),           // 39: keelhaul.journal.Row
-	(*Forgotten)(nil),     // 40: keelhaul.journal.Forgotten
-	(*Pair)(nil),          // 41: keelhaul.journal.Pair
-	(*Loss)(nil),          // 42: keelhaul.journal.Loss
-	(*Numbers)(nil),       // 43: keelhaul.journal.Numbers
-	(*ScanQuestion)(nil),  // 44: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 45: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 46: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 47: keelhaul.journal.Indexed.Entry
+	(*Spell)(nil),         // 17: keelhaul.journal.Spell
+	(*FeedEra)(nil),       // 18: keelhaul.journal.FeedEra
+	(*Restored)(nil),      // 19: keelhaul.journal.Restored
+	(*Head)(nil),          // 20: keelhaul.journal.Head
+	(*Swept)(nil),         // 21: keelhaul.journal.Swept
+	(*Catalog)(nil),       // 22: keelhaul.journal.Catalog
+	(*Indexed)(nil),       // 23: keelhaul.journal.Indexed
+	(*Leftover)(nil),      // 24: keelhaul.journal.Leftover
+	(*Erasure)(nil),       // 25: keelhaul.journal.Erasure
+	(*Record)(nil),        // 26: keelhaul.journal.Record
+	(*Result)(nil),        // 27: keelhaul.journal.Result
+	(*Receipt)(nil),       // 28: keelhaul.journal.Receipt
+	(*Count)(nil),         // 29: keelhaul.journal.Count
+	(*Mail)(nil),          // 30: keelhaul.journal.Mail
+	(*Scope)(nil),         // 31: keelhaul.journal.Scope
+	(*Hop)(nil),           // 32: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 33: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 34: keelhaul.journal.Tally
+	(*Timer)(nil),         // 35: keelhaul.journal.Timer
+	(*Call)(nil),          // 36: keelhaul.journal.Call
+	(*Stuck)(nil),         // 37: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 38: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 39: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 40: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 41: keelhaul.journal.Forgotten
+	(*Release)(nil),       // 42: keelhaul.journal.Release
+	(*Pair)(nil),          // 43: keelhaul.journal.Pair
+	(*Loss)(nil),          // 44: keelhaul.journal.Loss
+	(*Numbers)(nil),       // 45: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 46: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 47: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 48: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 49: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
 	13, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
 	15, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	38, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	39, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
 	10, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
 	9,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
 	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
-	8,  // 7: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	37, // 8: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
-	11, // 9: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
-	14, // 10: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	11, // 11: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
-	17, // 12: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	0,  // 13: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	37, // 14: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
-	18, // 15: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	23, // 16: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	46, // 17: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	47, // 18: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
-	1,  // 19: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	26, // 20: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	2,  // 21: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	43, // 22: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
-	30, // 23: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 24: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	31, // 25: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	32, // 26: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	30, // 27: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	26, // 28: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	35, // 29: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	26, // 30: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	25, // 31: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 32: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	30, // 33: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 34: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	39, // 35: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	37, // 36: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 37: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	42, // 38: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
-	40, // 39: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	43, // 40: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	43, // 41: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	43, // 42: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	42, // 43: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
-	6,  // 44: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	41, // 45: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	41, // 46: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	40, // 47: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 48: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	17, // 7: keelhaul.journal.Entry.spells:type_name -> keelhaul.journal.Spell
+	8,  // 8: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	38, // 9: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	11, // 10: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
+	14, // 11: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	11, // 12: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
+	18, // 13: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 14: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	38, // 15: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	19, // 16: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	17, // 17: keelhaul.journal.Meta.spells:type_name -> keelhaul.journal.Spell
+	24, // 18: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	48, // 19: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	49, // 20: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	1,  // 21: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	27, // 22: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	2,  // 23: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	45, // 24: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	31, // 25: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 26: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	32, // 27: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	33, // 28: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	31, // 29: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	27, // 30: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	36, // 31: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	27, // 32: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	26, // 33: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 34: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	31, // 35: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 36: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	40, // 37: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	38, // 38: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 39: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	44, // 40: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	41, // 41: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
+	41, // 42: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	45, // 43: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	45, // 44: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	45, // 45: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	44, // 46: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	42, // 47: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
+	6,  // 48: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	43, // 49: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	43, // 50: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	41, // 51: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 52: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -4852,14 +5096,14 @@ func file_internal_journal_journalpb_journal_proto_init() {
 		return
 	}
 	file_internal_journal_journalpb_journal_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_journal_journalpb_journal_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ import (
 )
 
 // Schema judges the release that ofProgram gives, once the application's own flags are parsed.
-func Schema(own *flag.FlagSet, ofProgram func() (gate.Release, error)) *cobra.Command {
+func Schema(own *flag.FlagSet, ofProgram func(worker string) (Program, error)) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "schema",
 		Short: "Check that this program can read what earlier releases have stored",
@@ -25,10 +25,11 @@ func Schema(own *flag.FlagSet, ofProgram func() (gate.Release, error)) *cobra.Co
 	return cmd
 }
 
-func schemaCheckCommand(own *flag.FlagSet, ofProgram func() (gate.Release, error)) *cobra.Command {
+func schemaCheckCommand(own *flag.FlagSet, ofProgram func(worker string) (Program, error)) *cobra.Command {
 	var file schemaFile
 	var cluster schemaCluster
 	var update bool
+	var worker string
 	cmd := &cobra.Command{
 		Use:   "check --file FILE [--update] | --url URL",
 		Short: "Say whether a cluster would admit this program, and whether any value would wait",
@@ -40,14 +41,19 @@ With --url, it judges them against a running cluster, and reads a sample of the 
 that may not fit. It passes only if it is safe to deploy this binary, or to go back to it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			release, err := ofProgram()
-			switch {
+			p, err := ofProgram(worker)
+			if err != nil {
+				return err
+			}
+			types, services, err := p.Describe(cmd.Context())
+			switch release := gate.ReleaseOf(types, services, ""); {
 			case err != nil:
 				return err
 			case cmd.Flags().Changed("file"):
-				return file.check(cmd.OutOrStdout(), release, update)
+				return p.Reworded(file.check(cmd.OutOrStdout(), release, update))
+			default:
+				return p.Reworded(cluster.check(cmd.Context(), cmd.OutOrStdout(), release))
 			}
-			return cluster.check(cmd.Context(), cmd.OutOrStdout(), release)
 		},
 	}
 	flags := cmd.Flags()
@@ -57,6 +63,7 @@ that may not fit. It passes only if it is safe to deploy this binary, or to go b
 	flags.StringVar(&cluster.url, "url", "", "a node's HTTP `address`")
 	flags.StringVar(&cluster.caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
 	flags.StringVar(&cluster.tokenFile, "token-file", "", "a `file` that holds a token that may read (default: the token in $KEELHAUL_TOKEN)")
+	flags.StringVar(&worker, "worker", "", "the `command` of a program with actors in Python, as for serve")
 	cmd.MarkFlagsOneRequired("file", "url")
 	cmd.MarkFlagsMutuallyExclusive("url", "file")
 	cmd.MarkFlagsMutuallyExclusive("url", "update")
@@ -121,6 +128,7 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 	if err := verdict.Err(fmt.Sprintf("schema forget --file %s", f)); err != nil {
 		return err
 	}
+	writeRollback(w, record, release)
 	lacking := record.Missing(release)
 	for _, name := range lacking {
 		fmt.Fprintln(w, "New:", name)
@@ -136,6 +144,12 @@ func (f schemaFile) check(w io.Writer, release gate.Release, update bool) error 
 		fmt.Fprintln(w, "This release is admitted.")
 	}
 	return err
+}
+
+func writeRollback(w io.Writer, record gate.Record, release gate.Release) {
+	for _, p := range record.Rollback(release) {
+		fmt.Fprintln(w, "Would stop a rollback to", p)
+	}
 }
 
 func writeWarnings(w io.Writer, verdict gate.Verdict) {

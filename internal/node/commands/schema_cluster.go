@@ -88,6 +88,7 @@ func (c *schemaCluster) check(ctx context.Context, w io.Writer, release gate.Rel
 	if err := verdict.Err("keelhaul schema forget"); err != nil {
 		return err
 	}
+	writeRollback(w, record, release)
 	survey, err := record.Survey(ctx, release, c.census)
 	if err != nil {
 		return fmt.Errorf("the cluster would admit this binary, but its values could not be counted: %w", err)

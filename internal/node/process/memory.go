@@ -34,12 +34,19 @@ func machineMemory() (int64, error) {
 	return int64(total), err
 }
 
+// garbagePercent is how far the heap may grow beyond what is live, within the budget. Each collection is a spell of
+// slow answers whose length does not depend on the garbage, so they should be rare.
+const garbagePercent = 400
+
 // limitMemory has the collector work harder as the process nears its budget, and keeps
 // the process to the processors that the budget is enough for. An operator's own limits stay.
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
 	}
 	given := runtime.GOMAXPROCS(0)
 	if threads := threadsFor(given, runtime.NumCPU(), node.Memory(budget).Processors()); os.Getenv("GOMAXPROCS") == "" && threads != given {
@@ -56,7 +63,7 @@ func SandboxMemory(budget int64) int64 { return max(budget, 128<<20) }
 const maxStack = 128 << 20
 
 // ReturnMemory hands garbage back to the system. Left alone, Go collects it only
-// when the heap has doubled, and keeps room for it to double again.
+// when the heap has grown by [garbagePercent], and keeps room for that to happen again.
 func ReturnMemory() {
 	debug.FreeOSMemory()
 	returnOutsideHeap()

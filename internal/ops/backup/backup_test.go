@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -39,10 +40,10 @@ func writeSample(t testing.TB, store Store) *Manifest {
 
 func TestAnyDamageIsRefusedBeforeAClusterIsFounded(t *testing.T) {
 	dir := t.TempDir()
-	m := writeSample(t, folder(dir))
+	m := writeSample(t, objects.Folder(dir))
 	refused := func(what string) {
 		t.Helper()
-		_, err := Restore(t.Context(), folder(dir), Target{Found: func(context.Context, api.Init) error {
+		_, err := Restore(t.Context(), objects.Folder(dir), Target{Found: func(context.Context, api.Init) error {
 			return errors.New("it went on to found a cluster")
 		}}, Options{})
 		if !errors.Is(err, ErrDamaged) {
@@ -69,18 +70,18 @@ func TestAnyDamageIsRefusedBeforeAClusterIsFounded(t *testing.T) {
 		}
 		must.Do(t, os.WriteFile(path, good, 0o600))
 	}
-	_, err = Verify(t.Context(), folder(dir), Options{})
+	_, err = Verify(t.Context(), objects.Folder(dir), Options{})
 	must.Do(t, err)
 
 	m.Shards = m.Shards[1:]
-	must.Do(t, folder(dir).Put(t.Context(), manifestName, m.encode()))
+	must.Do(t, objects.Folder(dir).Put(t.Context(), manifestName, m.encode()))
 	refused("a manifest that lacks a shard")
 }
 
 func TestStores(t *testing.T) {
-	objects := s3mem.New()
-	must.Do(t, objects.CreateBucket("backups"))
-	server := httptest.NewServer(gofakes3.New(objects).Server())
+	backend := s3mem.New()
+	must.Do(t, backend.CreateBucket("backups"))
+	server := httptest.NewServer(gofakes3.New(backend).Server())
 	defer server.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
@@ -104,7 +105,7 @@ func TestStores(t *testing.T) {
 	}
 	store, err := OpenStore("s3://misspelt/prefix")
 	must.Do(t, err)
-	if _, err := store.Open(t.Context(), manifestName); err == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := store.Get(t.Context(), manifestName, 1); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a bucket that does not exist passes for an empty place: %v", err)
 	}
 }
@@ -140,4 +141,24 @@ func FuzzRows(f *testing.F) {
 			t.Fatalf("%d rows were not dealt", want)
 		}
 	})
+}
+
+// guarded is a store whose role may not list, and which may ignore conditions.
+type guarded struct {
+	Store
+	probed error
+}
+
+func (guarded) Get(context.Context, string, int64) ([]byte, error) { return nil, objects.ErrHidden }
+func (g guarded) Probe(context.Context) error                      { return g.probed }
+
+func TestAHiddenManifestIsNeitherDamagedNorInTheWay(t *testing.T) {
+	if _, err := readManifest(t.Context(), guarded{}); !errors.Is(err, objects.ErrHidden) {
+		t.Errorf("an empty place gives %v", err)
+	}
+	// Two backups that raced on such a store would both succeed, and one would be lost.
+	_, err := Take(t.Context(), nil, guarded{probed: objects.ErrUnconditional}, Options{})
+	if !errors.Is(err, objects.ErrUnconditional) {
+		t.Errorf("the backup ended with %v", err)
+	}
 }

@@ -36,17 +36,20 @@ const (
 // The formats of a backup. A command refuses one that is later than its own.
 const (
 	firstFormat = 1 // its rows go through [journal.FromFirstRelease]
-	// A backup of an earlier release's nodes has one of these two, so that their command can restore it.
+	// A backup of an earlier release's nodes has one of these three, so that their command can restore it.
 	earlierFormat = 2
 	recordFormat  = 3
-	format        = 4
+	holdsFormat   = 4
+	format        = 5
 )
 
 func formatOf(o api.Origin) int {
 	if o.ClusterVersion < recordVersion {
 		return earlierFormat
-	} else if o.ClusterVersion < api.OriginVersion {
+	} else if o.ClusterVersion < api.EarlierOriginVersion {
 		return recordFormat
+	} else if o.ClusterVersion < api.OriginVersion {
+		return holdsFormat
 	}
 	return format
 }

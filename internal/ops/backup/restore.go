@@ -161,6 +161,8 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
 	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Schemas: m.Schemas, Lineage: lineage, Recoveries: recoveries, TokensAbove: highest, HoldDatesMs: m.HoldDatesMs}
+	request.Restore.AllBreaksDated = m.AllBreaksDated
+	request.Restore.ServiceHolds, request.Restore.LeastRetentionMs = m.ServiceHolds, m.LeastRetentionMs
 	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return "", err
 	}

@@ -22,7 +22,7 @@ import (
 // shard's cut is in reach. If it fails, it has written no manifest.
 func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, error) {
 	if err := vacant(ctx, store, manifestName); errors.Is(err, fs.ErrExist) {
-		return nil, errors.New("there is a backup in that place already; give each a place of its own")
+		return nil, errOccupied
 	} else if err != nil {
 		return nil, err
 	}
@@ -78,12 +78,23 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	if err := store.Create(ctx, manifestName, m.encode()); errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("another backup has finished in that place meanwhile, and stays; this one is given up, and its files under %s/ may be deleted", m.ID)
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot write %s: %w", manifestName, err)
+	if err := m.finish(ctx, store); err != nil {
+		return nil, err
 	}
 	return m, nil
+}
+
+var errOccupied = errors.New("there is a backup in that place already; give each a place of its own")
+
+// finish writes the manifest, unless another is there.
+func (m *Manifest) finish(ctx context.Context, store Store) error {
+	if err := store.Create(ctx, manifestName, m.encode()); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("another backup has finished in that place meanwhile, and stays; "+
+			"this one is given up, and its files under %s/ may be deleted", m.ID)
+	} else if err != nil {
+		return fmt.Errorf("cannot write %s: %w", manifestName, err)
+	}
+	return nil
 }
 
 func randomName() string { return rand.Text()[:12] }
@@ -119,13 +130,10 @@ type copier struct {
 // key that it follows, which means the same on every replica, so any page may come
 // from any holder. It begins with the given one, and takes the next after a failure.
 func (k *copier) copy(ctx context.Context, s *Shard, holder int) error {
-	request := api.CutPage{Epoch: k.epoch, Cut: s.Cut}
-	var part api.Rows
-	var rows int64
 	slowPages := 0
-	for more := true; more; {
-		var page api.Rows
-		if err := retry(ctx, func() (err error) {
+	return k.writeShard(ctx, k.store, s, k.meter, func(after []byte) (page api.Rows, err error) {
+		request := api.CutPage{Epoch: k.epoch, Cut: s.Cut, After: after}
+		err = retry(ctx, func() (err error) {
 			for slow := true; slow; {
 				if page, slow, err = k.fetch(ctx, request, holder, slowPages); err != nil {
 					holder++
@@ -135,24 +143,37 @@ func (k *copier) copy(ctx context.Context, s *Shard, holder int) error {
 				}
 			}
 			return err
-		}); err != nil {
+		})
+		return page, err
+	})
+}
+
+// writeShard reads a cut's pages, each by the key that it follows, and writes its parts.
+func (m *Manifest) writeShard(ctx context.Context, store Store, s *Shard, progress *meter,
+	read func(after []byte) (api.Rows, error)) error {
+	var part api.Rows
+	var rows int64
+	var after []byte
+	for more := true; more; {
+		page, err := read(after)
+		if err != nil {
 			return fmt.Errorf("cannot copy slices %d to %d: %w", s.Start, s.End-1, err)
 		}
 		count, last, ok := survey(page, s.Cut)
 		if !ok {
 			return fmt.Errorf("a node sent malformed rows for slices %d to %d", s.Start, s.End-1)
 		}
-		k.meter.add(0, len(page))
+		progress.add(0, len(page))
 		part, rows = append(part, page...), rows+count
-		request.After, more = last, count > 0
+		after, more = last, count > 0
 		if len(part) >= partBytes || !more && rows > 0 {
-			if err := k.writePart(ctx, k.store, s, part, rows); err != nil {
+			if err := m.writePart(ctx, store, s, part, rows); err != nil {
 				return err
 			}
 			part, rows = part[:0], 0
 		}
 	}
-	k.meter.add(1, 0)
+	progress.add(1, 0)
 	return nil
 }
 

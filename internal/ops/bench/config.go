@@ -97,6 +97,8 @@ type Workload struct {
 	// the share of events that go to one of those instead of an active one.
 	Stored      int     `json:"stored,omitempty"`
 	ColdPercent float64 `json:"cold_percent,omitempty"`
+	// StoredEvents is how many events [Preload] gives each of them, if more than one.
+	StoredEvents int `json:"-"`
 }
 
 // Mix weighs the kinds of event against each other. Duplicates and reads come on

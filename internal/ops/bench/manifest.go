@@ -18,7 +18,9 @@ func digestOf(manifest []byte) digest { return digest(xxhash.Sum64(manifest)) }
 
 // UnmarshalJSON implements [json.Unmarshaler].
 func (d *digest) UnmarshalJSON(manifest []byte) error {
-	*d = digestOf(manifest)
+	if string(manifest) != "[]" { // which Parcelwise in Python shows, where Go leaves the field out
+		*d = digestOf(manifest)
+	}
 	return nil
 }
 

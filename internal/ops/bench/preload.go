@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -18,11 +21,14 @@ const (
 )
 
 // Preload makes this part's share of config.Stored shipments, with one event
-// each, for later runs to draw cold actors from. Their keys and ids are always
+// each or config.StoredEvents, for later runs to draw cold actors from. Their keys and ids are always
 // the same, so a preload can be repeated, resumed or enlarged.
 func Preload(ctx context.Context, config Config) error {
 	if config.Stored < 1 {
 		return errors.New("say how many shipments to store, with --stored")
+	}
+	if config.StoredEvents < 0 || config.StoredEvents > math.MaxInt/config.Stored {
+		return errors.New("--events is out of range")
 	}
 	config.Run, config.Start = "preload", time.Now() // no part depends on another
 	r, err := open(ctx, config)
@@ -33,12 +39,18 @@ func Preload(ctx context.Context, config Config) error {
 	r.ledger = newLedger(0, true)
 
 	body := []byte(`{"code":"` + statusCodes[0] + `"}`)
-	err = r.fill(ctx, "Stored", "shipments", r.ownStored(), func(i int) bool {
-		key := storedKey(i*r.Parts + r.Part - 1)
-		m := client.Message{Type: shipmentType, Key: key, Name: carrierEvent, ID: "preload", Body: body, Ordering: client.AnyOrder}
+	things, ordering := "shipments", client.AnyOrder
+	if r.StoredEvents > 1 {
+		things, ordering = "events", client.InOrder
+	}
+	// In rounds, so that a shipment's ids lie in all of the store's runs, as after a long life.
+	err = r.fill(ctx, "Stored", things, r.ownStored()*max(r.StoredEvents, 1), func(i int) bool {
+		key, round := storedKey(i%r.ownStored()*r.Parts+r.Part-1), i/r.ownStored()
+		m := client.Message{Type: shipmentType, Key: key, Name: carrierEvent, ID: storedID(key, round), Body: body, Ordering: ordering}
 		return r.submit(m, func(ack client.Ack) {
-			if eventsInReply(ack.Reply) != 1 {
-				r.ledger.fail("the first event of shipment %s got the reply %s", key, ack.Reply)
+			// A run may have come between two preloads.
+			if events := int(eventsInReply(ack.Reply)); events <= round || round == 0 && events != 1 {
+				r.ledger.fail("event %d of shipment %s got the reply %s", round+1, key, ack.Reply)
 			}
 		})
 	})
@@ -46,6 +58,15 @@ func Preload(ctx context.Context, config Config) error {
 		err = fmt.Errorf("%d answers were wrong, such as: %s", r.ledger.wrong, r.ledger.examples[0])
 	}
 	return err
+}
+
+// storedID is the same in every preload. After a shipment's first, they are as long and unordered as UUIDs.
+func storedID(key string, round int) string {
+	if round == 0 {
+		return "preload"
+	}
+	sum := sha256.Sum256(fmt.Append(nil, key, "/", round))
+	return hex.EncodeToString(sum[:16])
 }
 
 // prepare sends what comes before the run.

@@ -185,7 +185,7 @@ func TestPartsAddUp(t *testing.T) {
 		for i := range parts {
 			machines.Go(func() {
 				config := config
-				config.Part = i + 1
+				config.Part, config.StoredEvents = i+1, 1+2*i
 				if err := Preload(t.Context(), config); err != nil {
 					t.Error(err)
 				}

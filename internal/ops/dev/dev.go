@@ -30,6 +30,7 @@ type Config struct {
 	Nodes      int
 	NodesGiven bool   // Nodes is no mere default, so a resumed cluster must match it
 	Data       string // a temporary folder if empty
+	Temporary  bool   // the caller deletes Data in the end
 	HTTP       string // the first node's API
 	Out        io.Writer
 }
@@ -82,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	abort(nil)
-	announce(cfg, slices.DeleteFunc(slices.Clone(children), func(c *child) bool { return removed[c.Name] }), temporary)
+	announce(cfg, slices.DeleteFunc(slices.Clone(children), func(c *child) bool { return removed[c.Name] }), temporary || cfg.Temporary)
 	<-ctx.Done()
 	fmt.Fprintln(cfg.Out, "Stopping ...")
 	return nil

@@ -14,6 +14,11 @@ func (d *diagnosis) calls() {
 			"Have the lost messages sent again, compare `keelhaul calls list` with each service's books, answer or skip the repeats, "+
 				"and run `keelhaul calls release --hold "+hold+" --keys FILE`, with the keys that the services have had since.")
 	}
+	for _, h := range d.Cluster.HeldServices {
+		since := (time.Duration(max(d.TimeMs-h.SinceMs, 0)) * time.Millisecond).Round(time.Second)
+		d.add("service_held", api.Warning, nil, fmt.Sprintf("An operator has held the calls to %s for %v.", h.Service, since),
+			"End the wrong ones with `keelhaul calls skip`, and run `keelhaul calls release --service "+h.Service+"`.")
+	}
 	var failing *api.FailingCalls
 	nodes := d.reporting(func(r *api.Report) bool { return r.FailingCalls != nil })
 	for _, name := range nodes {

@@ -39,6 +39,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.sweep()
 		d.setup()
 		d.expiries()
+		d.found = append(d.found, archiveFindings(v.Reports)...)
 	case c.Awaited != "":
 		d.add("not_admitted", api.Critical, nil, fmt.Sprintf("Node %s is waiting for cluster %s to admit it.", c.Node, c.Awaited),
 			"That takes seconds if most of the cluster's nodes are running with their disks. Start those that are down.")
@@ -215,6 +216,8 @@ func (d *diagnosis) work() {
 	}
 	d.crashes()
 	d.mailBacklogs()
+	d.about("timers_late", api.Warning, d.reporting(func(r *api.Report) bool { return r.TimersLateS >= 15 }),
+		"Timers run over 15 s late on %s.", "More are due than can be run, or the cluster was down. None is lost. Spread their times, make their handlers faster, or add nodes.")
 	d.found = append(d.found, MailHolds(d.Vitals)...)
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")
@@ -230,7 +233,9 @@ func (d *diagnosis) work() {
 			"Mend any other finding first. Otherwise an actor is sent more than it can take in time: spread its work over more keys, or make its handler faster.")
 	}
 	d.about("handlers", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Failures > 0 }),
-		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
+		"Handlers panic, overrun or fail on %s.",
+		failingMost(d.Handlers)+`Search that node's log for "a handler failed".`)
+	d.found = append(d.found, refusals(d.Vitals)...)
 	d.calls()
 }
 

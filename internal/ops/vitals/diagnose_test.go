@@ -52,6 +52,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"clock":             func(_ *api.Vitals, r n3) { r.ClockMs = -1500 },
 		"parked mail_stuck": func(_ *api.Vitals, r n3) { r.Parked, r.StuckRoutes = 1, 1 },
 		"mail_backlog":      func(_ *api.Vitals, r n3) { r.MailBacklogs = []api.MailBacklog{{ForMs: 15_000}, {Type: "brief"}} },
+		"timers_late":       func(_ *api.Vitals, r n3) { r.TimersLateS = 15 },
 		"overloaded":        func(_ *api.Vitals, r n3) { r.Overload = &api.Overload{ShortOf: []string{"memory"}} },
 		"shedding":          func(v *api.Vitals, _ n3) { v.Load.Sends, v.Load.Shed = 130, 100 },
 		"handlers":          func(_ *api.Vitals, r n3) { r.Load.Failures = 1 },

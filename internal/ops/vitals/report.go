@@ -21,6 +21,7 @@ type answer struct {
 	api.Report
 	NowMs        int64
 	Sends, Syncs histogram
+	Handlers     []api.Handler
 }
 
 // serve answers the nodes that ask for this one's report.
@@ -50,13 +51,17 @@ func (m *Monitor) serve() {
 
 // reading is a node's metrics at one moment.
 type reading struct {
-	at      time.Time
-	metrics map[string][]*dto.Metric
-	busiest map[ident.Actor]int
+	at       time.Time
+	metrics  map[string][]*dto.Metric
+	busiest  map[ident.Actor]int
+	handlers []api.Handler
 }
 
 func (m *Monitor) read() reading {
 	r := reading{at: time.Now(), metrics: map[string][]*dto.Metric{}, busiest: m.Host.Busiest()}
+	if m.Handlers != nil {
+		r.handlers = m.Handlers()
+	}
 	families, _ := m.Env.Metrics.Gather() // it returns all that it could gather
 	for _, f := range families {
 		r.metrics[f.GetName()] = f.Metric
@@ -90,6 +95,7 @@ func (r reading) report(last reading) answer {
 	a := answer{Report: api.Report{
 		Actors:      level("keelhaul_host_actors"),
 		Parked:      level("keelhaul_host_parked"),
+		TimersLateS: level("keelhaul_host_timers_late_seconds"),
 		StuckRoutes: level("keelhaul_host_routes_stuck"),
 		Sweep: api.SweepReport{
 			SlicesLeft: level("keelhaul_host_sweep_slices_left"), Unreadable: level("keelhaul_host_old_values_unreadable"), Waiting: level("keelhaul_host_old_values_waiting"),
@@ -103,8 +109,10 @@ func (r reading) report(last reading) answer {
 	}}
 	window := r.at.Sub(last.at)
 	if window > forgetAfter {
+		a.Handlers = r.handlers
 		return a
 	}
+	a.Handlers = withRates(r.handlers, last.handlers, window)
 
 	rate := func(name string, values ...string) float64 {
 		return round((r.sum(name, values...) - last.sum(name, values...)) / window.Seconds())

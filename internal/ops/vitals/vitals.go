@@ -56,6 +56,8 @@ type Config struct {
 	Table     func() *placement.Table
 	// Alive names the nodes that gossip knows, this one too.
 	Alive func() map[ident.Node]string
+	// Handlers, unless nil, gives this node's, without their rates.
+	Handlers func() []api.Handler
 	// Describe fills in what no metric says: Version, Keys and Waiting.
 	Describe func(*api.Report)
 }
@@ -163,6 +165,7 @@ func (m *Monitor) assemble(answers map[string]*answer) *api.Vitals {
 		a.Load.Hot = nil // the cluster's list is enough, and these would be most of the document
 	}
 	v.Load.SendDuration, v.Load.SyncDuration, v.Load.Hot = sends.spread(), syncs.spread(), hottest(v.Load.Hot)
+	v.Handlers = sumHandlers(answers)
 	v.Shards = shardsOf(m.Table(), v.Reports)
 	v.Findings = Diagnose(v)
 	return v

@@ -64,10 +64,7 @@ func (s *space) expected(usage vfs.DiskUsage) uint64 {
 	return min(uint64(s.spending.logged.Load())*copiesOnDisk/copiesInLog, reserveOf(usage, s.buffer)/2)
 }
 
-func (s *space) owed() uint64 {
-	_, total := s.unflushed.Sizes()
-	return uint64(total)
-}
+func (s *space) owed() uint64 { return uint64(s.unflushed.Sizes().Total) }
 
 // memoryForWrites is how much of the store's memory counts for the sizes of its write buffer, and so of its log, flushes and files.
 func (s *space) memoryForWrites(memory int64) int64 {
@@ -139,14 +136,20 @@ func (s *space) Fits(bytes int) bool {
 
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
-func (s *space) SpendOnBacklog(bytes int) bool {
-	usage := s.spending.measured.Load()
-	if usage == nil || s.full.Load() {
+// If commits wait for the replica, it leaves only the log its next segment, as an urgent copy does.
+func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
+	copying := uint64(s.spending.copying.Load())
+	usage, err := s.spare() // afresh, since copies may have taken the room a moment ago
+	if err != nil || s.full.Load() {
 		return true
+	}
+	floor := copying + buffersInFloor*s.buffer + s.expected(usage)
+	if urgent {
+		floor = copying + s.buffer/segmentsPerBuffer
 	}
 	for {
 		fetched := s.spending.fetched.Load()
-		if copiesOnDisk*uint64(fetched+int64(bytes))+buffersInFloor*s.buffer+s.expected(*usage) > usage.AvailBytes {
+		if copiesOnDisk*uint64(fetched+int64(bytes))+floor > usage.AvailBytes {
 			return false
 		} else if s.spending.fetched.CompareAndSwap(fetched, fetched+int64(bytes)) {
 			return true
@@ -162,6 +165,7 @@ func (s *space) ClaimForCopy(bytes int, logged, urgent bool) (written func()) {
 	if urgent {
 		floor = s.buffer / segmentsPerBuffer
 	}
+	floor += copiesOnDisk * uint64(s.spending.fetched.Load()) // promised to replicas that catch up
 	if logged {
 		need *= 2 // and then into the tree
 	}

@@ -149,7 +149,7 @@ func TestAdoptionGoesOnWithinTheReserve(t *testing.T) {
 		for round := range byte(6) {
 			receipts(round, func(key, value []byte) { must(t, b.Set(key, value, nil)) })
 		}
-		must(t, errors.Join(b.Commit(pebble.NoSync), old.compact(t.Context(), runKinds[0]), old.Close()))
+		must(t, errors.Join(b.Commit(pebble.NoSync), old.maintenance.purger.compact(t.Context(), runKinds[0]), old.Close()))
 		d := openWatched(t, onSmallDisk(folder), 8<<20)
 		if time.Sleep(time.Minute); d.DB.tree.beneath() {
 			t.Error("the adoption never ends")
@@ -231,7 +231,7 @@ func TestWhatCanWaitLeavesRoomForABurstOfWrites(t *testing.T) {
 			files.Resize(files.Used() + 5<<20)
 			d.spending.renew(d.spare())
 			_, err := d.guard.headroom.Load().allow(4 << 10)
-			for who, goesOn := range map[string]bool{"a copy": !d.Brimming(), "a compaction": err == nil, "a replica's catching up": d.SpendOnBacklog(4 << 10)} {
+			for who, goesOn := range map[string]bool{"a copy": !d.Brimming(), "a compaction": err == nil, "a replica's catching up": d.SpendOnBacklog(4<<10, false)} {
 				if goesOn != (quiet > time.Second) {
 					t.Errorf("%v after the burst, %s goes on: %v", quiet, who, goesOn)
 				}
@@ -264,7 +264,7 @@ func TestCatchingUpIsPutOffOnADiskThatOnlySeemsFull(t *testing.T) {
 		files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: tightDisk, UsedBytes: tightDisk * 19 / 20})
 		d := openWatched(t, files, 8<<20)
 		time.Sleep(2 * measureEvery)
-		if synctest.Wait(); d.SpendOnBacklog(4 << 10) {
+		if synctest.Wait(); d.SpendOnBacklog(4<<10, false) {
 			t.Error("a replica's catching up goes on")
 		}
 	})
@@ -277,7 +277,7 @@ func TestCatchingUpIsNotPutOffOnADiskThatIsFullAlready(t *testing.T) {
 		for _, free := range []int64{64 << 10, 0, 64 << 10} {
 			files.Resize(files.Used() + free)
 			time.Sleep(2 * measureEvery)
-			if synctest.Wait(); d.SpendOnBacklog(4<<10) != (free == 0) {
+			if synctest.Wait(); d.SpendOnBacklog(4<<10, false) != (free == 0) {
 				t.Errorf("with %d bytes free, a replica's catching up goes on: %v", free, free != 0)
 			}
 		}

@@ -11,12 +11,12 @@ import (
 
 // takeBallast sets room aside for a manifest, the log's first segment, and the rows of an old one: see full_start.go.
 // It reports false if it should be tried again with more room. A file system that cannot set any aside gets none.
-func (d *Disk) takeBallast(usage vfs.DiskUsage) (tried bool) {
-	size := 4<<20 + d.buffer/segmentsPerBuffer
-	if usage.AvailBytes < ampleFrom(usage, d.buffer)+2*size {
+func (s *space) takeBallast(usage vfs.DiskUsage) (tried bool) {
+	size := 4<<20 + s.buffer/segmentsPerBuffer
+	if usage.AvailBytes < ampleFrom(usage, s.buffer)+2*size {
 		return false
 	}
-	file, err := d.env.FS.OpenReadWrite(d.env.FS.PathJoin(d.folder.dir, ballastName), vfs.WriteCategoryUnspecified)
+	file, err := s.env.FS.OpenReadWrite(s.env.FS.PathJoin(s.dir, ballastName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_ = errors.Join(file.Preallocate(0, int64(size)), file.Close())
 	}

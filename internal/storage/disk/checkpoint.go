@@ -2,6 +2,7 @@ package disk
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
@@ -57,7 +58,15 @@ func decodePosition(row []byte) (wal.Position, error) {
 
 // checkpointer moves the start of replay forward, and releases the segments behind it.
 type checkpointer struct {
-	disk *Disk
+	store       *Store
+	compactions *scheduler
+	debt        *debt
+	failure     *failure
+	queue       *atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
+	waits       *waitMeter
+	lastSpill   atomic.Int64 // in milliseconds
+
+	stop <-chan struct{}
 	wake chan struct{} // a segment or a flush has ended
 
 	busy    chan struct{} // held while start is used, which may mean waiting for the disk
@@ -67,14 +76,14 @@ type checkpointer struct {
 	released atomic.Pointer[chan struct{}] // closed at the next release
 }
 
-func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
+func (c *checkpointer) length() int { return c.store.log.Length() }
 
 // clearWay keeps compactions back while the brake is on, or about to be. Each would make the flush wait for
 // two fsyncs of the manifest. But reads must not grow dear by that, and near [stallDepth] a flush may need a compaction.
 func (c *checkpointer) clearWay() {
-	d := c.disk
-	braking := c.length()+d.DB.log.Bloat() >= brakeSegments
-	d.compactions.pause(braking && d.Debt() < 2*maxGathered && d.db.Metrics().Levels[0].Sublevels < stallDepth/2)
+	braking := c.length()+c.store.log.Bloat() >= brakeSegments
+	c.compactions.pause(braking && c.debt.Debt() < 2*maxGathered &&
+		c.store.tree.db.Metrics().Levels[0].Sublevels < stallDepth/2)
 }
 
 func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= log.Kept() }
@@ -85,7 +94,7 @@ func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegme
 func (c *checkpointer) pace(q *admission.Queue) func() {
 	slicer := admission.Slicer{Queue: q}
 	return func() {
-		if q != nil && c.length() < maxSegments && !c.disk.flusher.pressed() {
+		if q != nil && c.length() < maxSegments && !c.store.flusher.pressed() {
 			slicer.Step()
 		}
 	}
@@ -94,30 +103,33 @@ func (c *checkpointer) pace(q *admission.Queue) func() {
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
 // their segment is released, and a follower has no other way to slow those that outrun that.
 func (c *checkpointer) brake() {
-	for d := c.disk; ; {
+	if c.length() >= brakeSegments {
+		defer c.waits.begin()()
+	}
+	for {
 		released := *c.released.Load()
 		if c.length() < brakeSegments {
 			return
 		}
 		select {
 		case <-released:
-		case <-d.failed:
+		case <-c.failure.failed:
 			return
-		case <-d.stop:
+		case <-c.stop:
 			return
 		}
 	}
 }
 
 func (c *checkpointer) run() {
-	for d := c.disk; ; {
+	for {
 		select {
 		case <-c.wake:
-		case <-d.stop:
+		case <-c.stop:
 			return
 		}
-		if d.Err() == nil {
-			d.failStore(c.step())
+		if c.failure.Err() == nil {
+			c.failure.failStore(c.step())
 		}
 	}
 }
@@ -128,24 +140,23 @@ func (c *checkpointer) run() {
 func (c *checkpointer) step() error {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
-	d := c.disk
-	goal := d.DB.log.Durable().Segment
-	if d.DB.log.Bloat() == 0 || !isLong(d.DB.log) {
+	goal := c.store.log.Durable().Segment
+	if c.store.log.Bloat() == 0 || !isLong(c.store.log) {
 		goal--
 	}
 	to := min(goal, c.start.from.Segment+segmentsPerBuffer)
 	if to < goal {
 		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
 	}
-	if err := c.advance(wal.Position{Segment: to}, c.pace(d.guard.queue.Load())); err != nil {
+	if err := c.advance(wal.Position{Segment: to}, c.pace(c.queue.Load())); err != nil {
 		return err
 	}
 	err := c.release()
 	c.clearWay()
 	// It must not wait for the flush: one that is under way may free segments much sooner, and mostly enough.
-	if isLong(d.DB.log) && c.hurried != c.start.from && (!d.flusher.draining.Load() || nearBrake(d.DB.log)) {
+	if isLong(c.store.log) && c.hurried != c.start.from && (!c.store.flusher.draining.Load() || nearBrake(c.store.log)) {
 		c.hurried = c.start.from
-		d.flusher.begin()
+		c.store.flusher.begin()
 	}
 	return err
 }
@@ -155,14 +166,13 @@ func (c *checkpointer) step() error {
 func (c *checkpointer) checkpoint() (wal.Position, error) {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
-	d := c.disk
-	if err := d.DB.log.SyncAll(); err != nil {
+	if err := c.store.log.SyncAll(); err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(d.DB.log.Durable(), c.pace(nil)); err != nil {
+	if err := c.advance(c.store.log.Durable(), c.pace(nil)); err != nil {
 		return wal.Position{}, err
 	}
-	if err := d.flusher.flush(); err != nil {
+	if err := c.store.flusher.flush(); err != nil {
 		return wal.Position{}, err
 	}
 	err := c.release()
@@ -174,8 +184,9 @@ func (c *checkpointer) advance(to wal.Position, pace func()) error {
 	if !c.start.from.Before(to) {
 		return nil
 	}
-	s := c.disk.DB
+	s := c.store
 	s.commits.await()
+	defer timeInto(&c.lastSpill, time.Now())
 	if err := s.spill(to, pace); err != nil {
 		return err
 	}
@@ -188,7 +199,7 @@ func (c *checkpointer) advance(to wal.Position, pace func()) error {
 
 // release frees the segments that no start can need any more.
 func (c *checkpointer) release() error {
-	s := c.disk.DB
+	s := c.store
 	var flushed replayStart
 	if err := get(s.tree, replayKey, flushed.decode); err != nil {
 		return err

@@ -33,11 +33,12 @@ func flushesGathered(memory int64) int {
 // debt knows how far compaction is behind.
 type debt struct {
 	failure   *failure
+	held      *waitMeter
 	tolerated int           // flushes on top of each other
 	reshaped  chan struct{} // a flush or a compaction has ended
 	depth     atomic.Int32
 	ahead     atomic.Bool  // half of the flushes that may come during a compaction have yet to
-	awaited   atomic.Int32 // by so many callers of [Disk.compact] and [debt.awaitLull]
+	awaited   atomic.Int32 // by so many callers of [compactor.compact] and [debt.awaitLull]
 	flushes   flushSizes
 }
 
@@ -53,7 +54,13 @@ func (d *debt) Debt() int { return int(d.depth.Load()) }
 // for ever. It also returns once ctx has ended, or the disk has failed.
 func (d *debt) AwaitDebt(ctx context.Context, size, memory int) {
 	defer raise(&d.flushes.largest, uint64(size))
-	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.tolerated*size) && d.failure.Err() == nil {
+	tooDeep := func() bool {
+		return d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.tolerated*size) && d.failure.Err() == nil
+	}
+	if tooDeep() {
+		defer d.held.begin()()
+	}
+	for tooDeep() {
 		wake.Up(d.reshaped) // tables can also go without a compaction
 		select {
 		case <-time.After(debtPoll):

@@ -16,20 +16,17 @@ package disk
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/disk/diskpb"
 )
 
@@ -82,7 +79,8 @@ type Disk struct {
 	compactions *scheduler
 	manifest    atomic.Uint64 // the number of the latest that is in force
 	flusher     flusher
-	scrubs      scrubber
+	maintenance *maintenance
+	waits       *writeWaits
 
 	name    string
 	node    ident.Node
@@ -151,6 +149,10 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		_ = folder.close()
 		return nil, err
 	}
+	// Before the node takes any write. If there is no room yet, [Disk.WatchRoom] tries again.
+	if usage, err := d.measure(); err == nil {
+		d.takeBallast(usage)
+	}
 	return d, nil
 }
 
@@ -163,21 +165,27 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 		order:  make(chan struct{}, 1),
 		marks:  newMarks(),
 		claims: newClaims(),
-		scrubs: scrubber{wake: make(chan struct{}, 1)},
 		wedged: make(chan struct{}),
 		stop:   make(chan struct{}),
 	}
 	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
 	d.space = space{env: e, dir: folder.dir, failure: &d.failure, short: make(chan struct{}, 1), pressed: make(chan struct{}, 1)}
-	d.debt = debt{failure: &d.failure, tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1)}
+	d.waits = newWriteWaits(e.Log, func() []any { return lagFigures(&d.flusher, &d.checkpoints) })
+	d.debt = debt{
+		failure: &d.failure, held: &d.waits.compaction,
+		tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1),
+	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
 	files := &retainer{FS: e.FS}
 	d.retainer, d.foundFull = files, s.foundFull
 	d.guard = newGuard(files, d.Fail, d.failed, syncs, e.Files)
-	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
+	d.checkpoints = checkpointer{
+		failure: &d.failure, debt: &d.debt, queue: &d.guard.queue, waits: &d.waits.checkpoint,
+		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1),
+	}
 	d.checkpoints.released.Store(new(make(chan struct{})))
-	d.guard.debt, d.guard.paceFlush = &d.debt, d.checkpoints.pace
+	d.guard.debt, d.guard.paceFlush, d.guard.afterFlush = &d.debt, d.checkpoints.pace, d.flusher.goFirst
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}
@@ -200,17 +208,14 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	files.release()
 	d.DB.brake = d.checkpoints.brake
 	d.DB.log.RecordEveryEnd(folder.alone.Load())
-	d.metrics = newMetrics(d, syncs)
+	d.maintenance = newMaintenance(d)
+	d.metrics = &metrics{store: d.DB, space: &d.space, stalled: d.guard.stalled, syncs: syncs, waits: d.waits.seconds}
+	e.Metrics.MustRegister(d.metrics)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(func() { d.debt.watch(d.DB.tree, d.stop) })
 	d.watching.Go(d.checkpoints.run)
-	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
-	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
-	d.watching.Go(func() { d.untilStopped(d.rewriteLoop) })
-	d.watching.Go(func() { d.untilStopped(d.merger().run) })
-	d.watching.Go(func() { d.untilStopped(d.merger().adopt) })
-	d.watching.Go(func() { d.untilStopped(func(ctx context.Context) { d.scrubs.run(ctx, d) }) })
+	d.watching.Go(func() { d.maintenance.run(d.stop, d.failed) })
 	return d, nil
 }
 
@@ -362,11 +367,8 @@ func (d *Disk) SetAlone(alone bool) {
 }
 
 // Stalled reports whether a write has been stuck for two seconds or so, or reads hang.
-// If so, it may take a while on starved processors: see [wake.Blocked].
-func (d *Disk) Stalled() bool {
-	now := time.Now()
-	return wake.Blocked(func() bool { return d.guard.stalledAt(now) || d.guard.reads.stalledAt(now) })
-}
+// If so, it may take a while on starved processors: see wake.Blocked.
+func (d *Disk) Stalled() bool { return d.guard.stalled() }
 
 // Close saves the marks and releases the folder. Everything else must have
 // stopped using the disk.
@@ -391,6 +393,7 @@ func (d *Disk) closeStore() error {
 	d.stopped.Wait()
 	d.lineage.close()
 	if d.metrics != nil {
+		d.env.Metrics.Unregister(d.metrics)
 		d.metrics.close()
 	}
 	var err error

@@ -1,21 +1,19 @@
 package disk
 
 import (
-	"errors"
-	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// flusher keeps a store's memtable within two windows' worth of memory: one that fills, and one that
-// is being drained or that snapshots hold. What the memtable does not use is the cache's.
+// flusher keeps a store's memtable within two windows' worth of memory: one that fills, and one that is being
+// drained. Snapshots may hold a third, until the [detacher] has their rows. What the memtable does not use is the cache's.
 type flusher struct {
 	drain
 	store   *Store
@@ -23,13 +21,19 @@ type flusher struct {
 	failure *failure
 	window  int64 // the size at which one is flushed
 	cache   cacheLoan
+	waits   *waitMeter
+
+	lastFlush atomic.Int64 // in milliseconds
 
 	stop   <-chan struct{}
 	wake   chan struct{}
 	wanted atomic.Bool                   // a flush, however little there is
-	busy   chan struct{}                 // held for a flush or an eviction
-	freed  atomic.Pointer[chan struct{}] // closed at the end of the next
+	busy   chan struct{}                 // held for a flush
+	freed  atomic.Pointer[chan struct{}] // closed when memory is next given back
 	ended  chan<- struct{}               // offered a value after each flush
+
+	retired chan<- struct{}           // likewise, for the [detacher]
+	current atomic.Pointer[flushPace] // of the latest flush
 
 	draining atomic.Bool  // ended will be offered a value
 	awaited  atomic.Int32 // by so many callers of flush
@@ -39,30 +43,38 @@ type flusher struct {
 	giveWay  func()        // to the compactions that are under way
 }
 
-// crowded reports whether windows that are only kept for snapshots should go.
-func (f *flusher) crowded(total int64) bool { return total >= f.window+f.window/4 }
+func (f *flusher) crowded(s memtable.Sizes) bool { return s.Unflushed >= f.window+f.window/4 }
 
 // pressed reports whether writes will soon have to wait for the flush.
-func (f *flusher) pressed() bool {
-	_, total := f.store.recent.Sizes()
-	return f.crowded(total)
+func (f *flusher) pressed() bool { return f.crowded(f.store.recent.Sizes()) }
+
+// overheld reports whether snapshots have outrun the [detacher]. Iterators hold windows too, but
+// only for a moment, and one's owner may be the very writer. So those alone never make a write wait.
+func (f *flusher) overheld(s memtable.Sizes) bool {
+	return s.Total >= 3*f.window && s.Total-s.Unflushed > f.window && len(f.store.attached.retired()) > 0
 }
 
 // admit comes before each write, and waits while the memtable is full. That of a failed disk is never
 // flushed, but nothing is synced there either, and its node is about to stop.
-func (f *flusher) admit() { f.await(func(total int64) bool { return total >= 2*f.window }) }
+func (f *flusher) admit() {
+	f.await(func(s memtable.Sizes) bool { return s.Unflushed >= 2*f.window || f.overheld(s) })
+}
 
 // admitLarge comes before a write that is itself much of a window, or more. Those go one at a time, or all would
 // see the same room. And none joins a crowded memtable, since a drain holds three more copies of the row that it is at.
 func (f *flusher) admitLarge() (done func()) {
 	f.large <- struct{}{}
-	f.await(f.crowded)
+	f.await(func(s memtable.Sizes) bool { return f.crowded(s) || f.overheld(s) })
 	f.hasLarge.Store(true)
 	return func() { <-f.large }
 }
 
-// await waits while the memtable's size is too much, which must imply that it is crowded.
-func (f *flusher) await(tooMuch func(total int64) bool) {
+// await waits while the memtable's size is too much, which must imply that it is crowded or overheld.
+func (f *flusher) await(tooMuch func(memtable.Sizes) bool) {
+	if !tooMuch(f.measure()) {
+		return
+	}
+	defer f.waits.begin()()
 	for f.failure.Err() == nil {
 		freed := *f.freed.Load()
 		if !tooMuch(f.measure()) {
@@ -77,12 +89,19 @@ func (f *flusher) await(tooMuch func(total int64) bool) {
 	}
 }
 
-func (f *flusher) measure() (total int64) {
-	active, total := f.store.recent.Sizes()
-	if f.cache.cover(total); active >= f.window || f.crowded(total) {
+func (f *flusher) measure() memtable.Sizes {
+	s := f.store.recent.Sizes()
+	f.cache.cover(s.Total)
+	if s.Active >= f.window {
 		wake.Up(f.wake)
 	}
-	return total
+	return s
+}
+
+// noteFreed has the writes that wait look again.
+func (f *flusher) noteFreed() {
+	f.measure()
+	close(*f.freed.Swap(new(make(chan struct{}))))
 }
 
 // begin asks for a flush, and does not wait.
@@ -99,13 +118,8 @@ func (f *flusher) run() {
 			return
 		}
 		f.alone(func() error {
-			active, total := f.store.recent.Sizes()
-			if f.crowded(total) {
-				if err := f.store.recent.Evict(f.scratch.keep); err != nil {
-					return err
-				}
-			}
-			if !f.wanted.Swap(false) && active < f.window {
+			wanted := f.wanted.Swap(false)
+			if !wanted && f.store.recent.Sizes().Active < f.window {
 				return nil
 			}
 			return f.flushWindow()
@@ -128,14 +142,14 @@ func (f *flusher) alone(work func() error) {
 		return
 	}
 	f.failure.failStore(work())
-	f.measure()
-	close(*f.freed.Swap(new(make(chan struct{}))))
+	f.noteFreed()
 }
 
 func (f *flusher) flushWindow() error {
 	if f.hasLarge.Swap(false) {
 		f.giveWay()
 	}
+	defer timeInto(&f.lastFlush, time.Now())
 	s := f.store
 	w := s.recent.Freeze(func(b *memtable.Batch) {
 		if reach := s.commits.reached(); reach.Segment != 0 {
@@ -143,7 +157,10 @@ func (f *flusher) flushWindow() error {
 		}
 	})
 	f.draining.Store(true)
-	err := f.absorb(w, f.pace(), func() error {
+	pace := f.pace()
+	f.current.Store(pace)
+	defer pace.end()
+	err := f.absorb(w, pace, func() error {
 		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
 		if log := f.log.Load(); log != nil {
 			f.failure.Fail(log.SyncAll())
@@ -152,11 +169,21 @@ func (f *flusher) flushWindow() error {
 	})
 	f.draining.Store(false)
 	if err == nil && f.failure.Err() == nil { // or the guard may have dropped its tables
-		s.recent.Retire()
-		wake.Up(f.ended)
+		f.retire(w)
 	}
 	return err
 }
+
+// retire follows a window's arrival in the tree.
+func (f *flusher) retire(w *memtable.Window) {
+	f.store.recent.Retire()
+	f.store.attached.rebase(w, f.tree)
+	wake.Up(f.retired)
+	wake.Up(f.ended)
+}
+
+// goFirst comes before each write of other files. See [flushPace.goFirst].
+func (f *flusher) goFirst(bytes int) { f.current.Load().goFirst(bytes) }
 
 // pace hurries a flush that somebody waits for, or that writes would soon have to wait for.
 func (f *flusher) pace() *flushPace {
@@ -200,35 +227,3 @@ func (l *cacheLoan) cover(bytes int64) {
 	}
 	l.repay = l.repay[:steps]
 }
-
-// keep writes a [memtable.File]. It is no part of the store, and a crash ends the snapshots that need it.
-func (s *scratch) keep(rows iter.Seq2[[]byte, []byte]) (memtable.File, error) {
-	path, w, err := s.create(flushing)
-	if err != nil {
-		return nil, err
-	}
-	for key, value := range rows {
-		if err = w.Set(key, value); err != nil {
-			break
-		}
-	}
-	return keptWindow{s, path}, errors.Join(err, w.Close())
-}
-
-type keptWindow struct {
-	scratch *scratch
-	path    string
-}
-
-func (k keptWindow) NewIter(s Span) (memtable.Base, error) {
-	f, err := withCheckedBlocks{k.scratch.files}.Open(k.path)
-	if err != nil {
-		return nil, err
-	}
-	options := &pebble.Options{Merger: keepGreatest, Logger: quietLogger{}, FS: k.scratch.files}
-	options.Experimental.CompactionScheduler = newScheduler() // Pebble's own would start a ticker
-	options.EnsureDefaults()
-	return asBase(pebble.NewExternalIter(options, &pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}, [][]sstable.ReadableFile{{f}}))
-}
-
-func (k keptWindow) Remove() { _ = k.scratch.files.Remove(k.path) } // it is only litter

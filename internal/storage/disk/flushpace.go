@@ -16,6 +16,12 @@ const (
 	idleFlushRate, flushCredit = 16 << 20, 4 << 20
 
 	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
+
+	// A flush is late once it has earned so much more than it has written.
+	flushSlack = 2 * flushCredit
+	// All other work together then writes one byte for so many of the flush's. But no write waits
+	// beyond its deadline, so that nothing starves, and the flush may itself wait for a compaction.
+	flushedPerOther, otherDeadline = 8, time.Second
 )
 
 // flushPace is shared by the writers of one flush.
@@ -26,10 +32,12 @@ type flushPace struct {
 	from  uint64 // what logged said as the flush began
 	began time.Time
 	spent atomic.Int64
+	lent  atomic.Int64 // what others have written while it was late
+	done  chan struct{}
 }
 
 func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
-	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now()}
+	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now(), done: make(chan struct{})}
 }
 
 // rows yields them no faster than they are earned. A nil pace is no limit.
@@ -54,6 +62,37 @@ func (p *flushPace) rows(all iter.Seq[memtable.Row]) iter.Seq[memtable.Row] {
 func (p *flushPace) spend(bytes int) {
 	for spent := p.spent.Add(int64(bytes)); spent > p.earned() && !p.hurried(); {
 		time.Sleep(flushRest)
+	}
+}
+
+// goFirst holds back so many bytes of other work while the flush is late.
+// Writes wait for no other work, so a device that is short belongs to the flush.
+// One that keeps to its pace leaves the others all the time in which it rests.
+func (p *flushPace) goFirst(bytes int) {
+	if p == nil || !p.late() {
+		return
+	}
+	turn, deadline := p.lent.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
+	for p.late() && p.spent.Load() < turn && time.Now().Before(deadline) {
+		select {
+		case <-p.done:
+		case <-time.After(flushRest):
+		}
+	}
+}
+
+func (p *flushPace) late() bool {
+	select {
+	case <-p.done:
+		return false
+	default:
+		return p.earned()-p.spent.Load() > flushSlack || p.hurried()
+	}
+}
+
+func (p *flushPace) end() {
+	if p != nil {
+		close(p.done)
 	}
 }
 

@@ -120,6 +120,15 @@ func (f preallocatingFile) Preallocate(_, length int64) error {
 	return errors.Join(err, f.Sync())
 }
 
+func TestBallastIsThereBeforeTheFirstWrite(t *testing.T) {
+	small := onSmallDisk(vfs.NewCrashableMem())
+	d := mustOpen(t, preallocating{small})
+	defer d.Close()
+	if info, err := small.Stat(small.PathJoin(testDir, ballastName)); err != nil || info.Size() < 4<<20 {
+		t.Errorf("an open disk has no ballast: %v", err)
+	}
+}
+
 func TestDiskThatFillsToTheLastByteStartsOnItsBallast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files, value := vfs.NewCrashableMem(), freshNoise(16<<10)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -43,6 +44,7 @@ type guard struct {
 	tableSyncs tableSyncs
 	debt       *debt
 	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
+	afterFlush func(bytes int)               // see [flusher.goFirst]
 
 	mu      sync.Mutex
 	writes  uint64
@@ -84,6 +86,11 @@ func (g *guard) dead() bool {
 	default:
 		return false
 	}
+}
+
+func (g *guard) stalled() bool {
+	now := time.Now()
+	return wake.Blocked(func() bool { return g.stalledAt(now) || g.reads.stalledAt(now) })
 }
 
 // stalledAt reports whether a write that is still under way was overdue at that time.
@@ -134,12 +141,16 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	switch slicer := (admission.Slicer{Queue: g.queue.Load()}); c {
 	case "pebble-compaction":
 		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
-		file = &pacedFile{file, func(bytes int) { spread(bytes); slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { spread(bytes); g.afterFlush(bytes); slicer.Step() }}
 		if h := g.headroom.Load(); h != nil {
 			file = &compactedFile{File: file, headroom: h}
 		}
 	case runs.Rewriting:
-		file = &pacedFile{file, func(int) { slicer.Step() }}
+		file = &pacedFile{file, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+	case Receiving:
+		file = &pacedFile{file, g.afterFlush}
+	case detaching:
+		file = &pacedFile{neverSynced{file}, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
 	case flushing:
 		step := g.paceFlush(slicer.Queue)
 		file = &pacedFile{file, func(int) { step() }}
@@ -229,6 +240,12 @@ func (f *guardedFile) Close() error {
 	}
 	return nil
 }
+
+// neverSynced is a file that no start needs.
+type neverSynced struct{ vfs.File }
+
+func (neverSynced) Sync() error     { return nil }
+func (neverSynced) SyncData() error { return nil }
 
 type discardedFile struct{ vfs.File }
 

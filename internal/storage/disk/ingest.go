@@ -33,8 +33,11 @@ func (s *scratch) create(c vfs.DiskWriteCategory) (path string, _ *sstable.Write
 	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.options), nil
 }
 
+// Receiving is the category of the files of a shard's copy.
+const Receiving vfs.DiskWriteCategory = "copy"
+
 // NewTable starts a table for [Disk.Ingest].
-func (d *Disk) NewTable() *Table { return d.DB.tree.newTable(vfs.WriteCategoryUnspecified) }
+func (d *Disk) NewTable() *Table { return d.DB.tree.newTable(Receiving) }
 
 // Table is rows that are being written to files, and are not yet part of the store.
 type Table struct {

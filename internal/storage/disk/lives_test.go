@@ -168,7 +168,7 @@ func purgeUntilFailure(d *Disk) {
 		cancel()
 	}()
 	for ; ctx.Err() == nil; runtime.Gosched() {
-		if _, err := d.purge(ctx); ctx.Err() == nil {
+		if _, err := d.maintenance.purger.purge(ctx); ctx.Err() == nil {
 			d.failStore(err)
 		}
 	}

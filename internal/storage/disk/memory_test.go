@@ -32,7 +32,7 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 
 	d = open()
 	defer d.Close()
-	if _, total := d.DB.recent.Sizes(); total > 1<<20 {
+	if total := d.DB.recent.Sizes().Total; total > 1<<20 {
 		t.Errorf("the replay left %d bytes of write buffers", total)
 	}
 	cachedByReadingAll := func() int64 {

@@ -41,8 +41,6 @@ type merger struct {
 	compact  func(context.Context, Span) error
 }
 
-func (d *Disk) merger() merger { return merger{d.DB.tree, &d.space, d.reshaped, d.compact} }
-
 // run returns when the disk fails or ctx ends, which only its closing or failure may do.
 func (m merger) run(ctx context.Context) {
 	for ctx.Err() == nil && m.space.failure.Err() == nil {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 )
@@ -21,11 +20,13 @@ var (
 
 // metrics reports on an open disk.
 type metrics struct {
-	disk  *Disk
-	syncs prometheus.Histogram
+	space   *space
+	stalled func() bool
+	syncs   prometheus.Histogram
+	waits   prometheus.Collector
 
-	mu sync.Mutex
-	db *pebble.DB // nil once closed; a scrape may outlive the disk
+	mu    sync.Mutex
+	store *Store // nil once closed; a scrape may outlive the disk
 }
 
 func newSyncHistogram() prometheus.Histogram {
@@ -43,21 +44,15 @@ func (d *Disk) SyncTime() (syncs uint64, total time.Duration) {
 	return m.GetHistogram().GetSampleCount(), time.Duration(m.GetHistogram().GetSampleSum() * float64(time.Second))
 }
 
-func newMetrics(d *Disk, syncs prometheus.Histogram) *metrics {
-	m := &metrics{disk: d, db: d.db, syncs: syncs}
-	d.env.Metrics.MustRegister(m)
-	return m
-}
-
 func (m *metrics) close() {
-	m.disk.env.Metrics.Unregister(m)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.db = nil
+	m.store = nil
 }
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.syncs.Describe(out)
+	m.waits.Describe(out)
 	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, stalledDesc} {
 		out <- desc
 	}
@@ -68,20 +63,21 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value))
 	}
 	m.syncs.Collect(out)
-	if m.disk.Stalled() {
+	m.waits.Collect(out)
+	if m.stalled() {
 		gauge(stalledDesc, 1)
 		return // the rest might wait for the disk
 	}
 	gauge(stalledDesc, 0)
-	if usage, err := m.disk.measure(); err == nil {
+	if usage, err := m.space.measure(); err == nil {
 		gauge(freeDesc, usage.AvailBytes)
 		gauge(sizeDesc, usage.TotalBytes)
-		gauge(neededDesc, ampleFrom(usage, m.disk.buffer))
+		gauge(neededDesc, ampleFrom(usage, m.space.buffer))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.db != nil {
-		store, sorted := m.db.Metrics(), m.disk.DB.tree.runs.View()
+	if m.store != nil {
+		store, sorted := m.store.tree.db.Metrics(), m.store.tree.runs.View()
 		defer sorted.Release()
 		gauge(usedDesc, m.usedBytes())
 		gauge(debtDesc, store.Compact.EstimatedDebt)

@@ -57,12 +57,22 @@ func wholeSlices(s Span) Span {
 	return Span{Start: s.Start[:sliceKeyLen], End: binary.BigEndian.AppendUint32(nil, next)[1:]}
 }
 
+// purger meets the requests for purges.
+type purger struct {
+	compactor
+	store       *Store
+	failure     *failure
+	checkpoints *checkpointer
+	merger      merger
+	manifests   manifestFiles
+}
+
 // foldRequests replaces the requests for single actors, which an earlier release has left, by one for each of
 // their kinds. They may be most of what fills the disk, and this frees them without writing as much again.
-func (d *Disk) foldRequests() error {
+func (p *purger) foldRequests() error {
 	var rows, spans []Span // of neighbouring requests for one kind, and what they ask for
 	joins := false
-	err := d.purgeRequests(func(key []byte, s Span) bool {
+	err := p.requests(func(key []byte, s Span) bool {
 		wide, row, last := wholeSlices(s), Span{Start: key, End: append(slices.Clip(key), 0)}, len(rows)-1
 		narrow := len(wide.Start) < len(s.Start)
 		// No new request can come between two keys that begin alike up to and with such a span's kind.
@@ -77,49 +87,35 @@ func (d *Disk) foldRequests() error {
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	b := d.DB.NewBatch()
+	b := p.store.NewBatch()
 	defer b.Close()
 	for i := range rows {
 		b.DeleteSpan(rows[i])
 		b.Purge(spans[i])
 	}
 	b.commitUnlogged()
-	return d.flusher.flush()
+	return p.store.flusher.flush()
 }
 
-// untilStopped runs a loop with a context that ends when the disk is closed or fails.
-func (d *Disk) untilStopped(loop func(context.Context)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		select {
-		case <-d.stop:
-		case <-d.failed:
-		}
-		cancel()
-	}()
-	loop(ctx)
-}
-
-func (d *Disk) purgeLoop(ctx context.Context) {
-	d.failStore(d.foldRequests())
+func (p *purger) run(ctx context.Context) {
+	p.failure.failStore(p.foldRequests())
 	for rest := firstPurge; wake.After(ctx, rest); rest = PurgeEvery {
 		for more := true; more && ctx.Err() == nil; {
 			var err error
-			if more, err = d.purge(ctx); ctx.Err() == nil {
-				d.failStore(err)
+			if more, err = p.purge(ctx); ctx.Err() == nil {
+				p.failure.failStore(err)
 			}
 		}
 	}
 }
 
 // purge meets some requests, and reports whether there may be more.
-func (d *Disk) purge(ctx context.Context) (more bool, err error) {
+func (p *purger) purge(ctx context.Context) (more bool, err error) {
 	var spans []Span
 	// These batches are not logged. A crash that loses them only has the purge repeated.
-	begin, finish, now := d.DB.NewBatch(), d.DB.NewBatch(), d.db.NewBatch()
+	begin, finish, now := p.store.NewBatch(), p.store.NewBatch(), p.db.NewBatch()
 	defer func() { _ = errors.Join(begin.Close(), now.Close(), finish.Close()) }()
-	err = d.purgeRequests(func(key []byte, s Span) bool {
+	err = p.requests(func(key []byte, s Span) bool {
 		spans = append(spans, s)
 		begin.Delete(key)
 		begin.Set(purgeKey(purgeBegun, s), nil)
@@ -131,10 +127,10 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	}
 	more = len(spans) == purgeSpans
 	begin.commitUnlogged()
-	if err := d.flusher.flush(); err != nil {
+	if err := p.store.flusher.flush(); err != nil {
 		return false, err
 	}
-	if err := d.merger().purge(ctx, spans); err != nil {
+	if err := p.merger.purge(ctx, spans); err != nil {
 		return false, err
 	}
 	spans = append(spans, memtable.KindSpan(KindRunFile)) // its old rows have the keys at the ends of the old files
@@ -143,27 +139,27 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	// Compaction keeps whatever an open snapshot can see, and the runs keep its files.
-	for m := d.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= now.SeqNum(); m = d.db.Metrics().Snapshots {
+	for m := p.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= now.SeqNum(); m = p.db.Metrics().Snapshots {
 		if !wake.After(ctx, time.Second) {
 			return false, ctx.Err()
 		}
 	}
-	if err := d.compactEveryTable(ctx, spans); err != nil {
+	if err := p.compactEveryTable(ctx, spans); err != nil {
 		return false, err
 	}
-	if cut, err := d.DB.tree.virtualSpans(); err != nil {
+	if cut, err := p.store.tree.virtualSpans(); err != nil {
 		return false, err
-	} else if err := d.compactEveryTable(ctx, cut); err != nil {
+	} else if err := p.compactEveryTable(ctx, cut); err != nil {
 		return false, err
 	}
-	if err := d.renewManifest(ctx); err != nil {
+	if err := p.manifests.renew(ctx); err != nil {
 		return false, err
 	}
 	// The log has the rows too, as they were written.
-	if err := d.DB.log.Renew(); err != nil {
+	if err := p.store.log.Renew(); err != nil {
 		return false, err
 	}
-	if _, err := d.checkpoints.checkpoint(); err != nil {
+	if _, err := p.checkpoints.checkpoint(); err != nil {
 		return false, err
 	}
 	finish.commitUnlogged()
@@ -171,8 +167,8 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 }
 
 // compactEveryTable has each table that meets the spans written anew.
-func (d *Disk) compactEveryTable(ctx context.Context, spans []Span) error {
-	mark := d.db.NewBatch()
+func (p *purger) compactEveryTable(ctx context.Context, spans []Span) error {
+	mark := p.db.NewBatch()
 	defer mark.Close()
 	for _, s := range spans {
 		// No row has a range key, so this deletes nothing. But it must be merged with every file
@@ -182,31 +178,15 @@ func (d *Disk) compactEveryTable(ctx context.Context, spans []Span) error {
 	err := mark.Commit(pebble.NoSync)
 	for _, s := range spans {
 		if err == nil {
-			err = d.compact(ctx, s)
+			err = p.compact(ctx, s)
 		}
 	}
 	return err
 }
 
-// compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.
-//
-// Pebble remembers a compaction that waits for its turn even if that is cancelled, and panics when
-// the turn comes. So the scheduler stops, for good, before Pebble hears of the cancellation.
-func (d *Disk) compact(ctx context.Context, s Span) error {
-	d.awaited.Add(1)
-	defer d.awaited.Add(-1)
-	compacting, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		d.compactions.Unregister()
-		cancel()
-	})()
-	return d.db.Compact(compacting, s.Start, s.End, false)
-}
-
-// purgeRequests visits them, until visit returns false.
-func (d *Disk) purgeRequests(visit func(key []byte, s Span) bool) error {
-	it, err := d.DB.NewIter(Span{Start: []byte{KindPurge}, End: []byte{KindPurge + 1}})
+// requests visits them, until visit returns false.
+func (p *purger) requests(visit func(key []byte, s Span) bool) error {
+	it, err := p.store.NewIter(Span{Start: []byte{KindPurge}, End: []byte{KindPurge + 1}})
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func TestPurgeGoesOnUntilEveryRequestIsMet(t *testing.T) {
 			erase(b)
 		})
 		time.Sleep(2 * firstPurge)
-		must(t, d.purgeRequests(func(key []byte, _ Span) bool {
+		must(t, d.maintenance.purger.requests(func(key []byte, _ Span) bool {
 			t.Errorf("request %q is left for the next hour", key)
 			return false
 		}))

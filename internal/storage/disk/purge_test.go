@@ -88,7 +88,7 @@ func TestPurgeSurvivesAPowerCutAtAnyStep(t *testing.T) {
 			if inAnyFile(t, cut, testDir) || !has(d, "secret") || !has(d, "seed") {
 				t.Errorf("after a cut at step %d of %d, the old value is still there or a row is lost", i, len(cuts))
 			}
-			must(t, d.purgeRequests(func(key []byte, _ Span) bool {
+			must(t, d.maintenance.purger.requests(func(key []byte, _ Span) bool {
 				t.Errorf("request %q is left", key)
 				return true
 			}))
@@ -127,7 +127,7 @@ func TestPurgeOutwaitsASnapshot(t *testing.T) {
 		must(t, d.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 		time.Sleep(2 * firstPurge)
 		pending := false // a later compaction may happen to take the value, but only the request makes sure of it
-		must(t, d.purgeRequests(func([]byte, Span) bool { pending = true; return false }))
+		must(t, d.maintenance.purger.requests(func([]byte, Span) bool { pending = true; return false }))
 		if view.Close(); !pending {
 			t.Error("the purge counts as done, though a snapshot has kept the old value")
 		}

@@ -17,37 +17,44 @@ import (
 // tables that it meets, but for those that are wholly deleted, would fit twice into the room that is left.
 // For the others, see rewrite.go.
 
-// reclaimLoop runs until ctx ends, which only the disk's closing or failure may do.
-func (d *Disk) reclaimLoop(ctx context.Context) {
+// reclaimer does that.
+type reclaimer struct {
+	compactor
+	store *Store
+	space *space
+}
+
+// run returns when ctx ends, which only the disk's closing or failure may do.
+func (r reclaimer) run(ctx context.Context) {
 	for {
 		select {
-		case <-d.short:
+		case <-r.space.short:
 		case <-ctx.Done():
 			return
 		}
-		if err := d.reclaim(ctx); ctx.Err() == nil {
-			d.failStore(err)
+		if err := r.reclaim(ctx); ctx.Err() == nil {
+			r.space.failure.failStore(err)
 		}
 	}
 }
 
 // reclaim compacts the piles of level 0 in which much is deleted.
-func (d *Disk) reclaim(ctx context.Context) error {
-	levels, err := d.db.SSTables()
+func (r reclaimer) reclaim(ctx context.Context) error {
+	levels, err := r.db.SSTables()
 	if err != nil {
 		return err
 	}
 	for _, pile := range pilesOf(levels[0]) {
-		if err := d.reclaimPile(ctx, pile, levels[1:]); err != nil || ctx.Err() != nil {
+		if err := r.reclaimPile(ctx, pile, levels[1:]); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Disk) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SSTableInfo) error {
-	dead, live, err := d.sortOut(pile)
-	if err != nil || dead.size() < d.buffer/8 || d.seenBySnapshot(pile) {
+func (r reclaimer) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SSTableInfo) error {
+	dead, live, err := r.sortOut(pile)
+	if err != nil || dead.size() < r.space.buffer/8 || r.seenBySnapshot(pile) {
 		return err
 	}
 	// To compact one key of a pile is to merge all of the pile with the next level that has tables. Below
@@ -60,29 +67,29 @@ func (d *Disk) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SS
 		if len(level) == 0 {
 			continue
 		}
-		if _, live, err = d.sortOut(tables(level).overlapping(taken)); err != nil {
+		if _, live, err = r.sortOut(tables(level).overlapping(taken)); err != nil {
 			return err
 		}
 		written += live.size()
 		narrow = tables(level).overlapping(narrow).widen(narrow)
 		taken = narrow
 	}
-	if usage, err := d.spare(); err != nil || written > usage.AvailBytes/2 {
+	if usage, err := r.space.spare(); err != nil || written > usage.AvailBytes/2 {
 		return nil
 	}
-	return d.compact(ctx, part)
+	return r.compact(ctx, part)
 }
 
 // seenBySnapshot reports whether a snapshot is older than some deletion in the pile. Compaction would keep its rows.
-func (d *Disk) seenBySnapshot(pile tables) bool {
-	open := d.db.Metrics().Snapshots
+func (r reclaimer) seenBySnapshot(pile tables) bool {
+	open := r.db.Metrics().Snapshots
 	return open.Count > 0 && slices.ContainsFunc(pile, func(t pebble.SSTableInfo) bool { return open.EarliestSeqNum <= t.LargestSeqNum })
 }
 
 // sortOut tells the tables in whose span the store has no row left from the others.
-func (d *Disk) sortOut(all tables) (dead, live tables, _ error) {
+func (r reclaimer) sortOut(all tables) (dead, live tables, _ error) {
 	for _, t := range all {
-		it, err := d.DB.NewIter(spanOf(t))
+		it, err := r.store.NewIter(spanOf(t))
 		if err != nil {
 			return nil, nil, err
 		}

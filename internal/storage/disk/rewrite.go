@@ -32,27 +32,34 @@ const (
 	worthRewriting, soonAhead = 64, 6
 )
 
-// rewriteLoop is apart from [Disk.reclaimLoop], whose compactions may wait for good behind one that does not fit.
-func (d *Disk) rewriteLoop(ctx context.Context) {
+// rewriter is apart from the [reclaimer], whose compactions may wait for good behind one that does not fit.
+type rewriter struct {
+	tree        *tree
+	space       *space
+	compactions *scheduler
+}
+
+// run returns when ctx ends, which only the disk's closing or failure may do.
+func (r rewriter) run(ctx context.Context) {
 	var scales scales
 	for {
 		select {
-		case <-d.pressed:
+		case <-r.space.pressed:
 		case <-ctx.Done():
 			return
 		}
-		if err := d.rewritePiles(ctx, &scales); ctx.Err() == nil {
-			d.failStore(err)
+		if err := r.rewritePiles(ctx, &scales); ctx.Err() == nil {
+			r.space.failure.failStore(err)
 		}
 	}
 }
 
 // rewritePiles is one round. Its piles reach across the levels, so that no table stays cut.
 // A flush may join those that are left while one is read, so they are then listed anew.
-func (d *Disk) rewritePiles(ctx context.Context, scales *scales) error {
+func (r rewriter) rewritePiles(ctx context.Context, scales *scales) error {
 	scales.nextRound()
 	for from := []byte{}; from != nil && ctx.Err() == nil; {
-		levels, err := d.db.SSTables()
+		levels, err := r.tree.db.SSTables()
 		if err != nil {
 			return err
 		}
@@ -65,7 +72,7 @@ func (d *Disk) rewritePiles(ctx context.Context, scales *scales) error {
 				break
 			} else if bytes.Compare(s.End, rest) <= 0 {
 				continue
-			} else if read, err = d.rewriteIfDue(ctx, s, estimate(s, levels), scales); err != nil {
+			} else if read, err = r.rewriteIfDue(ctx, s, estimate(s, levels), scales); err != nil {
 				return err
 			}
 		}
@@ -73,58 +80,58 @@ func (d *Disk) rewritePiles(ctx context.Context, scales *scales) error {
 	return nil
 }
 
-func (d *Disk) rewriteStep() uint64 { return min(d.buffer/4, mostRewritten) }
+func (r rewriter) step() uint64 { return min(r.space.buffer/4, mostRewritten) }
 
-func (d *Disk) mayRewrite(w weight) bool {
-	usage, err := d.spare()
-	return err == nil && w.dead >= max(w.size/worthRewriting, d.buffer/8) &&
-		(w.dead >= w.size/soonAhead || usage.AvailBytes >= w.twice+stepsInRoom*d.rewriteStep())
+func (r rewriter) mayRewrite(w weight) bool {
+	usage, err := r.space.spare()
+	return err == nil && w.dead >= max(w.size/worthRewriting, r.space.buffer/8) &&
+		(w.dead >= w.size/soonAhead || usage.AvailBytes >= w.twice+stepsInRoom*r.step())
 }
 
 // unwieldy reports whether a rewrite of the span may need more room than turns leave.
-func (d *Disk) unwieldy(w weight) bool { return w.twice > buffersInFloor*d.buffer }
+func (r rewriter) unwieldy(w weight) bool { return w.twice > buffersInFloor*r.space.buffer }
 
 // pilingUp reports whether a disk that holds no turn back yet may soon have more in level 0 than a rewrite has room for.
 // That level grows with every flush while compactions are put off, which they are long before the reserve is touched.
-func (d *Disk) pilingUp(usage vfs.DiskUsage) bool {
-	return d.compactions.resting.Load() > 0 && usage.AvailBytes >= reserveOf(usage, d.buffer) &&
-		uint64(d.db.Metrics().Levels[0].TablesSize) >= usage.AvailBytes/pilesInRoom
+func (r rewriter) pilingUp(usage vfs.DiskUsage) bool {
+	return r.compactions.resting.Load() > 0 && usage.AvailBytes >= reserveOf(usage, r.space.buffer) &&
+		uint64(r.tree.db.Metrics().Levels[0].TablesSize) >= usage.AvailBytes/pilesInRoom
 }
 
 // mayFlatten reports whether to rewrite an unwieldy span while there is still room for that, though nothing of it need be dead.
 // It then is one layer of small tables, so that a later rewrite frees at each step what it has written.
-func (d *Disk) mayFlatten(w weight) bool {
-	usage, err := d.spare()
+func (r rewriter) mayFlatten(w weight) bool {
+	usage, err := r.space.spare()
 	growth := w.live - min(w.live, w.size) // small tables take a little more
-	return err == nil && d.unwieldy(w) && w.live > 0 && growth <= d.buffer && usage.AvailBytes >= w.twice+growth+stepsInRoom*d.rewriteStep()
+	return err == nil && r.unwieldy(w) && w.live > 0 && growth <= r.space.buffer && usage.AvailBytes >= w.twice+growth+stepsInRoom*r.step()
 }
 
 // rewriteIfDue reports whether it has read the span, if only to weigh it.
-func (d *Disk) rewriteIfDue(ctx context.Context, s Span, w weight, scales *scales) (read bool, err error) {
-	if !d.mayRewrite(w) {
-		if w, read, err = scales.correct(ctx, d, s, w); err != nil {
+func (r rewriter) rewriteIfDue(ctx context.Context, s Span, w weight, scales *scales) (read bool, err error) {
+	if !r.mayRewrite(w) {
+		if w, read, err = scales.correct(ctx, r, s, w); err != nil {
 			return read, err
-		} else if d.mayFlatten(w) {
+		} else if r.mayFlatten(w) {
 			defer scales.charge(time.Now())
-		} else if !d.mayRewrite(w) {
+		} else if !r.mayRewrite(w) {
 			return read, nil
 		}
 	}
-	return true, d.rewrite(ctx, s)
+	return true, r.rewrite(ctx, s)
 }
 
 // rewrite stops early if the room stays short, or a snapshot stays open. The next try begins anew, so it then rests.
-func (d *Disk) rewrite(ctx context.Context, s Span) error {
-	step, began := d.rewriteStep(), time.Now()
+func (r rewriter) rewrite(ctx context.Context, s Span) error {
+	step, began := r.step(), time.Now()
 	for advanced := began; s.Start != nil && ctx.Err() == nil; {
-		if usage, err := d.spare(); err != nil || time.Since(advanced) > reclaimEvery {
+		if usage, err := r.space.spare(); err != nil || time.Since(advanced) > reclaimEvery {
 			wake.After(ctx, 2*advanced.Sub(began))
 			break
 		} else if usage.AvailBytes < stepsInRoom*step { // a merge or a compaction may have it for a moment
 			wake.After(ctx, measureEvery)
 			continue
 		}
-		next, err := d.DB.tree.rewriteSome(s, step)
+		next, err := r.tree.rewriteSome(s, step)
 		if err != nil {
 			return err
 		} else if bytes.Equal(next, s.Start) {

@@ -155,7 +155,7 @@ func TestFullDiskFreesAFewLargeRowsAmongManySmall(t *testing.T) {
 			must(t, put(d, string(rowOf(kindInPebble, i)), value))
 		}
 		writeOut(t, d, func(*Batch) {})
-		must(t, d.compact(t.Context(), memtable.KindSpan(kindInPebble)))
+		must(t, d.maintenance.purger.compact(t.Context(), memtable.KindSpan(kindInPebble)))
 		time.Sleep(time.Minute) // until the old tables are deleted
 		files.Resize(files.Used() + 2<<20)
 		writeOut(t, d, func(b *Batch) {

@@ -2,8 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"math"
 	"sync/atomic"
 	"time"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 )
 
@@ -40,8 +37,8 @@ type space struct {
 	buffer    uint64
 	failure   *failure
 	unflushed *memtable.Table
-	short     chan struct{} // wakes [Disk.reclaimLoop]
-	pressed   chan struct{} // and [Disk.rewriteLoop]
+	short     chan struct{} // wakes the [reclaimer]
+	pressed   chan struct{} // and the [rewriter]
 
 	alarmed     atomic.Pointer[time.Time] // see [space.alarmIf]
 	forLogs     atomic.Int64              // see [space.RoomForLogs]; zero until it is measured
@@ -80,12 +77,14 @@ func (s *space) RoomForLogs() int { return int(cmp.Or(s.forLogs.Load(), math.Max
 // NearReserve reports whether less than a quarter of the reserve was free beyond it, when [Disk.WatchRoom] last measured.
 func (s *space) NearReserve() bool { return s.nearReserve.Load() }
 
-// roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
-// of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
+// roomForLogs is four times what is free before the disk is near its reserve. The logs themselves are not free, so
+// they stop at four fifths of the room that they found, and give way as other rows take the rest. A truncation
+// frees its files only later, but counts at once, so it leads to no further one.
 // A little is always allowed, or a replica that is a moment behind would need a snapshot, which takes far more room.
 func roomForLogs(usage vfs.DiskUsage, buffer uint64) int64 {
 	reserve := reserveOf(usage, buffer)
-	return int64(max((usage.AvailBytes-min(reserve, usage.AvailBytes))/2, reserve/8))
+	beyond := func(kept uint64) uint64 { return usage.AvailBytes - min(kept, usage.AvailBytes) }
+	return int64(max(4*beyond(reserve/4*5), beyond(reserve)/2, reserve/8))
 }
 
 // alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
@@ -122,75 +121,4 @@ func leastFree(level ident.Room, reserve uint64) uint64 {
 
 func nearReserve(usage vfs.DiskUsage, buffer uint64) bool {
 	return usage.AvailBytes < reserveOf(usage, buffer)/4*5
-}
-
-// takesABlock tries a write that the node can do without. A file system may report no room, and still have some for root.
-func (d *Disk) takesABlock() bool {
-	path := d.env.FS.PathJoin(d.folder.scratch, "probe")
-	file, err := d.env.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return false
-	}
-	_, err = file.Write(make([]byte, 4<<10))
-	return errors.Join(err, file.Close(), d.env.FS.Remove(path)) == nil
-}
-
-// WatchRoom tells how much room there is, again and again until ctx ends, and has a disk that is
-// short give back what it can. It returns at once if the file system cannot say.
-func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
-	s := &d.space
-	defer s.spending.measured.Store(nil)
-	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
-	var logged uint64 // by then
-	ballasted := false
-	for counted := d.DB.log.Written(); s.failure.Err() == nil; {
-		s.spending.renew(s.spare())
-		written := d.DB.log.Written()
-		s.spending.logged.Add(int64(written - counted))
-		counted = written
-		usage, err := s.measure()
-		if errors.Is(err, vfs.ErrUnsupported) {
-			return
-		} else if err == nil {
-			was := room
-			if room = roomOf(usage, s.buffer, was); room > was {
-				s.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room",
-					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, s.buffer)>>20)
-			} else if room < was && room == ident.RoomAmple {
-				s.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
-				d.DB.log.Keep(maxSegments)
-			}
-			if at := s.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
-				tell(max(room, ident.RoomSpent))
-			} else {
-				tell(room)
-			}
-			if room > was && room == ident.RoomGone {
-				d.DB.log.Keep(fewSegments)
-			}
-			s.forLogs.Store(roomForLogs(usage, s.buffer))
-			s.nearReserve.Store(nearReserve(usage, s.buffer))
-			s.full.Store(usage.AvailBytes == 0 && !d.takesABlock())
-			ballasted = ballasted || d.takeBallast(usage)
-			due := time.Since(flushed) >= flushEveryInDebt || time.Since(flushed) >= flushEvery && d.Debt() == 0 && d.DB.log.Written() > logged
-			if due && room != ident.RoomAmple && usage.AvailBytes > s.owed()+s.buffer/segmentsPerBuffer {
-				flushed, logged = time.Now(), d.DB.log.Written()
-				d.flusher.begin()
-			}
-			if d.pilingUp(usage) {
-				wake.Up(s.pressed)
-			}
-			if usage.AvailBytes < 2*reserveOf(usage, s.buffer) && time.Since(reclaimed) >= reclaimEvery {
-				reclaimed = time.Now()
-				wake.Up(s.short)
-				wake.Up(d.DB.tree.stirred) // the runs have their own way
-				if s.NearReserve() {
-					wake.Up(s.pressed)
-				}
-			}
-		}
-		if !wake.After(ctx, s.env.Pulse.Until(measureEvery)) {
-			return
-		}
-	}
 }

@@ -43,6 +43,7 @@ type Store struct {
 	log      *wal.Log // nil if writes need not last
 	entries  *entryIndex
 	commits  underWay
+	attached attached
 	brake    func() // if set, new entries wait for it
 }
 
@@ -120,48 +121,4 @@ func (s *Store) Stats() Stats {
 	added, rewritten := s.tree.runs.Written()
 	st.Flushed, st.Compacted, st.Size = st.Flushed+uint64(added), st.Compacted+uint64(rewritten), st.Size+uint64(view.Size())
 	return st
-}
-
-// Snapshot is a [Reader] of the rows as they were at one moment.
-type Snapshot struct {
-	recent memtable.View
-	tree   treeReader
-}
-
-// NewSnapshot returns the rows as they are now. The store keeps them all until it is closed.
-func (s *Store) NewSnapshot() *Snapshot {
-	for {
-		snapshot := &Snapshot{s.recent.View(), s.tree.snapshot()}
-		if !snapshot.recent.Outdated() {
-			return snapshot
-		}
-		snapshot.Close()
-	}
-}
-
-// Get implements [Reader].
-func (s *Snapshot) Get(key []byte) ([]byte, io.Closer, error) {
-	value, closer, known, err := s.recent.Get(key)
-	switch {
-	case err != nil || closer != nil:
-		return value, closer, err
-	case known:
-		return nil, nil, ErrNotFound
-	}
-	return s.tree.Get(key)
-}
-
-// NewIter implements [Reader].
-func (s *Snapshot) NewIter(span Span) (*Iterator, error) {
-	base, err := s.tree.NewIter(span)
-	if err != nil {
-		return nil, err
-	}
-	return s.recent.Clone().NewIter(span, base), nil
-}
-
-// Close lets the store drop the rows that have been replaced since.
-func (s *Snapshot) Close() {
-	s.recent.Close()
-	_ = s.tree.Close() // always nil
 }

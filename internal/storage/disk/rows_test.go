@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -122,7 +123,7 @@ func (f rowFuzzer) walk(w *walker) {
 	}
 }
 
-// Snapshots and iterators stay open through writes, flushes and evictions, and the power is cut now and then.
+// Snapshots and iterators stay open through writes, flushes and detachments, and the power is cut now and then.
 func TestRowsAreThoseOfAPlainMap(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -157,7 +158,7 @@ func (f rowFuzzer) run() {
 		case dice < 2:
 			d.flusher.begin()
 		case dice < 5:
-			d.flusher.alone(func() error { return d.DB.recent.Evict(d.scratch.keep) })
+			must(f.T, d.flusher.flush())
 		case dice < 7:
 			crashed := mustOpen(f.T, func() *vfs.MemFS { synctest.Wait(); return powerCut(files) }())
 			after := f.newWalker(crashed.DB, rows)
@@ -175,7 +176,7 @@ func (f rowFuzzer) run() {
 		case dice < 32: // with a window frozen, both before the tree has it and after
 			d.flusher.alone(func() error {
 				window := d.DB.recent.Freeze(func(*memtable.Batch) {})
-				defer d.DB.recent.Retire()
+				defer d.flusher.retire(window)
 				look := func() error {
 					b := d.DB.NewBatch()
 					for range 200 {
@@ -252,7 +253,7 @@ func TestRewrittenRowTakesNoMoreMemory(t *testing.T) {
 		for i := range 5000 {
 			commit(t, d, "head", noise(200+i%50))
 		}
-		if _, total := d.DB.recent.Sizes(); total > 16<<10 || d.DB.Stats().Flushed > 16<<10 {
+		if total := d.DB.recent.Sizes().Total; total > 16<<10 || d.DB.Stats().Flushed > 16<<10 {
 			t.Errorf("it takes %d bytes, and %d were flushed", total, d.DB.Stats().Flushed)
 		}
 	})
@@ -287,11 +288,14 @@ func TestOldSnapshotsKeepNoMemory(t *testing.T) {
 				commit(t, d, fmt.Sprint("row ", step%2, row), stamped(step, 4000))
 			}
 			snapshots = append(snapshots, d.DB.NewSnapshot())
-			if _, total := d.DB.recent.Sizes(); total > 2*d.flusher.window+128<<10 {
+			if total := d.DB.recent.Sizes().Total; total > 3*d.flusher.window+128<<10 {
 				t.Fatalf("the memtable takes %d bytes", total)
 			}
 		}
 		synctest.Wait()
+		if sizes := d.DB.recent.Sizes(); sizes.Total-sizes.Unflushed > d.flusher.window/8 {
+			t.Errorf("they still keep flushed windows: %+v", sizes)
+		}
 		for step, s := range snapshots {
 			value, closer, err := s.Get([]byte(fmt.Sprint("row ", step%2, 7)))
 			if must(t, err); !bytes.Equal(value, stamped(uint64(step), 4000)) {
@@ -300,7 +304,9 @@ func TestOldSnapshotsKeepNoMemory(t *testing.T) {
 			closer.Close()
 			s.Close()
 		}
-		if left, err := files.List(d.folder.scratch); err != nil || len(left) > 0 {
+		left, err := files.List(d.folder.store)
+		left = slices.DeleteFunc(left, func(name string) bool { return !strings.HasSuffix(name, ".run") })
+		if err != nil || len(left) > 0 {
 			t.Errorf("they have left %v: %v", left, err)
 		}
 	})

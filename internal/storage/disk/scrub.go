@@ -24,7 +24,7 @@ const scrubHolds = 10 * time.Minute
 // as it would at any other read. If ctx ends first the reading goes on, and a later call waits for the same.
 func (d *Disk) Scrub(ctx context.Context) error {
 	select {
-	case <-d.scrubs.latest():
+	case <-d.maintenance.scrubber.latest():
 		return d.Err()
 	case <-d.failed:
 		return d.err
@@ -35,7 +35,12 @@ func (d *Disk) Scrub(ctx context.Context) error {
 
 // scrubber reads all of a store, when it is asked to.
 type scrubber struct {
-	wake chan struct{}
+	tree        *tree
+	checkpoints *checkpointer
+	failure     *failure
+	files       vfs.FS
+	dir         string
+	wake        chan struct{}
 
 	mu      sync.Mutex
 	done    chan struct{} // nil until the first is asked for
@@ -53,7 +58,7 @@ func (s *scrubber) latest() (done <-chan struct{}) {
 }
 
 // run returns when ctx ends, which only the disk's closing or failure may do.
-func (s *scrubber) run(ctx context.Context, d *Disk) {
+func (s *scrubber) run(ctx context.Context) {
 	for {
 		select {
 		case <-s.wake:
@@ -61,14 +66,14 @@ func (s *scrubber) run(ctx context.Context, d *Disk) {
 			return
 		}
 		began := time.Now()
-		_, err := d.checkpoints.checkpoint() // which reads all that is still needed of the log
+		_, err := s.checkpoints.checkpoint() // which reads all that is still needed of the log
 		if err == nil {
-			err = d.DB.tree.verify(ctx, d.guard, d.folder.store)
+			err = s.tree.verify(ctx, s.files, s.dir)
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		d.failStore(err)
+		s.failure.failStore(err)
 		s.mu.Lock()
 		s.expires = time.Now().Add(scrubHolds + 2*time.Since(began))
 		close(s.done)

@@ -105,7 +105,7 @@ func TestAdoptionLeavesTheReserveWhileASnapshotKeepsTheRowsBeneath(t *testing.T)
 		for round := range byte(4) {
 			receipts(round, func(key, value []byte) { must(t, b.Set(key, value, nil)) })
 		}
-		must(t, errors.Join(b.Commit(pebble.NoSync), old.compact(t.Context(), runKinds[0]), old.Close()))
+		must(t, errors.Join(b.Commit(pebble.NoSync), old.maintenance.purger.compact(t.Context(), runKinds[0]), old.Close()))
 		onTightDisk(t, folder, func(d *Disk) {
 			backup := d.DB.NewSnapshot()
 			time.Sleep(time.Minute)

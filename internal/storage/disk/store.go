@@ -84,12 +84,14 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	}
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
 	d.unflushed = d.DB.recent
+	d.checkpoints.store, d.checkpoints.compactions = d.DB, compactions
 	_, writers := options.CompactionConcurrencyRange()
+	retired := make(chan struct{}, 1)
 	d.flusher = flusher{
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
-		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake,
-		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) },
+		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake, retired: retired,
+		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) }, waits: &d.waits.flush,
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher
@@ -97,6 +99,8 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		return err
 	}
 	d.watching.Go(d.flusher.run)
+	detacher := detacher{store: d.DB, failure: &d.failure, tolerated: window / 8, freed: d.flusher.noteFreed}
+	d.watching.Go(func() { detacher.run(retired, d.stop) })
 	if levels, err := db.SSTables(); err != nil {
 		return err
 	} else if len(levels[0]) >= stallDepth/2 {
@@ -109,7 +113,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		return err
 	}
 	log, err := wal.Open(d.DB.segments, wal.Options{
-		SegmentBytes: segmentBytes, Segments: maxSegments, Rolled: d.checkpoints.wake,
+		SegmentBytes: segmentBytes, Segments: maxSegments, Rolled: d.checkpoints.wake, Waiting: d.waits.log.begin,
 	}, d.checkpoints.start.from.Segment)
 	if err != nil {
 		return err
@@ -254,7 +258,7 @@ func (w withoutUsageErrors) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 func (w withoutUsageErrors) Unwrap() vfs.FS { return w.FS }
 
 // endAtPartitions says where a table that starts at a key must end: see [KindPartition]. Spilled entries
-// are deleted in bulk too, and [Disk.reclaim] should not have to rewrite other rows to be rid of them.
+// are deleted in bulk too, and the [reclaimer] should not have to rewrite other rows to be rid of them.
 func endAtPartitions(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	switch {
 	case len(start) == 0 || start[0] < KindLog:

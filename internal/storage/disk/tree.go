@@ -75,7 +75,7 @@ func (t *tree) NewIter(s Span) (memtable.Base, error) {
 	}
 }
 
-// snapshot returns the rows as they are now. The caller closes it.
+// snapshot returns the rows as they are now. The caller releases them.
 func (t *tree) snapshot() treeReader {
 	defer t.latest.hold()()
 	for {
@@ -84,7 +84,7 @@ func (t *tree) snapshot() treeReader {
 		if !t.mayHaveAdoptedSince(view) {
 			return r
 		}
-		_ = r.Close() // always nil
+		r.release()
 	}
 }
 
@@ -122,9 +122,9 @@ func (r treeReader) NewIter(s Span) (rest memtable.Base, err error) {
 	return r.runs.Share().NewIter(runs.Span(s), rest), nil
 }
 
-func (r treeReader) Close() error {
+func (r treeReader) release() {
 	r.runs.Release()
-	return r.rows.Close()
+	_ = r.rows.Close() // always nil
 }
 
 type pebbleIter struct{ *pebble.Iterator }

@@ -3,6 +3,8 @@ package disk
 import (
 	"math"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
 // Usage is how many bytes the store takes, and how many it could before it touched the disk's reserve.
@@ -18,7 +20,7 @@ func (d *Disk) Usage() (used, room uint64) {
 	aside, _ := d.SetAside() // what cannot be listed gives up no room
 	d.metrics.mu.Lock()
 	defer d.metrics.mu.Unlock()
-	if err != nil || d.metrics.db == nil {
+	if err != nil || d.metrics.store == nil {
 		return 0, 0
 	}
 	used = d.metrics.usedBytes()
@@ -30,9 +32,23 @@ func (d *Disk) Usage() (used, room uint64) {
 	return used, used + free - min(free, ampleFrom(usage, d.buffer))
 }
 
+// SizeOf is about how many bytes the store's files have for some spans. It may read a few pages of them.
+func (s *Store) SizeOf(spans []Span) (bytes int64, _ error) {
+	sorted := s.tree.runs.View()
+	defer sorted.Release()
+	for _, span := range spans {
+		inTables, err := s.tree.db.EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return 0, err
+		}
+		bytes += int64(inTables) + sorted.SizeOf(runs.Span(span))
+	}
+	return bytes, nil
+}
+
 // usedBytes needs the lock, and an open store.
 func (m *metrics) usedBytes() uint64 {
-	sorted := m.disk.DB.tree.runs.View()
+	sorted := m.store.tree.runs.View()
 	defer sorted.Release()
-	return m.db.Metrics().DiskSpaceUsage() + uint64(m.disk.DB.log.Size()+sorted.Size())
+	return m.store.tree.db.Metrics().DiskSpaceUsage() + uint64(m.store.log.Size()+sorted.Size())
 }

@@ -55,9 +55,9 @@ func (c *scales) nextRound() {
 func (c *scales) charge(began time.Time) { c.took += time.Since(began) }
 
 // correct replaces an estimate, if the span can have dead rows or is unwieldy, and the disk holds turns back or is piling up.
-func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) (_ weight, read bool, _ error) {
-	if usage, err := d.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, d.buffer) && !d.pilingUp(usage) ||
-		estimate.dead == 0 && estimate.tables == 1 && !d.unwieldy(estimate) || estimate.size < d.buffer/8 {
+func (c *scales) correct(ctx context.Context, r rewriter, s Span, estimate weight) (_ weight, read bool, _ error) {
+	if usage, err := r.space.spare(); err != nil || usage.AvailBytes >= ampleFrom(usage, r.space.buffer) && !r.pilingUp(usage) ||
+		estimate.dead == 0 && estimate.tables == 1 && !r.unwieldy(estimate) || estimate.size < r.space.buffer/8 {
 		return estimate, false, nil
 	}
 	w, known := c.earlier[estimate]
@@ -65,7 +65,7 @@ func (c *scales) correct(ctx context.Context, d *Disk, s Span, estimate weight) 
 		return estimate, false, nil
 	} else if !known {
 		began := time.Now()
-		live, err := d.DB.tree.liveSize(ctx, s, d.rewriteStep())
+		live, err := r.tree.liveSize(ctx, s, r.step())
 		if err != nil {
 			return estimate, true, err
 		}

@@ -1,10 +1,6 @@
 package memtable
 
-import (
-	"bytes"
-	"cmp"
-	"slices"
-)
+import "bytes"
 
 // A direction is added to an index to move that way.
 type direction int
@@ -20,13 +16,10 @@ type cursor struct {
 	deleted deletions // that the view sees within the bounds
 
 	row version // nil at the end
-	err error
 
 	part        part
 	fence, slot int
 	shape       uint32 // of the stripe, when those were right
-
-	file Base // once the window is evicted
 }
 
 func (c *cursor) open(t *Table, l layer, bounds Span) {
@@ -34,13 +27,6 @@ func (c *cursor) open(t *Table, l layer, bounds Span) {
 	c.lock()
 	c.deleted = l.deleted.seenAt(bounds, l.view)
 	c.unlock()
-}
-
-func (c *cursor) close() error {
-	if c.file == nil {
-		return c.err
-	}
-	return cmp.Or(c.err, c.file.Close())
 }
 
 func (c *cursor) lock() {
@@ -57,25 +43,28 @@ func (c *cursor) unlock() {
 
 // seek goes forward to the first row from key on, or backward to the last before it. Backward, nil comes after all keys.
 func (c *cursor) seek(key []byte, d direction) {
-	rows := c.layer.rows.Load()
-	switch {
-	case rows == nil:
-		c.seekInFile(key, d)
-	case key == nil && d == backward:
-		c.row, c.part = nil, 256*partsPerKind
-		c.finish(rows, d)
-	default:
-		if c.row, c.part = nil, partOf(key); c.layer.has(c.part.kind()) {
-			s := &rows[c.part.stripe()]
-			c.lock()
-			if c.find(s, key); d == backward {
-				c.slot--
-			}
-			c.settle(s, d)
-			c.unlock()
-		}
-		c.finish(rows, d)
+	c.row = nil
+	if key == nil && d == backward {
+		c.part = 256 * partsPerKind
+	} else {
+		c.part = partOf(key)
+		c.seekInPart(key, d)
 	}
+	c.finish(d)
+}
+
+func (c *cursor) seekInPart(key []byte, d direction) {
+	if !c.layer.has(c.part.kind()) {
+		return
+	}
+	s := &c.layer.rows[c.part.stripe()]
+	c.lock()
+	defer c.unlock()
+	c.find(s, key)
+	if d == backward {
+		c.slot--
+	}
+	c.settle(s, d)
 }
 
 func (c *cursor) find(s *stripe, key []byte) {
@@ -85,24 +74,15 @@ func (c *cursor) find(s *stripe, key []byte) {
 
 // step moves on from a row, in the direction of the last seek.
 func (c *cursor) step(d direction) {
-	rows := c.layer.rows.Load()
-	switch {
-	case c.file != nil:
-		c.settleInFile(stepBase(c.file, d), d)
-	case rows == nil && d == forward:
-		c.seekInFile(append(slices.Clip(c.row.key()), 0), d)
-	case rows == nil:
-		c.seekInFile(c.row.key(), d)
-	default:
-		s := &rows[c.part.stripe()]
-		if c.lock(); c.shape != s.shape {
-			c.find(s, c.row.key())
-		}
-		c.slot += int(d)
-		c.settle(s, d)
-		c.unlock()
-		c.finish(rows, d)
+	s := &c.layer.rows[c.part.stripe()]
+	c.lock()
+	if c.shape != s.shape {
+		c.find(s, c.row.key())
 	}
+	c.slot += int(d)
+	c.settle(s, d)
+	c.unlock()
+	c.finish(d)
 }
 
 // settle stops at the first row that the view sees, from the slot on and within the part.
@@ -125,7 +105,7 @@ func (c *cursor) settle(s *stripe, d direction) {
 }
 
 // finish goes on to further parts until it has a row, and keeps within the bounds.
-func (c *cursor) finish(rows *[stripes]stripe, d direction) {
+func (c *cursor) finish(d direction) {
 	first, last := partOf(c.bounds.Start), part(256*partsPerKind-1)
 	if c.bounds.End != nil {
 		last = partOf(c.bounds.End)
@@ -136,7 +116,7 @@ func (c *cursor) finish(rows *[stripes]stripe, d direction) {
 		} else if !c.layer.has(c.part.kind()) {
 			continue
 		}
-		s := &rows[c.part.stripe()]
+		s := &c.layer.rows[c.part.stripe()]
 		c.lock()
 		if c.fence, c.slot = 0, 0; d == backward {
 			c.fence, c.slot = len(s.fences(c.part.kind()))-1, leafRows
@@ -148,25 +128,4 @@ func (c *cursor) finish(rows *[stripes]stripe, d direction) {
 		d == backward && bytes.Compare(c.row.key(), c.bounds.Start) < 0 {
 		c.row = nil
 	}
-}
-
-func (c *cursor) seekInFile(key []byte, d direction) {
-	if c.row, c.err = nil, nil; c.file == nil {
-		if c.file, c.err = c.layer.file.NewIter(c.bounds); c.err != nil {
-			return
-		}
-	}
-	c.settleInFile(seekBase(c.file, key, d), d)
-}
-
-func (c *cursor) settleInFile(ok bool, d direction) {
-	for c.row = nil; ok; ok = stepBase(c.file, d) {
-		var versions []byte
-		if versions, c.err = c.file.ValueAndErr(); c.err != nil {
-			return
-		} else if c.row = seenInFile(versions, c.layer.view); c.row != nil {
-			return
-		}
-	}
-	c.err = c.file.Error()
 }

@@ -134,7 +134,6 @@ func (it *Iterator) seek(key []byte, d direction) bool {
 	}
 	for i := range it.cursors {
 		it.cursors[i].seek(key, d)
-		it.err = cmp.Or(it.err, it.cursors[i].err)
 	}
 	if gone := it.deletionOver(key); gone != nil && key != nil {
 		it.leap(gone) // what lies under it may be large, or damaged
@@ -216,7 +215,7 @@ func (it *Iterator) leave() bool {
 				it.row = nil
 			}
 			c.step(it.heading)
-			it.steps, it.err = it.steps+1, cmp.Or(it.err, c.err)
+			it.steps++
 		}
 	}
 	it.valid = false
@@ -240,15 +239,19 @@ func (it *Iterator) Value() ([]byte, error) {
 	return it.base.ValueAndErr()
 }
 
+// AsBase lets the iterator lie under another.
+func (it *Iterator) AsBase() Base { return asBase{it} }
+
+type asBase struct{ *Iterator }
+
+func (b asBase) ValueAndErr() ([]byte, error) { return b.Value() }
+
 // Error says why the last move failed, if it did.
 func (it *Iterator) Error() error { return it.err }
 
 // Close releases the iterator, and returns [Iterator.Error].
 func (it *Iterator) Close() error {
 	err := cmp.Or(it.err, it.base.Close())
-	for i := range it.cursors {
-		err = cmp.Or(err, it.cursors[i].close())
-	}
 	it.view.Close()
 	*it = Iterator{copied: it.copied[:0]}
 	iterators.Put(it)

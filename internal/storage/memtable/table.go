@@ -15,7 +15,7 @@ import (
 	"sync"
 )
 
-// Table is a memtable. All its methods may be called concurrently, but Freeze, Retire and Evict not with each other.
+// Table is a memtable. All its methods may be called concurrently, but Freeze and Retire not with each other.
 //
 // Shards are applied side by side, so the rows are divided among locks. A batch has all the locks that it needs
 // before it numbers its writes, and gives up each only when it is done with it. So whoever has seen one of
@@ -96,7 +96,7 @@ func (t *Table) number(b *Batch) (seq uint32) {
 
 // write applies what a batch has for the stripes from one up to another.
 func (t *Table) write(b *Batch, seq uint32, from, to int) {
-	rows, ahead := t.active.rows.Load(), &b.ahead
+	rows, ahead := &t.active.rows, &b.ahead
 	for w := range b.Writes() {
 		if seq++; w.Op != DeleteSpan {
 			if p := partOf(w.Key); from <= p.stripe() && p.stripe() < to {
@@ -110,18 +110,27 @@ func (t *Table) write(b *Batch, seq uint32, from, to int) {
 	ahead.apply(b.views)
 }
 
-// Sizes returns the memory of the active window, and of all that the table keeps.
-func (t *Table) Sizes() (active, total int64) {
+// Sizes is the memory that a table keeps. Each figure includes the one before.
+type Sizes struct {
+	Active    int64
+	Unflushed int64 // with the frozen window
+	Total     int64 // with the retired ones that views still read
+}
+
+// Sizes returns them as of one moment.
+func (t *Table) Sizes() (s Sizes) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	active = t.active.size.Load()
-	if total = active; t.frozen != nil {
-		total += t.frozen.size.Load()
+	s.Active = t.active.size.Load()
+	s.Unflushed = s.Active
+	if t.frozen != nil {
+		s.Unflushed += t.frozen.size.Load()
 	}
+	s.Total = s.Unflushed
 	for _, w := range t.retired {
-		total += w.size.Load()
+		s.Total += w.size.Load()
 	}
-	return active, total
+	return s
 }
 
 // Freeze ends the active window. No write comes between those of last, which must not
@@ -156,7 +165,7 @@ func (t *Table) Get(key []byte) (value []byte, closer io.Closer, known bool) {
 	p := partOf(key)
 	lock := &t.locks[p.stripe()]
 	lock.Lock()
-	v, known := t.active.latest(&t.active.rows.Load()[p.stripe()], p.kind(), key)
+	v, known := t.active.latest(&t.active.rows[p.stripe()], p.kind(), key)
 	if v != nil && v.size() <= largeBlock {
 		c := copies.Get().(*valueCopy)
 		c.value = append(c.value[:0], v.value()...)
@@ -164,9 +173,8 @@ func (t *Table) Get(key []byte) (value []byte, closer io.Closer, known bool) {
 		return c.value, c, true
 	}
 	if frozen := t.frozen; !known && frozen != nil {
-		rows := frozen.rows.Load()
 		lock.Unlock()
-		v, known = frozen.latest(&rows[p.stripe()], p.kind(), key)
+		v, known = frozen.latest(&frozen.rows[p.stripe()], p.kind(), key)
 	} else {
 		lock.Unlock()
 	}

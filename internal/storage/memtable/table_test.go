@@ -30,7 +30,7 @@ func writeEvents(b *testing.B, slices, together uint64) {
 		if batch.Add(Set, key, value); n%together == 0 {
 			t.Apply(batch)
 			batch.Reset()
-			if size, _ := t.Sizes(); size > window {
+			if size := t.Sizes().Active; size > window {
 				t = New(window)
 			}
 		}

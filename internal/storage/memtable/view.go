@@ -1,8 +1,7 @@
 package memtable
 
 import (
-	"bytes"
-	"io"
+	"iter"
 	"slices"
 )
 
@@ -44,53 +43,53 @@ func (v View) Clone() View {
 	return v
 }
 
-// Outdated reports whether the tree may have writes that came after the view.
+// Outdated reports whether a window has been frozen or retired since. If not, the tree has no write that came after the view.
 func (v View) Outdated() bool {
 	v.table.mu.Lock()
 	defer v.table.mu.Unlock()
-	return v.table.active != v.layers[0].Window
+	return v.table.active != v.layers[0].Window || v.table.frozen != v.layers[1].Window
 }
 
 // Close lets the table forget what only this view sees.
 func (v View) Close() {
 	t := v.table
-	var unused []File
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, l := range v.layers {
 		if l.Window == nil {
 			continue
 		}
 		i, _ := slices.BinarySearch(l.views, l.view)
-		if l.views = slices.Delete(l.views, i, i+1); len(l.views) == 0 {
+		l.views = slices.Delete(l.views, i, i+1)
+		if len(l.views) == 0 {
 			t.retired = slices.DeleteFunc(t.retired, func(w *Window) bool { return w == l.Window })
-			if l.file != nil {
-				unused = append(unused, l.file)
-			}
 		}
-	}
-	t.mu.Unlock()
-	for _, f := range unused {
-		f.Remove()
 	}
 }
 
-// Get is [Table.Get] as of the view.
-func (v View) Get(key []byte) (value []byte, closer io.Closer, known bool, err error) {
-	only := Span{key, append(slices.Clip(key), 0)}
-	for _, l := range v.layers {
-		if l.Window == nil || known {
-			break
-		}
-		var c cursor
-		c.open(v.table, l, only)
-		if c.seek(key, forward); c.row == nil {
-			known = len(c.deleted) > 0
-		} else if known = true; !c.row.deleted() && !c.deleted.hide(key, c.row.seq()) {
-			value, closer = bytes.Clone(c.row.value()), unchanging{}
-		}
-		if err := c.close(); err != nil {
-			return nil, nil, false, err
+// Over reports whether the view has two windows, of which w is the older.
+func (v View) Over(w *Window) bool { return v.layers[1].Window == w }
+
+// Top returns a view of only the window that was active, which the caller closes. It goes with a tree that has all before that.
+func (v View) Top() View { return View{v.table, [2]layer{v.layers[0]}}.Clone() }
+
+// Retired reports whether the table keeps all of the view's windows only for views.
+func (v View) Retired() bool {
+	v.table.mu.Lock()
+	defer v.table.mu.Unlock()
+	return slices.Contains(v.table.retired, v.layers[0].Window)
+}
+
+// TopChanges gives what [View.Top] changes within a span: the spans that it deletes, and then the rows that it sets or deletes.
+func (v View) TopChanges(within Span) ([]Span, iter.Seq[Row]) {
+	var c cursor
+	c.open(v.table, v.layers[0], within)
+	return c.deleted.spans(within), func(yield func(Row) bool) {
+		for c.seek(within.Start, forward); c.row != nil; c.step(forward) {
+			row := Row{Key: c.row.key(), Value: c.row.value(), Deleted: c.row.deleted()}
+			if !c.deleted.hide(row.Key, c.row.seq()) && !yield(row) {
+				return
+			}
 		}
 	}
-	return value, closer, known, nil
 }

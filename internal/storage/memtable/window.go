@@ -9,8 +9,7 @@ import (
 // A Window is the writes between two checkpoints. Its exported methods are for one that
 // is frozen and not yet retired. They may be called concurrently, and the bytes that they give never change.
 type Window struct {
-	rows    atomic.Pointer[[stripes]stripe] // nil once they are in file
-	file    File
+	rows    [stripes]stripe
 	deleted deletions        // changed under all of the table's locks
 	kinds   [4]atomic.Uint64 // a bit for each that has a row, or is about to
 	size    atomic.Int64
@@ -21,11 +20,10 @@ type Window struct {
 }
 
 func newWindow() *Window {
-	w, rows := new(Window), new([stripes]stripe)
-	for i := range rows {
-		rows[i].size = &w.size
+	w := new(Window)
+	for i := range w.rows {
+		w.rows[i].size = &w.size
 	}
-	w.rows.Store(rows)
 	return w
 }
 
@@ -66,8 +64,12 @@ func (w *Window) Kinds() (kinds []byte) {
 }
 
 // Spans lists the parts of a span in which all rows from before the window are deleted, in order.
-func (w *Window) Spans(within Span) (spans []Span) {
-	for _, d := range w.deleted.seenAt(within, everything) {
+func (w *Window) Spans(within Span) []Span {
+	return w.deleted.seenAt(within, everything).spans(within)
+}
+
+func (ds deletions) spans(within Span) (spans []Span) {
+	for _, d := range ds {
 		if d.Start = greater(d.Start, within.Start); within.End != nil {
 			d.End = lesser(d.End, within.End)
 		}
@@ -94,7 +96,7 @@ func (w *Window) Rows(kind byte) iter.Seq[Row] {
 		var rows [leafRows]Row
 		var seqs [leafRows]uint32
 		for p := part(kind) * partsPerKind; p < (part(kind)+1)*partsPerKind; p++ {
-			s := &w.rows.Load()[p.stripe()]
+			s := &w.rows[p.stripe()]
 			for _, f := range s.fences(kind) {
 				l := s.leaf(f.leaf)
 				// In a loop of their own, a leaf's cache misses overlap.

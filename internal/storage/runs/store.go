@@ -155,14 +155,26 @@ type Change struct {
 func (s *Store) Commit(c Change, save Save) error {
 	defer hold(s.editing)()
 	next := s.current.Load().clone()
+	added := next.apply(c)
+	s.added.Add(added)
+	if err := save(listChanges(s.saved, next)); err != nil {
+		return err
+	}
+	s.install(next)
+	s.noteSaved()
+	return nil
+}
+
+// apply edits a view that nobody reads yet, and returns the size of the files that it has added.
+func (v *View) apply(c Change) (added int64) {
 	for _, span := range c.Deleted {
-		next.cut(span)
+		v.cut(span)
 	}
 	var begun [kinds]bool
 	for _, w := range c.Added {
 		for _, f := range w.take() {
 			p := f.whole()
-			runs := &next.kinds[p.kind()]
+			runs := &v.kinds[p.kind()]
 			if c.Replaces {
 				*runs = runs.with(p, runs.deepestFor(p))
 			} else if begun[p.kind()] {
@@ -170,16 +182,11 @@ func (s *Store) Commit(c Change, save Save) error {
 			} else {
 				*runs, begun[p.kind()] = runs.with(p, len(*runs)), true
 			}
-			s.added.Add(f.size)
-			next.commits[p.kind()]++
+			added += f.size
+			v.commits[p.kind()]++
 		}
 	}
-	if err := save(listChanges(s.saved, next)); err != nil {
-		return err
-	}
-	s.install(next)
-	s.noteSaved()
-	return nil
+	return added
 }
 
 // Unsaved is how many bytes have been rewritten since the list was saved. The files that they replace are kept until it is again.
@@ -192,11 +199,8 @@ func (s *Store) noteSaved() {
 }
 
 func (s *Store) install(v *View) {
-	for p := range v.pieces() {
-		p.file.users.Add(1)
-	}
 	v.debt = s.debtOf(v)
-	v.users.Store(1)
+	v.open()
 	if last := s.current.Swap(v); last != nil {
 		last.Release()
 	}

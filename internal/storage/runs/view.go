@@ -34,6 +34,22 @@ func (v *View) Share() *View {
 	return v
 }
 
+// With returns a view of its own, which has a change that the store never will. The writers' files go with it.
+func (v *View) With(c Change) *View {
+	changed := v.clone()
+	changed.apply(c)
+	changed.open()
+	return changed
+}
+
+// open gives a new view its files, and its first use.
+func (v *View) open() {
+	for p := range v.pieces() {
+		p.file.users.Add(1)
+	}
+	v.users.Store(1)
+}
+
 // Release ends one use of the view.
 func (v *View) Release() {
 	if v.users.Add(-1) > 0 {
@@ -75,6 +91,18 @@ func (v *View) Files() map[string]int64 {
 func (v *View) Size() (bytes int64) {
 	for f := range v.placements() {
 		bytes += f.size
+	}
+	return bytes
+}
+
+// SizeOf is about how much of that lies in a span. It may read the files at the span's ends.
+func (v *View) SizeOf(s Span) (bytes int64) {
+	for kind, end := s.kinds(); kind < end; kind++ {
+		for _, p := range v.kinds[kind].overlapping(s) {
+			for _, part := range p.file.part(p.within(s)) {
+				bytes += part.bytes
+			}
+		}
 	}
 	return bytes
 }

@@ -72,6 +72,8 @@ type Options struct {
 	Segments int
 	// Rolled, which needs a capacity of one, is offered a value whenever a segment ends.
 	Rolled chan<- struct{}
+	// Waiting, if set, is called as an append begins to wait for the disk. It must not use the log, though end may.
+	Waiting func() (end func())
 }
 
 // Log is a log that is open for writing. All methods but Close may be called concurrently.
@@ -123,8 +125,11 @@ func Open(f Folder, o Options, after uint64) (*Log, error) {
 // record, under the log's lock. Append waits for the disk only if that has fallen far behind.
 func (l *Log) Append(size int, fill func(record []byte)) Position {
 	l.mu.Lock()
+	if l.behind() && l.Waiting != nil {
+		defer l.Waiting()()
+	}
 	defer l.mu.Unlock()
-	for int64(len(l.frame)) > max(l.SegmentBytes, minBacklog) { // others that waited may have filled the next
+	for l.behind() { // others that waited may have filled the next
 		if l.sync(l.last) != nil {
 			l.frame = l.frame[:headerSize] // it will never be written
 		}
@@ -136,6 +141,8 @@ func (l *Log) Append(size int, fill func(record []byte)) Position {
 	l.last = l.start.Add(at - 1) // inside the frame, even if the record is empty
 	return l.start.Add(at)
 }
+
+func (l *Log) behind() bool { return int64(len(l.frame)) > max(l.SegmentBytes, minBacklog) }
 
 // Sync returns once the record at that position is on the disk, with all before it.
 func (l *Log) Sync(record Position) error {

@@ -85,8 +85,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if v.held > 0 {
 		r, v.held = r.WithContext(api.WithHeld(r.Context(), v.held)), 0
 	}
-	v.busy.Store(true)
-	defer v.busy.Store(false)
+	v.begin()
+	defer v.end()
 
 	var token string
 	if d.Ring != nil {
@@ -133,13 +133,17 @@ type visit struct {
 	seats  *seats
 	held   time.Duration // before its handshake; the first request is told
 	seated bool          // it has been given a seat
-	busy   atomic.Bool   // with a request
+	rests  atomic.Int64  // since when, in Unix nanoseconds; zero while it has a request
 
 	// Guarded by seats.mu. Only the visit's own requests change token, so they may read it without.
 	token string
 	seat  *list.Element
 	gone  bool
 }
+
+func (v *visit) begin() { v.rests.Store(0) }
+
+func (v *visit) end() { v.rests.Store(time.Now().UnixNano()) }
 
 func (v *visit) Close() error {
 	defer v.seats.leave(v)

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"strings"
 	"sync"
+	"time"
 )
 
 // seats shares the API's connections among tokens.
@@ -14,6 +15,7 @@ import (
 //
 // When all seats are taken, the newcomer gets one from a token that is no longer good, or else from
 // the token that has most. So one token may use them all, but cannot keep another from its share.
+// Failing that, it gets one from its own token's connection that has been idle longest.
 type seats struct {
 	lobby     *Lobby
 	places    int // of seats and lobby together
@@ -70,14 +72,32 @@ func (s *seats) loser(token string) *visit {
 		}
 	}
 	if from == nil {
-		return nil
+		return longestIdle(s.holders[token])
 	}
 	for seat := from.Back(); seat != nil; seat = seat.Prev() {
-		if v := seat.Value.(*visit); !v.busy.Load() {
+		if v := seat.Value.(*visit); v.rests.Load() != 0 {
 			return v
 		}
 	}
 	return from.Back().Value.(*visit)
+}
+
+// idleAfter is longer than the pauses of a connection that is in use. To close those would only multiply handshakes.
+const idleAfter = 2 * time.Second
+
+// longestIdle returns nil unless one of the visits has been idle for that long. They may be nil.
+func longestIdle(visits *list.List) (idlest *visit) {
+	if visits == nil {
+		return nil
+	}
+	since := time.Now().Add(-idleAfter).UnixNano()
+	for seat := visits.Front(); seat != nil; seat = seat.Next() {
+		v := seat.Value.(*visit)
+		if rests := v.rests.Load(); rests != 0 && rests <= since {
+			idlest, since = v, rests
+		}
+	}
+	return idlest
 }
 
 // leave is for a connection that has closed. It may be repeated.

@@ -62,7 +62,7 @@ type Survey struct {
 // Suspects reports whether any recorded schema has values that the release may be unable to read.
 func (r Record) Suspects(release Release) bool {
 	return slices.ContainsFunc(r.Schemas, func(e Entry) bool {
-		own, misfits := release.misfits(e)
+		own, misfits := release.obstacles(e)
 		return !e.ReadOnly && own != nil && len(misfits) > 0
 	})
 }
@@ -75,7 +75,7 @@ func (r Record) Survey(ctx context.Context, release Release, census Census) (Sur
 
 func (r Record) survey(ctx context.Context, release Release, census Census, methods bool) (Survey, error) {
 	doubts := func(written Entry) (*Entry, []values.Misfit) {
-		own, misfits := release.misfits(written)
+		own, misfits := release.obstacles(written)
 		if methods && own != nil && (values.HasWords(written.Schema) || values.HasWords(own.Schema)) {
 			misfits = append(misfits, values.Misfit{Why: "may hold a text that this release does not read"})
 		}

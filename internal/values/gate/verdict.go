@@ -88,6 +88,9 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 			misfits = append(misfits, unswept)
 		}
 		for _, m := range misfits {
+			if m.Marked && own.codec.Carries(m) && known(*own) { // a new release must still say that it drops the field
+				continue
+			}
 			list, p := &v.Warnings, Problem{Schema: recorded.Name(), Build: recorded.Build, Detail: m.Error()}
 			if m.Refused && !known(*own) {
 				list = &v.Refusals

@@ -37,6 +37,7 @@
 - [`large_calls_shut_out_all_clients`](bug-large-calls-shut-out-all-clients.md) Nine large calls got every send to their node refused.
 - [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
+- [`late_call_before_version_13`](bug-late-call-before-version-13.md) After a release at version 12, a late call is paid twice.
 - [`later_timer_passes_a_chain_after_an_outage`](bug-later-timer-passes-a-chain-after-an-outage.md) After an outage, a later timer passes a chain of earlier ones.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`lone_call_waits_among_hung_ones`](bug-lone-call-waits-among-hung-ones.md) A lone call waits among calls that hang.

@@ -12,7 +12,7 @@
 
 **Test.** `TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator`.
 
-**What is left.** A call that a timer or a sequel makes only after the release is not parked, and is paid twice: `TestBugMadeUpKeyChangesACallsKey`. Decision 355 says why that is still open.
+**The other half** was a call that a timer or a sequel makes only after the release. It is now parked too, until the books are settled: [decision 410](../../decisions/410-late-calls-wait-until-the-books-are-settled.md).
 
 **Cost.** An operator's retry after a restore or a recovery.
 

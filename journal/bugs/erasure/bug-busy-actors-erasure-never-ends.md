@@ -9,3 +9,7 @@
 **Test.** `TestErasureIsFinishedThoughLaterOnesOvertakeIt`.
 
 **Cost.** One field in such an entry. Each pass still reads all the actor's rows.
+
+**The tester's script still fails about one run in two, and is wrong.** It takes the idle actor's data leaving the disks as the sign that a purge has come, and gives the busy one's 15 s more.
+But the idle one's was never flushed, so it goes when its segment of the log is written over, with no purge. We timed both in two runs, with 300,000 and 200,000 ids, and purges 40 s apart after the first.
+The idle one's data went at 32 and 24 s from the start, before any purge. The busy one's went at 62 s in both, with the first, which comes a minute after a start. So the promise held, and no code changed.

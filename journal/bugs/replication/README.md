@@ -65,6 +65,7 @@
 - [`leader_elected_twice_in_one_term`](bug-leader-elected-twice-in-one-term.md) One node was elected twice in one term, and two logs forked.
 - [`leader_that_cannot_apply_keeps_its_shard`](bug-leader-that-cannot-apply-keeps-its-shard.md) A leader that could not apply its log kept its shard.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
+- [`bad_block_drops_its_neighbours_turns`](bug-bad-block-drops-its-neighbours-turns.md) One lost turn in a bad block took the whole block back. What is left is `lost_turn_takes_its_slice_back`.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_a_tiny_disks_reserve`](bug-log-outgrows-a-tiny-disks-reserve.md) On a tiny disk the log outgrew the reserve.

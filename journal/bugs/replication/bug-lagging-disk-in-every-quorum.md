@@ -13,9 +13,11 @@
   Also, a move that was planned just before the death goes on, and drops a sound replica while it keeps the dead one. That is what puts the slow disk into that shard's every quorum.
 
 **What was tried.** [Ballots now wait for the slow vote](bug-slow-vote-is-thrown-away.md), and [a sound leader keeps its shard](bug-hand-back-waits-for-a-slow-vote.md).
-In 9000379 the longest wait of a fee fell from 53 s to 18.5. 9000387 is as it was. Left to try: a node that knows its disk to lag stands last, and a move drops no sound voter while its target has a dead one.
+In 9000379 the longest wait of a fee fell from 53 s to 18.5. A node whose own syncs take over 100 ms now stands last, and 9000387 passes.
+That took 9000176 from two waits of up to 19.3 s to one of 17.8. In 9000379 the slow node's writes wait 12 s for a flush and a checkpoint just after it is promoted, which confirms the brake.
+We also had a slow leader keep its shard while every quorum needs it. 9000176 then passed its 3 GiB, so that has no verdict, and is left out. Left to try: a move that drops no sound voter while its target has a dead one.
 
-**Test.** `make sim SEEDS="9000379 9000387"` fails. CI does not run these.
+**Test.** `make sim SEEDS="9000176 9000379"` fails. CI does not run these.
 
 ## Runs that pass 3 GiB
 

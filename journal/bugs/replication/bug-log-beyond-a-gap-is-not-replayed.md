@@ -52,7 +52,7 @@ and outlives the log. If the donor's log reaches back to the first write in a da
 | Cross only a gap of empty entries | Passes the test, and helps nobody. |
 | **First writes, only while somebody lags** | Chosen: about a row a slice at most. A healthy group only scans each batch's keys. |
 
-**Tests.** `TestLogBeyondAGapIsReplayed` is the open test, unchanged. `TestGapIsCrossedOnlyIfItLeftTheBadBlockAlone` has the gap end just before the block's first write, and just after. Its machine writes the shard's value into each row.
+**Tests.** `TestLogBeyondAGapIsReplayed` is the open test, unchanged. `TestGapIsCrossedForJustTheSlicesThatItLeftAlone` has the gap end just before the block's first write, and just after. Its machine writes the shard's value into each row.
 
 ## What is left
 
@@ -60,4 +60,4 @@ and outlives the log. If the donor's log reaches back to the first write in a da
   On a busy shard a long gap writes every slice, so the fix helps with short gaps and quiet slices.
 - The trail does not lead through a split that the keeper has missed, or through a snapshot that the donor has taken. Nor does it exist if the donor restarted before the keeper counted as lagging.
 
-The neighbours' turns are open as `bad_block_drops_its_neighbours_turns`, and [could be saved](../../decisions/356-twelve-proofs-checked.md).
+The other slices of the block [have been saved since](bug-bad-block-drops-its-neighbours-turns.md).

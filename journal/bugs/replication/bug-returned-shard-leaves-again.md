@@ -11,7 +11,7 @@ and before the shard counts as that node's busiest. A moment later the same load
 **Fix.** The balancer remembers the usual load that a shard was given back to. The shard does not leave for load again until that has changed by the narrow margin, either way, or six hours have passed.
 It still leaves a node that is slower than another, and that node's other shards may leave as before.
 
-**Tests.** [returned.txt](../../../internal/cluster/placement/testdata/hosting/returned.txt) has both cases. The property test is unchanged, and has passed 30,000 cases. A search of clusters of three to six nodes,
+**Tests.** A transcript had both cases, until [the balancer was replaced](../../decisions/382-hosting-by-capacity.md). The property test is unchanged, and has passed 30,000 cases. A search of clusters of three to six nodes,
 with more light loads, found a third move in 37 of 73,155 cases before the fix, and in none of 75,256 after it. That is no proof that there is none.
 
 **Cost.** A node that begins to stand in for others, or that stands out only because nodes other than the shard's replicas grow idle, keeps such a shard for up to six hours. No other transcript changed. A new leader of the directory forgets all this.

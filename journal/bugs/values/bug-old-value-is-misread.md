@@ -15,7 +15,7 @@ The gate on deploys could not help, since its record begins with the upgrade.
 | Refuse whenever the stamp differs at all | Stops a plain struct that has gained a field beside a decimal, for which the rules are exact. |
 | **Refuse where the stamp differs in or beneath a type with marshalers** | Chosen. Only a recorded difference counts, so an unchanged type is never stopped. |
 
-The check is `internal/values/frozen/changed.go`. It compares the shape, a union's listed kinds, and a binary state's layout, hidden fields and held types. It runs after the reader, whose errors say more.
+The check is `internal/migrate/frozen/changed.go`. It compares the shape, a union's listed kinds, and a binary state's layout, hidden fields and held types. It runs after the reader, whose errors say more.
 A refused value waits, and the sweep lists it. The remedy is a `Migrate` or `Convert` from the type as it was, or `actor.ReadsOldValues`, which leaves the verdict to the reader as before.
 
 The declaration was not in the first plan. It is needed because adding a field used to be free, so one version of a state may have several shapes, and one `Migrate` fits only one of them.

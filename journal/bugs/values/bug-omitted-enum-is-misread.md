@@ -10,7 +10,7 @@ No reader can tell whether the name has moved, but it can see the danger: the va
 | Ask at the upgrade, as for other marshalers | It would stop every program with such an enum, though no cluster that began at version 8 or later has such values. |
 | **Ask when such a value is met** | Chosen. It waits, and the sweep lists it, until the program declares the enum unchanged or converts from it. |
 
-The price is that an unchanged program with values so old must add a line, and may learn that only after the upgrade. The check is `internal/values/frozen/unnamed_zeros.go`.
+The price is that an unchanged program with values so old must add a line, and may learn that only after the upgrade. The check is `internal/migrate/frozen/unnamed_zeros.go`.
 Its first form refused a sound pair at version 10, so it now asks only where the writer could have omitted that enum.
 
 ## Names that no stamp has

@@ -9,7 +9,9 @@ its one probe was already there, and a node holds a probe for 2 s unless it has 
 
 **The fix.** A time-out drops the route, but leaves the host's word. That is kept only while the host is being probed, and ends when a probe fails.
 
-**Test.** `TestBugTimeOutStallsSoundShard`.
+**Test.** `TestBugTimeOutStallsSoundShard`. Since decision 380 its freeze of 300 ms could move the sound shard, if the test had cut a follower off from the host.
+So it takes two shards that share only the host. Asking `/placement` in each round did not help: that names the preferred host.
+With the fix undone, all five rounds fail on each of 20 seeds.
 
 **Cost.** Callers who allow less than a dial takes may be sent to a dead host until the probe that is under way has failed, which is at most 7 s. Not measured.
 

@@ -48,6 +48,7 @@ func forcedRecovery(s *stage) {
 	s.newFault("replace", returning).stopFor(0, killAndWipe, returning)
 	s.awaitWhole("recover")
 	s.exits("recover", 0, laggard, "calls", "release", "--yes")
+	s.exits("recover", 0, laggard, "calls", "settle", "--yes")
 	s.deal("kill-all", "restart", "empty")
 	s.finish()
 }

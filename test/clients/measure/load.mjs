@@ -6,7 +6,7 @@ import { setTimeout } from "node:timers/promises";
 
 const { Client } = await import(resolve(process.argv[2], "index.js"));
 const { trusting } = await import(resolve(process.argv[2], "node.js"));
-const { urls, ca, token_file, callers, rate, seconds } = JSON.parse(process.argv[3]);
+const { urls, ca, token_file, callers, rate, seconds, keys } = JSON.parse(process.argv[3]);
 const client = new Client({ urls, token: readFileSync(token_file, "utf8"), fetch: trusting(readFileSync(ca, "utf8")) });
 const positions = new Map();
 const latencies = [];
@@ -14,7 +14,7 @@ const start = performance.now();
 const end = start + 1000 * seconds;
 
 async function send(due) {
-  const key = `s${Math.floor(100_000 * Math.random() ** 2)}`; // low numbers are the busy ones
+  const key = `s${Math.floor(keys * Math.random() ** 2)}`; // low numbers are the busy ones
   const position = (positions.get(key) ?? 0) + 1;
   positions.set(key, position);
   const ack = await client.actor("shipment", key).send("payment", { cents: 1 });

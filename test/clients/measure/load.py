@@ -19,7 +19,7 @@ end = start + settings["seconds"]
 
 
 def send(due):
-    key = f"s{int(100_000 * random.random() ** 2)}"  # low numbers are the busy ones
+    key = f"s{int(settings['keys'] * random.random() ** 2)}"  # low numbers are the busy ones
     ack = client.actor("shipment", key).send("payment", {"cents": 1})
     answers.append((key, ack.position, ack.reply["events"]))
     if due > start + 1:

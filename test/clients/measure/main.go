@@ -27,6 +27,7 @@ var (
 	nodes   = flag.Int("nodes", 5, "the cluster's size")
 	callers = flag.Int("callers", 256, "how many send at once, each waiting for its answer")
 	rate    = flag.Int("rate", 0, "sends a second, in an open loop; 0 for as many as the callers can")
+	actors  = flag.Int("keys", 100_000, "how many actors there are; low numbers are the busy ones")
 	seconds = flag.Int("seconds", 10, "how long to send")
 )
 
@@ -58,7 +59,7 @@ func measure(command []string) error {
 	}
 	settings, _ := json.Marshal(map[string]any{ // strings and numbers always encode
 		"urls": urls, "ca": c.Keys.Path(keys.CAFile), "token_file": c.Keys.Path(keys.AdminTokenFile),
-		"callers": *callers, "rate": *rate, "seconds": *seconds,
+		"callers": *callers, "rate": *rate, "seconds": *seconds, "keys": *actors,
 	})
 	load := exec.Command(command[0], append(command[1:], string(settings))...)
 	load.Stderr = os.Stderr

@@ -21,6 +21,8 @@ type Release struct {
 	migrated bool  // its state is of a later version, which the other must refuse
 	save     func(value any) (stored, error)
 	read     func(stored) error // leaves the value in got
+	// change, for a state, takes a turn that replaces it with a value.
+	change func(stored, any) (stored, error)
 	// replace, if not nil, has the ways to overwrite or delete the value without reading it.
 	replace map[string]func(stored) error
 
@@ -173,11 +175,12 @@ func State[S any](migrations ...actor.Part[S]) Release {
 		s.state, err = p.typ.RewriteState(s.state)
 		return s, err
 	}
-	r.save = func(value any) (stored, error) {
+	r.change = func(s stored, value any) (stored, error) {
 		given = value
-		out, err := p.turn("read", stored{})
+		out, err := p.turn("read", s)
 		return stored{state: out.State}, err
 	}
+	r.save = func(value any) (stored, error) { return r.change(stored{}, value) }
 	return r
 }
 

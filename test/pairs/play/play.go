@@ -29,7 +29,9 @@ type Pair struct {
 	Appends bool
 	// Sealed says that the types are declared ByMethods, and Free that New has only changes that need no declaration.
 	Sealed, Free bool
-	Third        *Third // if any
+	// Carries says that New has only gained fields, which Old is to keep through its turns.
+	Carries bool
+	Third   *Third // if any
 }
 
 // The verdicts on one passage of a value from a writer to a reader.
@@ -116,6 +118,10 @@ func (p Pair) play() *Report {
 			report.note(FalseRefusal, "%s does not start: %v", s.name, s.err)
 			return report
 		}
+	}
+	if p.Carries {
+		report.rollBack(p)
+		return report
 	}
 	if version > lastOldVersion {
 		if p.Third != nil && p.Third.err != nil {

@@ -2,7 +2,6 @@ import json
 import random
 import re
 import time
-import uuid
 from collections.abc import Generator, Iterator
 from contextlib import closing
 from typing import Any
@@ -12,7 +11,7 @@ from ._body import encode
 from ._browse import Pending, entries, pending_of
 from ._documents import Ack, Snapshot, Turn, decode, parse
 from ._errors import Problem, Unknown, problem_of
-from ._exchange import ACK, Request
+from ._exchange import ACK, Request, draw_id
 from ._hash import slice_of
 from ._limits import check_sizes
 from ._lines import Joined
@@ -53,7 +52,7 @@ class Actor:
 
     def _request(self, message: str, body: Any, id: str | None) -> Request:
         if id is None:
-            id = str(uuid.uuid4())
+            id = draw_id()
         elif not isinstance(id, str):
             raise TypeError(f"an id is a str, not {type(id).__name__}")
         elif _UNFIT_FOR_A_HEADER.search(id):

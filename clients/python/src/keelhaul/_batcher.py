@@ -20,6 +20,7 @@ from contextlib import contextmanager, suppress
 from http.client import HTTPException
 from typing import Any
 
+from ._chain import Ride
 from ._errors import problem_of, verdict_of
 from ._exchange import ACK, ANSWER_WITHIN, ATTEMPT, BROKEN, Answer, Node, Rejected, Request, has_members, next_attempt
 
@@ -73,7 +74,8 @@ class Batcher:
         was_uncertain, request.uncertain = request.uncertain, True  # once it joins, it cannot be taken back
         led: _Batch | None = None
         try:
-            batch, index = self._join(request, patience)
+            ride = request.board() if request.board else None
+            batch, index = self._join(request, ride, patience)
             if index == 0:
                 led = batch
                 with self._turn(batch):
@@ -89,10 +91,14 @@ class Batcher:
 
         if not isinstance(batch.outcome, Answer):
             request.uncertain = was_uncertain or batch.request.uncertain
+            if ride:
+                ride.failed(batch.request.uncertain)
             if batch.outcome is None:
                 return self._node.fetch(request, min(patience, max(deadline - time.monotonic(), 0.001)))
             raise batch.outcome
         results, waited, retry_after = batch.outcome
+        if ride:
+            ride.answered(results[index + 1 : index + 1 + len(ride.riders)])
         result = results[index]
         if result["status"] == 200:
             return Answer(result, waited, 0)
@@ -100,18 +106,22 @@ class Batcher:
         request.uncertain = was_uncertain or rejected.uncertain
         raise rejected
 
-    def _join(self, request: Request, patience: float) -> tuple[_Batch, int]:
+    def _join(self, request: Request, ride: Ride | None, patience: float) -> tuple[_Batch, int]:
+        sends, entries = ([request, *ride.riders], [request.entry, *ride.entries]) if ride else ([request], [request.entry])
+        doubts = tuple(doubt for send in sends for doubt in send.doubts)
         with self._lock:
             batch = self._gathering = self._gathering or _Batch(request)
-            batch.entries.append(request.entry)
-            request.attempts.append(batch.request.headers[ATTEMPT])
-            batch.request.doubts += request.doubts
+            index = len(batch.entries)
+            batch.request.doubts += doubts
+            batch.entries += entries
+            for send in sends:
+                send.attempts.append(batch.request.headers[ATTEMPT])
             batch.request.deadline = min(batch.request.deadline, request.deadline)
-            batch.size, batch.patience = batch.size + len(request.entry), min(batch.patience, patience)
-            if len(batch.entries) == MAX_SENDS or batch.size >= FULL_BYTES:
+            batch.size, batch.patience = batch.size + sum(map(len, entries)), min(batch.patience, patience)
+            if len(batch.entries) >= MAX_SENDS or batch.size >= FULL_BYTES:
                 self._gathering = None
                 batch.nudges.put(None)
-            return batch, len(batch.entries) - 1
+            return batch, index
 
     @contextmanager
     def _turn(self, batch: _Batch) -> Iterator[None]:

@@ -10,6 +10,8 @@ from typing import Any, NoReturn
 from ._errors import Problem
 from ._limits import MAX_BODY
 
+_SHORTEST = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
 
 class Members(list[tuple[str, Any]]):
     """A JSON object, with any name that it has twice."""
@@ -19,7 +21,7 @@ def encode(body: Any) -> bytes:
     """Write a value in its shortest form, so that it fits a limit if it can. Bytes are JSON already."""
     if isinstance(body, bytes | bytearray):
         return read(bytes(body))[0]
-    return json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+    return _SHORTEST.encode({} if body is None else body).encode()
 
 
 def read(body: bytes) -> tuple[bytes, Any]:

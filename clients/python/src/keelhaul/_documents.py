@@ -3,6 +3,7 @@
 import json
 from dataclasses import dataclass, fields
 from decimal import Decimal
+from functools import cache
 from typing import TYPE_CHECKING, Any, TypeVar
 
 if TYPE_CHECKING:
@@ -56,8 +57,13 @@ _D = TypeVar("_D", bound="DataclassInstance")
 
 def decode(kind: type[_D], document: dict[str, Any]) -> _D:
     """Take the fields that we know, and leave any that a newer node has added."""
-    names = {f.name.rstrip("_"): f.name for f in fields(kind)}
+    names = _names(kind)
     return kind(**{names[key]: value for key, value in document.items() if key in names})
+
+
+@cache
+def _names(kind: Any) -> dict[str, str]:
+    return {f.name.rstrip("_"): f.name for f in fields(kind)}
 
 
 def parse(text: str | bytes) -> Any:

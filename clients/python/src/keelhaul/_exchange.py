@@ -1,5 +1,6 @@
 """One attempt at one node."""
 
+import hashlib
 import itertools
 import json
 import math
@@ -13,13 +14,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from typing import Any, NamedTuple, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
 from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, HISTORY, Identity
+
+if TYPE_CHECKING:
+    from ._chain import Ride
 
 ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
 LONGEST_RETRY_AFTER = 60  # seconds
@@ -40,15 +44,23 @@ MAX_INTERIM_ANSWERS = 32
 ATTEMPT = "Keelhaul-Attempt"
 DOUBT = "Keelhaul-Doubt-Seconds"
 _names: dict[int, str] = {}  # by process
-_numbers = itertools.count(1)
+_secrets: dict[int, bytes] = {}  # likewise
+_numbers, _ids = itertools.count(1), itertools.count()
 if hasattr(os, "register_at_fork"):  # a process may have the pid of an ancestor
     os.register_at_fork(after_in_child=_names.clear)
+    os.register_at_fork(after_in_child=_secrets.clear)
 
 
 def next_attempt() -> bytes:
     """Number a request, so that a node can tell a delayed copy of a message from one that is sent anew."""
     name = _names.get(os.getpid()) or _names.setdefault(os.getpid(), uuid.uuid4().hex)
     return b"%b %d" % (name.encode(), next(_numbers))
+
+
+def draw_id() -> str:
+    """Return a random UUID. To ask the system for each would give up the GIL, and a busy process is slow to get it back."""
+    secret = _secrets.get(os.getpid()) or _secrets.setdefault(os.getpid(), os.urandom(32))
+    return str(uuid.UUID(bytes=hashlib.blake2b(b"%d" % next(_ids), key=secret, digest_size=16).digest(), version=4))
 
 
 Moment = tuple[float, float]  # by the monotonic and the wall clock
@@ -78,6 +90,7 @@ class Request:
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
     attempts: list[bytes] = field(default_factory=list)  # that have carried it, as `next_attempt` named them
+    board: "Callable[[], Ride | None] | None" = None  # takes along the sends that wait behind it
 
     def took(self, number: object) -> bool:
         """Whether the attempt that a node says took the turn was one of this call's."""

@@ -1,12 +1,14 @@
 """Finds an actor's slice, by which the routes say where it lives. The function is frozen."""
 
 import struct
+from functools import lru_cache
 
 _MASK = 2**64 - 1
 _P1, _P2, _P3 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9
 _P4, _P5 = 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5
 
 
+@lru_cache(maxsize=1024)  # of busy actors
 def slice_of(type: str, key: str) -> int:
     """Return the top 14 bits of XXH64 of "type/key"."""
     return _xxh64(f"{type}/{key}".encode()) >> 50

@@ -1,4 +1,4 @@
-"""Keeps each actor's messages in order, by having one in flight at a time.
+"""Keeps each actor's messages in order, by having one in flight at a time, or one chain of them (see _chain).
 
 That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply
 it after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the
@@ -25,10 +25,11 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count
+from itertools import count, islice
 from typing import Any, NamedTuple
 
-from ._errors import Blocked, Problem, Unavailable
+from ._chain import RIDERS_BYTES, Reach, Ride
+from ._errors import Blocked, Problem, Unavailable, problem_of
 from ._exchange import Moment, Request, moment
 from ._nodes import Nodes
 
@@ -98,12 +99,26 @@ class _Kept(NamedTuple):
     request: Request
 
 
+class _Turn:
+    """A caller's place in a line."""
+
+    __slots__ = ("wakes", "id", "rider", "result", "released")
+
+    def __init__(self, id: str, rider: Request | None) -> None:
+        self.wakes: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
+        self.id = id
+        self.rider = rider  # its message, for as long as an earlier one may take that along
+        self.result: Any = None  # if one has, and the id is spent
+        self.released = False  # that one's caller has then taken it out of the line, and passes the line on
+
+
 @dataclass
 class _Line:
     # The callers, in the order in which they came; the first has the line. A lock would let a late one barge in.
-    turns: "deque[queue.SimpleQueue[None]]" = field(default_factory=deque)
+    turns: deque[_Turn] = field(default_factory=deque)
     places: "count[int]" = field(default_factory=count)
     ids: Counter[str] = field(default_factory=Counter)  # of their messages
+    reach: Reach = field(default_factory=Reach)
     doubt: Request | None = None
     kept: dict[str, _Kept] = field(default_factory=dict)  # by id, the messages that were left here with Unknown
     # A type's line has these instead: the arrivals that have callers, and by their places those that were left.
@@ -112,6 +127,19 @@ class _Line:
 
     def has(self, id: str) -> bool:
         return id in self.ids or id in self.kept or self.doubt is not None and self.doubt.id == id
+
+    def is_first(self, turn: _Turn) -> bool:
+        try:
+            return self.turns[0] is turn
+        except IndexError:  # it has just been released
+            return False
+
+    def remove(self, turn: _Turn) -> None:
+        if turn in self.turns:  # unless it was interrupted on its way in, or on its first way out
+            self.turns.remove(turn)
+            self.ids[turn.id] -= 1
+            if self.ids[turn.id] <= 0:
+                del self.ids[turn.id]
 
     def keep(self, place: int, request: Request) -> None:
         request.undeniable = True
@@ -244,8 +272,10 @@ class Lines:
 
         def gave_up(line: _Line, place: int) -> None:
             with self._lock(actor):
-                if not tried and (request.undeniable or request.id in line.kept):
+                if not tried and (request.uncertain or request.undeniable or request.id in line.kept):
                     line.keep(place, request)
+            if not tried and request.uncertain:  # it has been a rider
+                self._starts.note(actor, request, False)
 
         def send(line: _Line, place: int, _: Joined) -> Any:
             nonlocal tried
@@ -253,7 +283,7 @@ class Lines:
             tried = True
             self._starts.share(actor, request)
             try:
-                ack = self._settle(actor, line, request, deadline)
+                ack = (self._settle if joined else self._lead)(actor, line, request, deadline)
             except BaseException as error:
                 if isinstance(error, Problem) and (error.code in FINAL or error.settled):
                     self._starts.end(actor, request)
@@ -263,7 +293,59 @@ class Lines:
             self._starts.end(actor, request)
             return ack
 
-        return self._in_turn(actor, deadline, send, request, lambda _: joined and joined(), gave_up)
+        return self._in_turn(actor, deadline, send, request, lambda _: joined and joined(), gave_up, may_ride=not joined)
+
+    def _lead(self, actor: str, line: _Line, request: Request, deadline: float) -> Any:
+        """Settle a message, whose first attempt takes along some that wait behind it."""
+        turns: list[_Turn] = []
+        ride: Ride | None = None
+
+        def board() -> Ride | None:
+            nonlocal ride
+            request.board = None
+            if len(line.turns) == 1:
+                return None
+            riders, room = [], RIDERS_BYTES
+            with self._lock(actor):
+                for turn in islice(line.turns, 1, 1 + (0 if line.kept or line.doubt else line.reach.riders())):
+                    rider = turn.rider
+                    if not rider or rider.undeniable or rider.repeats or len(rider.entry) > room:
+                        break
+                    room -= len(rider.entry)
+                    riders.append(rider)
+                    turns.append(turn)
+                ride = Ride(request, riders) if riders else None
+            return ride
+
+        request.board, began, had_turn = board, time.monotonic(), False
+        try:
+            ack = self._settle(actor, line, request, deadline)
+            had_turn = True
+            return ack
+        finally:
+            request.board = None
+            took = time.monotonic() - began
+            if ride and self._release(actor, line, turns, ride) < len(turns):
+                line.reach.broke(took)
+            elif had_turn and len(line.turns) + len(turns) > 1:
+                line.reach.answered(1 + len(turns), took)
+
+    def _release(self, actor: str, line: _Line, turns: list[_Turn], ride: Ride) -> int:
+        """Let the riders go whose ids are spent, and return how many those are."""
+        released = 0
+        with self._lock(actor):
+            for turn, rider, result in zip(turns, ride.riders, ride.results):
+                if result["status"] != 200 and result["code"] not in FINAL:
+                    continue
+                released += 1
+                if turn.rider:  # or else its caller has left, and it is kept
+                    rider.uncertain, rider.undeniable = False, result["status"] == 200
+                    turn.result = result
+                    turn.wakes.put(None)
+                    line.remove(turn)
+                    turn.released = True
+                line.kept.pop(rider.id, None)
+        return released
 
     def forget(self, type: str, actor: str, id: str, deadline: float) -> None:
         """Drop the message in doubt, if it has this id."""
@@ -312,6 +394,7 @@ class Lines:
         request: Request | None = None,
         entered: Callable[[_Line], object] = lambda line: None,
         gave_up: Callable[[_Line, int], None] = lambda line, place: None,
+        may_ride: bool = False,
     ) -> Any:
         """Run `use` with the line to itself, its place, and a way to leave it early.
 
@@ -319,16 +402,17 @@ class Lines:
         """
 
         def leave() -> None:
-            with lock:
-                self._leave(actor, turn, id)
+            if not turn.released:
+                with lock:
+                    self._leave(actor, turn)
 
         lock = self._lock(actor)
-        turn: queue.SimpleQueue[None] = queue.SimpleQueue()  # a Condition may be interrupted as it takes the lock again
         id = request.id if request else ""
+        turn = _Turn(id, None)
         place = None
         try:
             with lock:
-                line = self._lines.setdefault(actor, _Line())
+                line = self._lines.get(actor) or self._lines.setdefault(actor, _Line())
                 repeat = line.has(id)
                 line.turns.append(turn)
                 line.ids[id] += 1
@@ -337,15 +421,22 @@ class Lines:
                     request.undeniable = repeat
                     request.repeats = moment() if repeat else None
                     self._starts.share(actor, request)
+                    turn.rider = request if may_ride and request.entry else None
             entered(line)
-            while line.turns[0] is not turn:
+            while not (turn.result or line.is_first(turn)):  # without the lock, for which a chain's riders would queue
                 if (left := deadline - time.monotonic()) <= 0:
                     raise Unavailable("the time ran out behind earlier messages")
                 with suppress(queue.Empty):
-                    turn.get(timeout=min(left, threading.TIMEOUT_MAX))
-            return use(line, place, leave)
+                    turn.wakes.get(timeout=min(left, threading.TIMEOUT_MAX))
+            if not turn.result:
+                return use(line, place, leave)
+            if turn.result["status"] != 200:
+                raise problem_of(turn.result)
+            return turn.result
         except BaseException:
-            if place is not None:
+            with lock:
+                turn.rider = None
+            if place is not None and not turn.result:
                 gave_up(line, place)
             raise
         finally:
@@ -355,16 +446,12 @@ class Lines:
                 leave()
                 raise
 
-    def _leave(self, actor: str, turn: "queue.SimpleQueue[None]", id: str) -> None:
+    def _leave(self, actor: str, turn: _Turn) -> None:
         line = self._lines.get(actor)
         if line is None:
             return
-        if turn in line.turns:  # unless it was interrupted on its way in, or on its first way out
-            line.turns.remove(turn)
-            line.ids[id] -= 1
-            if line.ids[id] <= 0:
-                del line.ids[id]
+        line.remove(turn)
         if line.turns:
-            line.turns[0].put(None)
+            line.turns[0].wakes.put(None)
         elif not (line.doubt or line.kept or line.left):
             del self._lines[actor]

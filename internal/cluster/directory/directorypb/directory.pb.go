@@ -136,10 +136,16 @@ type Settings struct {
 	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
 	CallsReleased      uint64                 `protobuf:"fixed64,90,opt,name=calls_released,json=callsReleased,proto3" json:"calls_released,omitempty"`
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
-	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"` // from cluster version 12
+	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"`  // from cluster version 12
+	CallsUnsettled     bool                   `protobuf:"varint,410,opt,name=calls_unsettled,json=callsUnsettled,proto3" json:"calls_unsettled,omitempty"` // from cluster version 13
+	BackupDated        bool                   `protobuf:"varint,365,opt,name=backup_dated,json=backupDated,proto3" json:"backup_dated,omitempty"`          // from cluster version 13
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	ServiceHolds       []*ServiceHolds        `protobuf:"bytes,440,rep,name=service_holds,json=serviceHolds,proto3" json:"service_holds,omitempty"`                // by name; from cluster version 13
+	RetentionSetMs     int64                  `protobuf:"varint,441,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`       // likewise
+	LeastRetentionMs   int64                  `protobuf:"varint,442,opt,name=least_retention_ms,json=leastRetentionMs,proto3" json:"least_retention_ms,omitempty"` // likewise
+	Archive            *Archiving             `protobuf:"bytes,420,opt,name=archive,proto3" json:"archive,omitempty"`                                              // from cluster version 13
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -307,6 +313,20 @@ func (x *Settings) GetCallHoldsMs() []int64 {
 	return nil
 }
 
+func (x *Settings) GetCallsUnsettled() bool {
+	if x != nil {
+		return x.CallsUnsettled
+	}
+	return false
+}
+
+func (x *Settings) GetBackupDated() bool {
+	if x != nil {
+		return x.BackupDated
+	}
+	return false
+}
+
 func (x *Settings) GetAncestor() uint64 {
 	if x != nil {
 		return x.Ancestor
@@ -328,6 +348,119 @@ func (x *Settings) GetLeaptTo() uint64 {
 	return 0
 }
 
+func (x *Settings) GetServiceHolds() []*ServiceHolds {
+	if x != nil {
+		return x.ServiceHolds
+	}
+	return nil
+}
+
+func (x *Settings) GetRetentionSetMs() int64 {
+	if x != nil {
+		return x.RetentionSetMs
+	}
+	return 0
+}
+
+func (x *Settings) GetLeastRetentionMs() int64 {
+	if x != nil {
+		return x.LeastRetentionMs
+	}
+	return 0
+}
+
+func (x *Settings) GetArchive() *Archiving {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// Archiving is api.Archiving.
+type Archiving struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Mark          string                 `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	KeepMs        int64                  `protobuf:"varint,3,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
+	BaseEveryMs   int64                  `protobuf:"varint,4,opt,name=base_every_ms,json=baseEveryMs,proto3" json:"base_every_ms,omitempty"`
+	CutEveryMs    int64                  `protobuf:"varint,5,opt,name=cut_every_ms,json=cutEveryMs,proto3" json:"cut_every_ms,omitempty"`
+	StartedMs     int64                  `protobuf:"varint,6,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archiving) Reset() {
+	*x = Archiving{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archiving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archiving) ProtoMessage() {}
+
+func (x *Archiving) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archiving.ProtoReflect.Descriptor instead.
+func (*Archiving) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Archiving) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Archiving) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
+func (x *Archiving) GetKeepMs() int64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
+func (x *Archiving) GetBaseEveryMs() int64 {
+	if x != nil {
+		return x.BaseEveryMs
+	}
+	return 0
+}
+
+func (x *Archiving) GetCutEveryMs() int64 {
+	if x != nil {
+		return x.CutEveryMs
+	}
+	return 0
+}
+
+func (x *Archiving) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
+}
+
 type Schemas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -338,7 +471,7 @@ type Schemas struct {
 
 func (x *Schemas) Reset() {
 	*x = Schemas{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +483,7 @@ func (x *Schemas) String() string {
 func (*Schemas) ProtoMessage() {}
 
 func (x *Schemas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +496,7 @@ func (x *Schemas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schemas.ProtoReflect.Descriptor instead.
 func (*Schemas) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Schemas) GetStamp() uint64 {
@@ -399,7 +532,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +544,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +557,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetStamp() uint64 {
@@ -526,7 +659,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +671,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +684,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetStamp() uint64 {
@@ -665,7 +798,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +810,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +823,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Promise) GetShard() uint32 {
@@ -728,6 +861,111 @@ func (x *Promise) GetUnreadable() uint32 {
 	return 0
 }
 
+type ServiceHolds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	DatesMs       []int64                `protobuf:"varint,2,rep,packed,name=dates_ms,json=datesMs,proto3" json:"dates_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHolds) Reset() {
+	*x = ServiceHolds{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHolds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHolds) ProtoMessage() {}
+
+func (x *ServiceHolds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHolds.ProtoReflect.Descriptor instead.
+func (*ServiceHolds) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ServiceHolds) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceHolds) GetDatesMs() []int64 {
+	if x != nil {
+		return x.DatesMs
+	}
+	return nil
+}
+
+// ServiceHold holds a service, or with since_ms ends the hold that began then.
+type ServiceHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	SinceMs       int64                  `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHold) Reset() {
+	*x = ServiceHold{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHold) ProtoMessage() {}
+
+func (x *ServiceHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHold.ProtoReflect.Descriptor instead.
+func (*ServiceHold) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ServiceHold) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceHold) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -744,7 +982,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +994,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1007,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -837,7 +1075,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1087,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1100,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reports) GetReports() []*Report {
@@ -896,7 +1134,11 @@ type Request struct {
 	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
 	//	*Request_FinishUnheld
+	//	*Request_Archive
 	//	*Request_ReleaseCalls
+	//	*Request_SettleCalls
+	//	*Request_ServiceHold
+	//	*Request_RetentionMs
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -912,7 +1154,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1166,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1179,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1118,10 +1360,46 @@ func (x *Request) GetFinishUnheld() bool {
 	return false
 }
 
+func (x *Request) GetArchive() *Archiving {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReleaseCalls() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_ReleaseCalls); ok {
 			return x.ReleaseCalls
+		}
+	}
+	return 0
+}
+
+func (x *Request) GetSettleCalls() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SettleCalls); ok {
+			return x.SettleCalls
+		}
+	}
+	return 0
+}
+
+func (x *Request) GetServiceHold() *ServiceHold {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ServiceHold); ok {
+			return x.ServiceHold
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRetentionMs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_RetentionMs); ok {
+			return x.RetentionMs
 		}
 	}
 	return 0
@@ -1260,8 +1538,24 @@ type Request_FinishUnheld struct {
 	FinishUnheld bool `protobuf:"varint,91,opt,name=finish_unheld,json=finishUnheld,proto3,oneof"` // as finish_restore, and releases the calls in the same change; from cluster version 13
 }
 
+type Request_Archive struct {
+	Archive *Archiving `protobuf:"bytes,420,opt,name=archive,proto3,oneof"` // without a place it stops the archive; from cluster version 13
+}
+
 type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
+}
+
+type Request_SettleCalls struct {
+	SettleCalls uint64 `protobuf:"fixed64,410,opt,name=settle_calls,json=settleCalls,proto3,oneof"` // likewise, and says that the services' books are settled; from cluster version 13
+}
+
+type Request_ServiceHold struct {
+	ServiceHold *ServiceHold `protobuf:"bytes,440,opt,name=service_hold,json=serviceHold,proto3,oneof"` // from cluster version 13
+}
+
+type Request_RetentionMs struct {
+	RetentionMs int64 `protobuf:"varint,441,opt,name=retention_ms,json=retentionMs,proto3,oneof"` // likewise
 }
 
 type Request_LeapFrom struct {
@@ -1306,7 +1600,15 @@ func (*Request_FinishRestore) isRequest_Kind() {}
 
 func (*Request_FinishUnheld) isRequest_Kind() {}
 
+func (*Request_Archive) isRequest_Kind() {}
+
 func (*Request_ReleaseCalls) isRequest_Kind() {}
+
+func (*Request_SettleCalls) isRequest_Kind() {}
+
+func (*Request_ServiceHold) isRequest_Kind() {}
+
+func (*Request_RetentionMs) isRequest_Kind() {}
 
 func (*Request_LeapFrom) isRequest_Kind() {}
 
@@ -1321,7 +1623,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1635,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1648,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetOwn() *History {
@@ -1375,7 +1677,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1689,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1702,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *History) GetId() uint64 {
@@ -1443,7 +1745,7 @@ type SetAsideStore struct {
 
 func (x *SetAsideStore) Reset() {
 	*x = SetAsideStore{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1757,7 @@ func (x *SetAsideStore) String() string {
 func (*SetAsideStore) ProtoMessage() {}
 
 func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1770,7 @@ func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideStore.ProtoReflect.Descriptor instead.
 func (*SetAsideStore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAsideStore) GetPath() string {
@@ -1501,7 +1803,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1815,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1828,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -1547,7 +1849,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1861,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1874,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1607,7 +1909,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1921,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1934,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1660,7 +1962,7 @@ type SchemasSwap struct {
 
 func (x *SchemasSwap) Reset() {
 	*x = SchemasSwap{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1974,7 @@ func (x *SchemasSwap) String() string {
 func (*SchemasSwap) ProtoMessage() {}
 
 func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1987,7 @@ func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemasSwap.ProtoReflect.Descriptor instead.
 func (*SchemasSwap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SchemasSwap) GetWas() []byte {
@@ -1712,7 +2014,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +2026,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +2039,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StateChange) GetName() string {
@@ -1776,7 +2078,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2090,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2103,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetCode() string {
@@ -1925,7 +2227,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2239,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2252,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -2056,7 +2358,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2370,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2383,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Usage) GetBusyNs() int64 {
@@ -2118,7 +2420,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2432,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2445,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sweep) GetStart() uint32 {
@@ -2186,7 +2488,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2500,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2513,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -2258,7 +2560,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2572,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2585,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -2395,7 +2697,7 @@ type Bridge struct {
 
 func (x *Bridge) Reset() {
 	*x = Bridge{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2709,7 @@ func (x *Bridge) String() string {
 func (*Bridge) ProtoMessage() {}
 
 func (x *Bridge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2722,7 @@ func (x *Bridge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bridge.ProtoReflect.Descriptor instead.
 func (*Bridge) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bridge) GetRange() *Range {
@@ -2454,7 +2756,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2768,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2781,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2506,7 +2808,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2820,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2833,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2558,7 +2860,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2872,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2885,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2612,7 +2914,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xbf\x05\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe9\a\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2634,10 +2936,25 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bswept_at\x18A \x01(\x04R\asweptAt\x12%\n" +
 	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
 	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\"\n" +
-	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12\x1a\n" +
+	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12(\n" +
+	"\x0fcalls_unsettled\x18\x9a\x03 \x01(\bR\x0ecallsUnsettled\x12\"\n" +
+	"\fbackup_dated\x18\xed\x02 \x01(\bR\vbackupDated\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
-	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
+	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\x12F\n" +
+	"\rservice_holds\x18\xb8\x03 \x03(\v2 .keelhaul.directory.ServiceHoldsR\fserviceHolds\x12)\n" +
+	"\x10retention_set_ms\x18\xb9\x03 \x01(\x03R\x0eretentionSetMs\x12-\n" +
+	"\x12least_retention_ms\x18\xba\x03 \x01(\x03R\x10leastRetentionMs\x128\n" +
+	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingR\aarchive\"\xb3\x01\n" +
+	"\tArchiving\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\tR\x04mark\x12\x17\n" +
+	"\akeep_ms\x18\x03 \x01(\x03R\x06keepMs\x12\"\n" +
+	"\rbase_every_ms\x18\x04 \x01(\x03R\vbaseEveryMs\x12 \n" +
+	"\fcut_every_ms\x18\x05 \x01(\x03R\n" +
+	"cutEveryMs\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\x06 \x01(\x03R\tstartedMs\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
@@ -2682,7 +2999,13 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x05 \x01(\rR\n" +
-	"unreadable\"\xce\x01\n" +
+	"unreadable\"C\n" +
+	"\fServiceHolds\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
+	"\bdates_ms\x18\x02 \x03(\x03R\adatesMs\"B\n" +
+	"\vServiceHold\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -2695,7 +3018,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xae\b\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xfd\t\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -2716,8 +3039,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
-	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12%\n" +
-	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12\x1e\n" +
+	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12:\n" +
+	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingH\x00R\aarchive\x12%\n" +
+	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
+	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12E\n" +
+	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12$\n" +
+	"\fretention_ms\x18\xb9\x03 \x01(\x03H\x00R\vretentionMs\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -2849,77 +3176,84 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),        // 0: keelhaul.directory.Update
 	(*Settings)(nil),      // 1: keelhaul.directory.Settings
-	(*Schemas)(nil),       // 2: keelhaul.directory.Schemas
-	(*Member)(nil),        // 3: keelhaul.directory.Member
-	(*Shard)(nil),         // 4: keelhaul.directory.Shard
-	(*Promise)(nil),       // 5: keelhaul.directory.Promise
-	(*Report)(nil),        // 6: keelhaul.directory.Report
-	(*Reports)(nil),       // 7: keelhaul.directory.Reports
-	(*Request)(nil),       // 8: keelhaul.directory.Request
-	(*Greeting)(nil),      // 9: keelhaul.directory.Greeting
-	(*History)(nil),       // 10: keelhaul.directory.History
-	(*SetAsideStore)(nil), // 11: keelhaul.directory.SetAsideStore
-	(*Entries)(nil),       // 12: keelhaul.directory.Entries
-	(*Entry)(nil),         // 13: keelhaul.directory.Entry
-	(*Cursor)(nil),        // 14: keelhaul.directory.Cursor
-	(*SchemasSwap)(nil),   // 15: keelhaul.directory.SchemasSwap
-	(*StateChange)(nil),   // 16: keelhaul.directory.StateChange
-	(*Answer)(nil),        // 17: keelhaul.directory.Answer
-	(*Counters)(nil),      // 18: keelhaul.directory.Counters
-	(*Usage)(nil),         // 19: keelhaul.directory.Usage
-	(*Sweep)(nil),         // 20: keelhaul.directory.Sweep
-	(*Tally)(nil),         // 21: keelhaul.directory.Tally
-	(*Holding)(nil),       // 22: keelhaul.directory.Holding
-	(*Bridge)(nil),        // 23: keelhaul.directory.Bridge
-	(*ParentLog)(nil),     // 24: keelhaul.directory.ParentLog
-	(*Mark)(nil),          // 25: keelhaul.directory.Mark
-	(*Range)(nil),         // 26: keelhaul.directory.Range
+	(*Archiving)(nil),     // 2: keelhaul.directory.Archiving
+	(*Schemas)(nil),       // 3: keelhaul.directory.Schemas
+	(*Member)(nil),        // 4: keelhaul.directory.Member
+	(*Shard)(nil),         // 5: keelhaul.directory.Shard
+	(*Promise)(nil),       // 6: keelhaul.directory.Promise
+	(*ServiceHolds)(nil),  // 7: keelhaul.directory.ServiceHolds
+	(*ServiceHold)(nil),   // 8: keelhaul.directory.ServiceHold
+	(*Report)(nil),        // 9: keelhaul.directory.Report
+	(*Reports)(nil),       // 10: keelhaul.directory.Reports
+	(*Request)(nil),       // 11: keelhaul.directory.Request
+	(*Greeting)(nil),      // 12: keelhaul.directory.Greeting
+	(*History)(nil),       // 13: keelhaul.directory.History
+	(*SetAsideStore)(nil), // 14: keelhaul.directory.SetAsideStore
+	(*Entries)(nil),       // 15: keelhaul.directory.Entries
+	(*Entry)(nil),         // 16: keelhaul.directory.Entry
+	(*Cursor)(nil),        // 17: keelhaul.directory.Cursor
+	(*SchemasSwap)(nil),   // 18: keelhaul.directory.SchemasSwap
+	(*StateChange)(nil),   // 19: keelhaul.directory.StateChange
+	(*Answer)(nil),        // 20: keelhaul.directory.Answer
+	(*Counters)(nil),      // 21: keelhaul.directory.Counters
+	(*Usage)(nil),         // 22: keelhaul.directory.Usage
+	(*Sweep)(nil),         // 23: keelhaul.directory.Sweep
+	(*Tally)(nil),         // 24: keelhaul.directory.Tally
+	(*Holding)(nil),       // 25: keelhaul.directory.Holding
+	(*Bridge)(nil),        // 26: keelhaul.directory.Bridge
+	(*ParentLog)(nil),     // 27: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 28: keelhaul.directory.Mark
+	(*Range)(nil),         // 29: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
-	2,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
-	3,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
-	4,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	5,  // 4: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
-	6,  // 5: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
-	7,  // 6: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	12, // 7: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	9,  // 8: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
-	3,  // 9: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	6,  // 10: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	16, // 11: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 12: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	15, // 13: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
-	14, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	10, // 15: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
-	10, // 16: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
-	13, // 17: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	9,  // 18: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
-	0,  // 19: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	22, // 20: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	18, // 21: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	11, // 22: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
-	14, // 23: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	19, // 24: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
-	21, // 25: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	20, // 26: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
-	6,  // 27: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	26, // 28: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	25, // 29: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	24, // 30: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	23, // 31: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
-	26, // 32: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
-	25, // 33: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
-	25, // 34: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	3,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
+	4,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
+	5,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
+	7,  // 4: keelhaul.directory.Settings.service_holds:type_name -> keelhaul.directory.ServiceHolds
+	2,  // 5: keelhaul.directory.Settings.archive:type_name -> keelhaul.directory.Archiving
+	6,  // 6: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
+	9,  // 7: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	10, // 8: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	15, // 9: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	12, // 10: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
+	4,  // 11: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	9,  // 12: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	19, // 13: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 14: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	18, // 15: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
+	2,  // 16: keelhaul.directory.Request.archive:type_name -> keelhaul.directory.Archiving
+	8,  // 17: keelhaul.directory.Request.service_hold:type_name -> keelhaul.directory.ServiceHold
+	17, // 18: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	13, // 19: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
+	13, // 20: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
+	16, // 21: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	12, // 22: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
+	0,  // 23: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	25, // 24: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	21, // 25: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	14, // 26: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
+	17, // 27: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	22, // 28: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
+	24, // 29: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	23, // 30: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	9,  // 31: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	29, // 32: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	28, // 33: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	27, // 34: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	26, // 35: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
+	29, // 36: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
+	28, // 37: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
+	28, // 38: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2927,7 +3261,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
@@ -2947,7 +3281,11 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
 		(*Request_FinishUnheld)(nil),
+		(*Request_Archive)(nil),
 		(*Request_ReleaseCalls)(nil),
+		(*Request_SettleCalls)(nil),
+		(*Request_ServiceHold)(nil),
+		(*Request_RetentionMs)(nil),
 		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}
@@ -2956,7 +3294,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,7 +8,7 @@ const pageSize = 25, rereadMs = 10_000;
 export function actorView(actor, signal) {
   const path = actorPath(actor);
   const facts = h('.detail'), problem = h('p.bad'), state = h('.body'), timers = h('.body'), outbox = h('.body');
-  const history = h('.body.history'), pager = h('span.pager'), held = h('.stack.held');
+  const history = h('.body.history'), pager = h('span.pager', {tabindex: -1}), held = h('.stack.held');
   let collections = [];
   let position = 0, pinned; // pinned is the last turn to show, unless that is the latest
   let recoveries, shown;
@@ -16,9 +16,17 @@ export function actorView(actor, signal) {
   function pin(to) {
     pinned = to;
     const first = (pinned ?? position) - pageSize + 1;
-    const go = (label, where) => h('button', {'data-key': label, click: () => { pin(where()); shown = undefined; fill(history); showHistory().catch(complain); }}, label);
+    const go = (label, where) => h('button', {'data-key': label, click: event => turnTo(where(), event.target)}, label);
     refill(pager, pinned !== undefined && [h('span.muted', `paused at turn ${number(pinned)} `), go('Latest', () => undefined)],
       pinned + pageSize < position && go('Newer', () => pinned + pageSize), first > 1 && go('Older', () => (pinned ?? position) - pageSize));
+  }
+
+  function turnTo(last, button) {
+    pin(last);
+    if (!button.isConnected) pager.focus();
+    shown = undefined;
+    fill(history);
+    showHistory().catch(complain);
   }
 
   // Old turns change too: a later one erases them, a recovery replaces them, and they expire.
@@ -86,10 +94,11 @@ function turnRow(t, before, opened) {
   const body = h('details', {toggle: () => fill(whole, json(t.body), t.result && json(t.result))}, h('summary.clip', {click: opened}, json(t.body, 120)));
   const whole = body.appendChild(h('.own'));
   return h(fenced ? 'tr.fenced' : 'tr', {'data-key': `${t.position} ${t.token} ${t.erased} ${JSON.stringify([t.body, t.result]).length}`},
-    h('td.num', t.position), h('td.num', h('span.token', {title: fenced ? 'A new host took over here' : ''}, t.token)), h('td', t.node), h('td.muted', moment(t.time_ms)),
-    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome), ending && h('span.tag', ending)),
+    h('td.num', t.position), h('td.num', h('span.token', {title: fenced ? 'A new host took over here' : ''}, t.token)), h('td', {title: t.build ? `build ${t.build}` : ''}, t.node), h('td.muted', moment(t.time_ms)),
+    h('td', t.message, t.outcome !== 'applied' && h('span.tag', t.outcome), ending && h('span.tag', ending),
+      t.redo_of && h('span.tag', `redo of ${t.redo_of}`)),
     h('td.clip.mono.muted', source),
-    h('td.grow', body, reason && h('p.bad.clip', {title: plain(reason)}, plain(reason))));
+    h('td.grow', t.erased ? h('span.muted', 'erased') : body, reason && h('p.bad.clip', {title: plain(reason)}, plain(reason))));
 }
 
 // A sequel is applied however its call or question ended, so its own outcome does not tell a paid debit from another.

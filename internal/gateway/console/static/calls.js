@@ -15,7 +15,9 @@ export function callsView(_, signal) {
     update({now}) {
       const hold = now.cluster.calls_held;
       refill(notice, hold && h('p.empty.bad', 'Calls are held since a restore or a recovery. Compare them with each service’s books, and then run ',
-        h('code', `keelhaul calls release --hold ${hold} --keys FILE`)));
+        h('code', `keelhaul calls release --hold ${hold} --keys FILE`)),
+      (now.cluster.held_services ?? []).map(s => h('p.empty.bad', `An operator has held the calls to ${s.service}. To let them leave, run `,
+        h('code', `keelhaul calls release --service ${s.service}`))));
     },
   };
 }

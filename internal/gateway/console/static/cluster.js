@@ -21,11 +21,13 @@ export function clusterView() {
   const map = clusterMap();
   const findings = live('Findings', drawFindings), events = live('Events', drawEvents);
   const hot = live('Hot actors', drawHot), repair = live('Repair', drawRepair), balance = live('Balance', drawBalance);
-  const parts = [...plots, map, findings, events, hot, repair, balance];
+  const slow = live('Slowest handlers', drawSlow), failing = live('Failing and refusing handlers', drawFailing);
+  const parts = [...plots, map, findings, events, hot, repair, balance, slow, failing];
   return {
     element: h('.cluster',
       plots.map(p => p.element),
-      h('.wide.stack', map.element, h('.pair', hot.element, h('.stack', repair.element, balance.element))),
+      h('.wide.stack', map.element, h('.pair', hot.element, h('.stack', repair.element, balance.element)),
+        h('.pair', slow.element, failing.element)),
       h('.side.stack', findings.element, events.element)),
     update: timeline => parts.forEach(part => part.update(timeline)),
   };
@@ -37,6 +39,8 @@ function live(title, draw) {
   return {
     element: panel(title, aside, body),
     update(timeline) {
+      // A list of links holds still under the pointer or the focus, or a click would open another row's.
+      if (body.querySelector('a') && body.matches(':hover, :focus-within')) return refill(aside, 'held still');
       const [beside, ...content] = draw(timeline);
       refill(aside, beside);
       refill(body, content);
@@ -61,6 +65,26 @@ function drawHot({now: {load}}) {
   if (!load.hot) return ['', empty(load.measured ? 'No actor is taking turns.' : 'Measuring…')];
   return ['', h('.hot', table(['Actor', 'Host', '', '#Turns/s'], load.hot.map(a =>
     h('tr', {'data-key': a.actor}, h('td.clip', actorLink(a.actor)), h('td.muted', a.node), h('td', meter(a.turns / load.hot[0].turns)), h('td.num', number(Math.round(a.turns)))))))];
+}
+
+// worst lists the handlers for which a figure of their totals is highest.
+const worst = (v, figure) => (v.handlers ?? []).filter(x => figure(x.total) > 0).sort((a, b) => figure(b.total) - figure(a.total)).slice(0, 5);
+
+const handlerRow = (x, ...figures) => h('tr', {'data-key': `${x.type}/${x.message}`},
+  h('td.clip.mono.grow', `${x.type}/${x.message}`), figures.map(n => h('td.num', number(n))));
+
+function drawSlow({now: v}) {
+  const meanMs = total => total.run_ns / 1e6 / total.runs, slow = worst(v, meanMs);
+  return ['in this build', slow.length
+    ? table(['Handler', '#Mean ms', '#Over 100 ms', '#Turns/s'], slow.map(x => handlerRow(x, meanMs(x.total), x.total.slow_runs, x.turns)))
+    : empty('No handler has run.')];
+}
+
+function drawFailing({now: v}) {
+  const failing = worst(v, total => total.failed + total.refused);
+  return ['in this build', failing.length
+    ? table(['Handler', '#Failed', '#Refused', '#Both/s'], failing.map(x => handlerRow(x, x.total.failed, x.total.refused, x.failures + x.refusals)))
+    : empty('No handler has failed or refused.')];
 }
 
 function drawRepair({now: v, repair}) {

@@ -27,18 +27,18 @@ export function orders(done, byLabel) {
   const outcome = h('p.outcome.own');
   const buttons = Object.entries(byLabel).map(([label, order]) => h(`button.${label.toLowerCase()}`, {click: event => give(order, event)}, label));
   async function give(order, event) {
-    if (event.detail > 1) return; // a double click's second half may even meet the next row
-    for (const button of buttons) button.disabled = true;
+    if (event.detail > 1 || event.target.ariaDisabled) return; // a double click's second half may even meet the next row
+    for (const button of buttons) button.ariaDisabled = true; // a disabled one would lose the focus
     fill(outcome, h('span.muted', 'Working…'));
     try {
       const said = await order();
       fill(outcome);
-      if (said) return fill(done, h('p.outcome.empty', h('span.ok', plain(said))));
+      if (said) return fill(done, h('p.outcome.empty', {tabindex: -1}, h('span.ok', plain(said)))).firstChild.focus({preventScroll: true});
     } catch (error) {
       fill(outcome, h('span.bad', plain(error.message)));
       if (!outcome.isConnected) fill(done, outcome);
     }
-    for (const button of buttons) button.disabled = false;
+    for (const button of buttons) button.ariaDisabled = null;
   }
   return {outcome, actions: h('td.actions.own', buttons)};
 }

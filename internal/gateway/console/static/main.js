@@ -14,17 +14,18 @@ const $ = selector => document.querySelector(selector);
 // A node that runs gives its vitals sooner, whatever has become of the others.
 const silenceMs = 2500;
 
-const timeline = new Timeline();
+const timeline = new Timeline(), title = document.title;
 let view, leave;
 
 // A view has an element, and perhaps an update for each new picture of the cluster.
 function route() {
   leave?.abort();
   leave = new AbortController();
-  const [, name = '', rest = ''] = location.hash.split('/');
+  const [, name = '', rest = '', search = ''] = location.hash.split('/');
   const views = {actor: actorView, actors: actorsView, calls: callsView, parked: parkedView};
   try {
-    view = (Object.hasOwn(views, name) ? views[name] : clusterView)(decodeURIComponent(rest), leave.signal);
+    view = (Object.hasOwn(views, name) ? views[name] : clusterView)(decodeURIComponent(rest), leave.signal, decodeURIComponent(search));
+    document.title = name === 'actor' ? `${plain(decodeURIComponent(rest))} · ${title}` : title;
   } catch (error) {
     view = {element: h('p.empty.bad', plain(error.message))};
   }
@@ -87,7 +88,9 @@ $('#find').addEventListener('submit', async event => {
   event.preventDefault();
   const typed = event.target.actor.value.trimStart();
   event.target.reset();
-  location.hash = actorHref(await meant(typed));
+  // A bare key is looked for among the actors of the first type.
+  location.hash = typed.includes('/') ? actorHref(await meant(typed))
+    : `#/actors//${encodeURIComponent(`?${new URLSearchParams({prefix: typed.trim()})}`)}`;
 });
 addEventListener('hashchange', route);
 route();

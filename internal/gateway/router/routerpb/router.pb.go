@@ -150,6 +150,9 @@ type Request struct {
 	//	*Request_Index
 	//	*Request_Values
 	//	*Request_FirstAnswer
+	//	*Request_SearchTurns
+	//	*Request_Redo
+	//	*Request_Usage
 	Work  isRequest_Work `protobuf_oneof:"work"`
 	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
 	// An api.Caller.
@@ -390,6 +393,33 @@ func (x *Request) GetFirstAnswer() *Send {
 	return nil
 }
 
+func (x *Request) GetSearchTurns() *SearchTurns {
+	if x != nil {
+		if x, ok := x.Work.(*Request_SearchTurns); ok {
+			return x.SearchTurns
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRedo() *Redo {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Redo); ok {
+			return x.Redo
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUsage() *Usage {
+	if x != nil {
+		if x, ok := x.Work.(*Request_Usage); ok {
+			return x.Usage
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetSlice() uint32 {
 	if x != nil && x.Slice != nil {
 		return *x.Slice
@@ -505,6 +535,18 @@ type Request_FirstAnswer struct {
 	FirstAnswer *Send `protobuf:"bytes,34,opt,name=first_answer,json=firstAnswer,proto3,oneof"` // only looks for its id, and applies nothing
 }
 
+type Request_SearchTurns struct {
+	SearchTurns *SearchTurns `protobuf:"bytes,440,opt,name=search_turns,json=searchTurns,proto3,oneof"` // from cluster version 13
+}
+
+type Request_Redo struct {
+	Redo *Redo `protobuf:"bytes,441,opt,name=redo,proto3,oneof"` // likewise
+}
+
+type Request_Usage struct {
+	Usage *Usage `protobuf:"bytes,442,opt,name=usage,proto3,oneof"` // likewise
+}
+
 func (*Request_Send) isRequest_Work() {}
 
 func (*Request_Delivery) isRequest_Work() {}
@@ -542,6 +584,12 @@ func (*Request_Index) isRequest_Work() {}
 func (*Request_Values) isRequest_Work() {}
 
 func (*Request_FirstAnswer) isRequest_Work() {}
+
+func (*Request_SearchTurns) isRequest_Work() {}
+
+func (*Request_Redo) isRequest_Work() {}
+
+func (*Request_Usage) isRequest_Work() {}
 
 type Send struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1293,6 +1341,165 @@ func (x *Parked) GetAction() Parked_Action {
 	return Parked_SHOW
 }
 
+// SearchTurns asks for a page of a shard's history.
+type SearchTurns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Search        []byte                 `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"` // an api.TurnSearch, as JSON
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`     // a journal.Cursor
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchTurns) Reset() {
+	*x = SearchTurns{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTurns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTurns) ProtoMessage() {}
+
+func (x *SearchTurns) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTurns.ProtoReflect.Descriptor instead.
+func (*SearchTurns) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SearchTurns) GetSearch() []byte {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+func (x *SearchTurns) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// Usage asks for a page of the count of a shard's rows.
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nth           uint32                 `protobuf:"varint,1,opt,name=nth,proto3" json:"nth,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a journal.Cursor
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Usage) GetNth() uint32 {
+	if x != nil {
+		return x.Nth
+	}
+	return 0
+}
+
+func (x *Usage) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// Redo names one of the actor's refused turns.
+type Redo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redo) Reset() {
+	*x = Redo{}
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redo) ProtoMessage() {}
+
+func (x *Redo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redo.ProtoReflect.Descriptor instead.
+func (*Redo) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Redo) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Redo) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // ListCalls asks for a page of a shard's pending calls.
 type ListCalls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,7 +1512,7 @@ type ListCalls struct {
 
 func (x *ListCalls) Reset() {
 	*x = ListCalls{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1524,7 @@ func (x *ListCalls) String() string {
 func (*ListCalls) ProtoMessage() {}
 
 func (x *ListCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1537,7 @@ func (x *ListCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCalls.ProtoReflect.Descriptor instead.
 func (*ListCalls) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCalls) GetFailing() bool {
@@ -1366,7 +1573,7 @@ type EndCall struct {
 
 func (x *EndCall) Reset() {
 	*x = EndCall{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1585,7 @@ func (x *EndCall) String() string {
 func (*EndCall) ProtoMessage() {}
 
 func (x *EndCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1598,7 @@ func (x *EndCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCall.ProtoReflect.Descriptor instead.
 func (*EndCall) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndCall) GetId() string {
@@ -1426,7 +1633,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1645,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1658,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Await) GetPosition() uint64 {
@@ -1479,7 +1686,7 @@ type ListActors struct {
 
 func (x *ListActors) Reset() {
 	*x = ListActors{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1698,7 @@ func (x *ListActors) String() string {
 func (*ListActors) ProtoMessage() {}
 
 func (x *ListActors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[15]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1711,7 @@ func (x *ListActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActors.ProtoReflect.Descriptor instead.
 func (*ListActors) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListActors) GetFrom() []byte {
@@ -1534,7 +1741,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1753,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[16]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1766,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{16}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Values) GetEnd() uint32 {
@@ -1599,7 +1806,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1818,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[17]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1831,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{17}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -1639,7 +1846,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1858,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[18]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1871,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{18}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Items) GetCollection() string {
@@ -1710,7 +1917,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1929,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[19]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1942,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{19}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Feed) GetHistory() uint64 {
@@ -1836,7 +2043,7 @@ type FeedBounds struct {
 
 func (x *FeedBounds) Reset() {
 	*x = FeedBounds{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2055,7 @@ func (x *FeedBounds) String() string {
 func (*FeedBounds) ProtoMessage() {}
 
 func (x *FeedBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[20]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2068,7 @@ func (x *FeedBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBounds.ProtoReflect.Descriptor instead.
 func (*FeedBounds) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{20}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FeedBounds) GetEnd() uint32 {
@@ -1911,7 +2118,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2130,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[21]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2143,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{21}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FeedPage) GetBounds() *FeedBounds {
@@ -1981,7 +2188,7 @@ type IndexRead struct {
 
 func (x *IndexRead) Reset() {
 	*x = IndexRead{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2200,7 @@ func (x *IndexRead) String() string {
 func (*IndexRead) ProtoMessage() {}
 
 func (x *IndexRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[22]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2213,7 @@ func (x *IndexRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRead.ProtoReflect.Descriptor instead.
 func (*IndexRead) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{22}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IndexRead) GetName() string {
@@ -2091,7 +2298,7 @@ type IndexAnswer struct {
 
 func (x *IndexAnswer) Reset() {
 	*x = IndexAnswer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2310,7 @@ func (x *IndexAnswer) String() string {
 func (*IndexAnswer) ProtoMessage() {}
 
 func (x *IndexAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[23]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2323,7 @@ func (x *IndexAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAnswer.ProtoReflect.Descriptor instead.
 func (*IndexAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{23}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IndexAnswer) GetEnd() uint32 {
@@ -2159,7 +2366,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2378,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[24]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2391,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{24}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -2242,7 +2449,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2461,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[25]
+	mi := &file_internal_gateway_router_routerpb_router_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2474,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{25}
+	return file_internal_gateway_router_routerpb_router_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -2456,7 +2663,8 @@ var File_internal_gateway_router_routerpb_router_proto protoreflect.FileDescript
 
 const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xda\t\n" +
+	"-internal/gateway/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xfd\n" +
+	"\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2483,7 +2691,10 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x04feed\x18s \x01(\v2\x15.keelhaul.router.FeedH\x00R\x04feed\x123\n" +
 	"\x05index\x18\xa5\x01 \x01(\v2\x1a.keelhaul.router.IndexReadH\x00R\x05index\x121\n" +
 	"\x06values\x18A \x01(\v2\x17.keelhaul.router.ValuesH\x00R\x06values\x12:\n" +
-	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12\x19\n" +
+	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12B\n" +
+	"\fsearch_turns\x18\xb8\x03 \x01(\v2\x1c.keelhaul.router.SearchTurnsH\x00R\vsearchTurns\x12,\n" +
+	"\x04redo\x18\xb9\x03 \x01(\v2\x15.keelhaul.router.RedoH\x00R\x04redo\x12/\n" +
+	"\x05usage\x18\xba\x03 \x01(\v2\x16.keelhaul.router.UsageH\x00R\x05usage\x12\x19\n" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
 	"\x05batch\x18\n" +
@@ -2553,7 +2764,16 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Action\x12\b\n" +
 	"\x04SHOW\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
-	"\x04SKIP\x10\x02\"M\n" +
+	"\x04SKIP\x10\x02\"9\n" +
+	"\vSearchTurns\x12\x16\n" +
+	"\x06search\x18\x01 \x01(\fR\x06search\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"-\n" +
+	"\x05Usage\x12\x10\n" +
+	"\x03nth\x18\x01 \x01(\rR\x03nth\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"8\n" +
+	"\x04Redo\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"M\n" +
 	"\tListCalls\x12\x18\n" +
 	"\afailing\x18\x01 \x01(\bR\afailing\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
@@ -2681,7 +2901,7 @@ func file_internal_gateway_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gateway_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_gateway_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),             // 1: keelhaul.router.Parked.Action
@@ -2697,62 +2917,68 @@ var file_internal_gateway_router_routerpb_router_proto_goTypes = []any{
 	(*Hosted)(nil),                 // 11: keelhaul.router.Hosted
 	(*ListStuck)(nil),              // 12: keelhaul.router.ListStuck
 	(*Parked)(nil),                 // 13: keelhaul.router.Parked
-	(*ListCalls)(nil),              // 14: keelhaul.router.ListCalls
-	(*EndCall)(nil),                // 15: keelhaul.router.EndCall
-	(*Await)(nil),                  // 16: keelhaul.router.Await
-	(*ListActors)(nil),             // 17: keelhaul.router.ListActors
-	(*Values)(nil),                 // 18: keelhaul.router.Values
-	(*Pending)(nil),                // 19: keelhaul.router.Pending
-	(*Items)(nil),                  // 20: keelhaul.router.Items
-	(*Feed)(nil),                   // 21: keelhaul.router.Feed
-	(*FeedBounds)(nil),             // 22: keelhaul.router.FeedBounds
-	(*FeedPage)(nil),               // 23: keelhaul.router.FeedPage
-	(*IndexRead)(nil),              // 24: keelhaul.router.IndexRead
-	(*IndexAnswer)(nil),            // 25: keelhaul.router.IndexAnswer
-	(*Detour)(nil),                 // 26: keelhaul.router.Detour
-	(*Answer)(nil),                 // 27: keelhaul.router.Answer
-	(*journalpb.ScanQuestion)(nil), // 28: keelhaul.journal.ScanQuestion
-	(*journalpb.Mail)(nil),         // 29: keelhaul.journal.Mail
-	(*journalpb.ScanAnswer)(nil),   // 30: keelhaul.journal.ScanAnswer
+	(*SearchTurns)(nil),            // 14: keelhaul.router.SearchTurns
+	(*Usage)(nil),                  // 15: keelhaul.router.Usage
+	(*Redo)(nil),                   // 16: keelhaul.router.Redo
+	(*ListCalls)(nil),              // 17: keelhaul.router.ListCalls
+	(*EndCall)(nil),                // 18: keelhaul.router.EndCall
+	(*Await)(nil),                  // 19: keelhaul.router.Await
+	(*ListActors)(nil),             // 20: keelhaul.router.ListActors
+	(*Values)(nil),                 // 21: keelhaul.router.Values
+	(*Pending)(nil),                // 22: keelhaul.router.Pending
+	(*Items)(nil),                  // 23: keelhaul.router.Items
+	(*Feed)(nil),                   // 24: keelhaul.router.Feed
+	(*FeedBounds)(nil),             // 25: keelhaul.router.FeedBounds
+	(*FeedPage)(nil),               // 26: keelhaul.router.FeedPage
+	(*IndexRead)(nil),              // 27: keelhaul.router.IndexRead
+	(*IndexAnswer)(nil),            // 28: keelhaul.router.IndexAnswer
+	(*Detour)(nil),                 // 29: keelhaul.router.Detour
+	(*Answer)(nil),                 // 30: keelhaul.router.Answer
+	(*journalpb.ScanQuestion)(nil), // 31: keelhaul.journal.ScanQuestion
+	(*journalpb.Mail)(nil),         // 32: keelhaul.journal.Mail
+	(*journalpb.ScanAnswer)(nil),   // 33: keelhaul.journal.ScanAnswer
 }
 var file_internal_gateway_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
 	4,  // 1: keelhaul.router.Request.delivery:type_name -> keelhaul.router.Delivery
 	5,  // 2: keelhaul.router.Request.parcel:type_name -> keelhaul.router.Parcel
-	28, // 3: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
+	31, // 3: keelhaul.router.Request.scan:type_name -> keelhaul.journal.ScanQuestion
 	8,  // 4: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
 	9,  // 5: keelhaul.router.Request.history:type_name -> keelhaul.router.History
 	10, // 6: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
 	12, // 7: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
 	13, // 8: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	14, // 9: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
-	15, // 10: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
-	16, // 11: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	17, // 12: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	19, // 13: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	20, // 14: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	21, // 15: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
-	24, // 16: keelhaul.router.Request.index:type_name -> keelhaul.router.IndexRead
-	18, // 17: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
+	17, // 9: keelhaul.router.Request.list_calls:type_name -> keelhaul.router.ListCalls
+	18, // 10: keelhaul.router.Request.end_call:type_name -> keelhaul.router.EndCall
+	19, // 11: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	20, // 12: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	22, // 13: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	23, // 14: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	24, // 15: keelhaul.router.Request.feed:type_name -> keelhaul.router.Feed
+	27, // 16: keelhaul.router.Request.index:type_name -> keelhaul.router.IndexRead
+	21, // 17: keelhaul.router.Request.values:type_name -> keelhaul.router.Values
 	3,  // 18: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	29, // 19: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	7,  // 20: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
-	4,  // 21: keelhaul.router.Parcel.deliveries:type_name -> keelhaul.router.Delivery
-	0,  // 22: keelhaul.router.Receipt.outcome:type_name -> keelhaul.router.Outcome
-	1,  // 23: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	22, // 24: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
-	22, // 25: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
-	0,  // 26: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	6,  // 27: keelhaul.router.Answer.receipts:type_name -> keelhaul.router.Receipt
-	11, // 28: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	23, // 29: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
-	25, // 30: keelhaul.router.Answer.index:type_name -> keelhaul.router.IndexAnswer
-	30, // 31: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 19: keelhaul.router.Request.search_turns:type_name -> keelhaul.router.SearchTurns
+	16, // 20: keelhaul.router.Request.redo:type_name -> keelhaul.router.Redo
+	15, // 21: keelhaul.router.Request.usage:type_name -> keelhaul.router.Usage
+	32, // 22: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	7,  // 23: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	4,  // 24: keelhaul.router.Parcel.deliveries:type_name -> keelhaul.router.Delivery
+	0,  // 25: keelhaul.router.Receipt.outcome:type_name -> keelhaul.router.Outcome
+	1,  // 26: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	25, // 27: keelhaul.router.Feed.known:type_name -> keelhaul.router.FeedBounds
+	25, // 28: keelhaul.router.FeedPage.bounds:type_name -> keelhaul.router.FeedBounds
+	0,  // 29: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	6,  // 30: keelhaul.router.Answer.receipts:type_name -> keelhaul.router.Receipt
+	11, // 31: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	26, // 32: keelhaul.router.Answer.feed_page:type_name -> keelhaul.router.FeedPage
+	28, // 33: keelhaul.router.Answer.index:type_name -> keelhaul.router.IndexAnswer
+	33, // 34: keelhaul.router.Answer.scan:type_name -> keelhaul.journal.ScanAnswer
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_router_routerpb_router_proto_init() }
@@ -2780,16 +3006,19 @@ func file_internal_gateway_router_routerpb_router_proto_init() {
 		(*Request_Index)(nil),
 		(*Request_Values)(nil),
 		(*Request_FirstAnswer)(nil),
+		(*Request_SearchTurns)(nil),
+		(*Request_Redo)(nil),
+		(*Request_Usage)(nil),
 	}
-	file_internal_gateway_router_routerpb_router_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_gateway_router_routerpb_router_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_gateway_router_routerpb_router_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_router_routerpb_router_proto_rawDesc), len(file_internal_gateway_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

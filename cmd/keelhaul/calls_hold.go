@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+func callsHold(c *cli) *cobra.Command {
+	var hold api.ServiceHold
+	cmd := &cobra.Command{
+		Use:   "hold --service NAME",
+		Short: "Keep one service's calls from leaving, until they are released",
+		Long: `Once this has succeeded, no node begins an attempt at the service, except those that it
+names as not reached. Attempts that are under way go on.
+
+Actors keep taking turns; their calls wait on the disk, and their deadlines stop.
+The hold outlasts restarts, deploys and backups.
+
+End the wrong calls with "calls skip", and then run "calls release --service NAME".`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var held api.HeldService
+			err := c.insist(cmd.Context(), func(time.Time) error {
+				return c.call(cmd.Context(), http.MethodPost, "/v1/calls/hold", hold, &held)
+			})
+			if err != nil {
+				return err
+			}
+			return c.print(held, func(w io.Writer) {
+				writeServiceHold(w, held.ServiceHold)
+				if len(held.Unreached) > 0 {
+					fmt.Fprintf(w, "Not reached: %s. A node that is only paused or cut off may yet make calls, unless you stop it.\n",
+						printable(strings.Join(held.Unreached, ", ")))
+				}
+			})
+		},
+	}
+	cmd.Flags().StringVar(&hold.Service, "service", "", "the `name` of the service")
+	_ = cmd.MarkFlagRequired("service") // it exists
+	return cmd
+}
+
+func writeServiceHold(w io.Writer, hold api.ServiceHold) {
+	since := time.UnixMilli(hold.SinceMs).UTC().Format(time.RFC3339)
+	fmt.Fprintf(w, "Calls to %s are held, since %s. To let them leave: keelhaul calls release --service %[1]s\n",
+		printable(hold.Service), since)
+}
+
+// releaseService ends the hold that is in force as it begins, and never a later one.
+func releaseService(ctx context.Context, c *cli, service string) error {
+	var page api.CallList
+	if err := c.get(ctx, "/v1/calls?failing=true", &page); err != nil { // only a node that works answers this
+		return err
+	}
+	i := slices.IndexFunc(page.HeldServices, func(h api.ServiceHold) bool { return h.Service == service })
+	if i < 0 && len(page.HeldServices) > 0 {
+		return fmt.Errorf("calls to %q are not held, but those to %s are", service, page.HeldServices[0].Service)
+	} else if i >= 0 {
+		order := api.ReleaseCalls{Service: service, SinceMs: page.HeldServices[i].SinceMs}
+		release := func(time.Time) error { return c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil) }
+		if err := c.insist(ctx, release); err != nil {
+			return err
+		}
+	}
+	return c.print(map[string]any{"service": service, "released": i >= 0, "held": page.Held}, func(w io.Writer) {
+		if i < 0 {
+			fmt.Fprintln(w, "No service was held.")
+		} else {
+			fmt.Fprintf(w, "The hold on %s has ended.\n", printable(service))
+		}
+		if page.Held {
+			fmt.Fprintln(w, "All calls are still held since a restore or a recovery; see `keelhaul calls --help`.")
+		}
+	})
+}

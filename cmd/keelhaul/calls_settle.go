@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+func (c *cli) callsSettle() *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "settle --yes",
+		Short: "Say that every lost call is accounted for, so that no more are parked as possible repeats",
+		Long: `A timer or a sequel may make a lost call again long after "calls release", and
+under another key. So unless the release knew all the services' keys, each unnamed
+call that mail or a timer makes for work from before it is parked, as key_may_differ.
+The work of later messages is not.
+
+Settle ends that. It is your word that each key which "calls check" still lists is
+that of a call which you have answered from the books, or undone at the service.
+Calls that are parked already stay so: see "calls retry".`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			held, err := c.currentHold(ctx) // which fails on a node that may have an old table
+			if err != nil {
+				return err
+			}
+			cluster, err := c.view(ctx)
+			switch {
+			case err != nil:
+			case held != "" || cluster.CallsHeld != "":
+				err = api.Errorf(api.CodeConflict, "calls are held, so nothing was settled; see `keelhaul calls release --help`")
+			case cluster.CallsUnsettled == "":
+			case !yes:
+				err = usagef("nothing was settled: account for each key that `keelhaul calls check` lists, and run this again with --yes")
+			default:
+				err = c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: cluster.CallsUnsettled, Settled: true}, nil)
+			}
+			if err != nil {
+				return err
+			}
+			return c.print(map[string]bool{"settled": true}, func(w io.Writer) {
+				fmt.Fprintln(w, "No more calls are parked as possible repeats. See `keelhaul parked` for those that already are.")
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&yes, "yes", false, "every key is accounted for")
+	return cmd
+}

@@ -1,0 +1,69 @@
+package shipping
+
+import (
+	"github.com/keelhaul/keelhaul/internal/archive"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
+
+// request is what the recorder asks of a node. It travels as JSON.
+type request struct {
+	History ident.History
+	Mark    string // of the recorder's settings
+
+	News *news `json:",omitempty"`
+
+	// Without news or orders, each shard that the node leads is to enter Epoch, and say how it stands. Zero only asks.
+	Epoch      uint64
+	PatienceMs int64
+
+	Record uint64 // that the orders are for
+	Orders []order
+}
+
+// news is what the newest record means to one node.
+type news struct {
+	Shipped  map[ident.Shard]uint64 // for those of which it may have a replica
+	HasCut   bool
+	CutAgeMs int64
+}
+
+type answer struct {
+	Standings []standing
+	Segments  []archive.Segment
+	Results   []result
+	Trouble   string
+}
+
+// standing is a shard as its leader has it, after a majority has confirmed that it leads.
+type standing struct {
+	node ident.Node // filled in by the recorder
+
+	Shard          ident.Shard
+	Range          ident.Range
+	Recoveries     uint32
+	Start, Applied replication.Position
+	// Hosted says that its rows are fit for a backup, and that it has committed an entry of Epoch.
+	Hosted bool
+	Epoch  uint64
+}
+
+// order asks a shard's leader for the entries between two positions.
+type order struct {
+	Shard          ident.Shard
+	Generation     uint64
+	After, Through replication.Position
+	// WantsBase asks for one in place of the base of that name, if any. It is repeated until a record has the new one.
+	WantsBase bool
+	Replaces  string
+}
+
+// result is how far an order has been met.
+type result struct {
+	Shard   ident.Shard
+	Shipped replication.Position
+	Forks   []replication.Fork
+	// Broken says that the leader's log does not go on from where the archive's ends.
+	Broken bool
+	Base   *archive.Base
+}

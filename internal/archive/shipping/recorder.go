@@ -1,0 +1,323 @@
+package shipping
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/archive"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
+
+const (
+	// A shard gets at least the first of these to commit an entry. That doubles while some shard fails to.
+	leastPatience, mostPatience = 500 * time.Millisecond, 4 * time.Second
+	// storeTimeout bounds the recorder's own requests to the store.
+	storeTimeout = 20 * time.Second
+	// forgetAfter is how long the newest record is taken to be still so. It is less than any archive's
+	// Keep, so the number after it cannot have been used and pruned meanwhile.
+	forgetAfter = 45 * time.Second
+	// lookForPruningEvery is how often the recorder finds out how old the oldest data is.
+	lookForPruningEvery = 5 * time.Minute
+)
+
+// recorder writes the records, for as long as its node leads the directory.
+// It keeps nothing that the next cannot read from the newest record.
+type recorder struct {
+	Config
+	lead  *replication.Lead
+	place *place
+	news  *newsboard
+	call  func(context.Context, ident.Node, request) (answer, error)
+
+	mark     string          // of the settings that the rest is for
+	last     *archive.Record // nil unless it is known to be the newest
+	lastAt   time.Time
+	origin   api.Origin // which the last record names
+	lookedAt time.Time  // for pruning
+	patience time.Duration
+}
+
+func (r *recorder) run(ctx context.Context) {
+	defer r.news.retire()
+	for ctx.Err() == nil {
+		changed, began := r.Changed(), time.Now()
+		settings := r.Table().Archive
+		next := (<-chan time.Time)(nil)
+		if settings.On() {
+			trouble := r.round(ctx, settings)
+			if ctx.Err() == nil {
+				r.news.noteTrouble(trouble)
+			}
+			pause := settings.CutEvery()
+			if trouble != "" {
+				pause = min(pause, time.Second)
+			}
+			next = time.After(pause - time.Since(began))
+		}
+		r.await(ctx, settings, changed, next)
+	}
+}
+
+// await returns when it is time for the next round, or the settings have changed.
+func (r *recorder) await(ctx context.Context, settings api.Archiving, changed <-chan struct{}, next <-chan time.Time) {
+	for {
+		select {
+		case <-changed:
+			changed = r.Changed()
+			if r.Table().Archive == settings {
+				continue
+			}
+		case <-next:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// round writes a record. It says why that has no cut, or what else has gone wrong.
+func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble string) {
+	if settings.Mark != r.mark || time.Since(r.lastAt) > forgetAfter {
+		r.mark, r.last = settings.Mark, nil
+	}
+	a, err := r.resume(ctx, settings)
+	if err == nil {
+		err = r.record(ctx, a, settings)
+	}
+	if err != nil {
+		r.last = nil // another may have won, and a write that failed may yet have been made
+		if errors.Is(err, fs.ErrExist) {
+			wake.After(ctx, r.Env.Jitter(time.Second))
+		}
+		return err.Error()
+	}
+	return r.last.Trouble
+}
+
+// resume finds the newest record, unless it is known.
+func (r *recorder) resume(ctx context.Context, settings api.Archiving) (*archive.Archive, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	a, err := r.place.open(ctx, settings)
+	if err != nil {
+		return nil, err
+	}
+	if r.last == nil {
+		if r.last, err = lastOf(ctx, a, r.Table()); err != nil {
+			return nil, err
+		}
+		r.lastAt, r.origin = time.Now(), api.Origin{}
+		r.announce(r.lead.Context())
+	}
+	if r.last.Number > 0 && time.Since(r.lookedAt) > lookForPruningEvery {
+		r.lookedAt = time.Now()
+		if oldest, err := a.OldestData(ctx, r.last); err == nil { // no reason to stop the cuts
+			r.news.noteOldest(r.Now().Sub(oldest))
+		}
+	}
+	return a, nil
+}
+
+// lastOf returns the newest record, or an empty one, if it is for the table's cluster to go on from there.
+func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archive.Record, error) {
+	const advice = "start an archive in a new place"
+	givenUp := slices.Concat(t.Descent.Ancestors, t.Descent.Rivals)
+	last, err := a.Newest(ctx)
+	switch {
+	case errors.Is(err, archive.ErrEmpty):
+		return new(archive.Record), nil
+	case errors.Is(err, archive.ErrDamaged):
+		return nil, fmt.Errorf("%w; %s", err, advice)
+	case err != nil:
+		return nil, err
+	case last.Seal != nil:
+		return nil, fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
+	case last.Cluster != t.Cluster:
+		return nil, fmt.Errorf("the place has the archive of cluster %v, and this is %v; %s",
+			last.Cluster, t.Cluster, advice)
+	case last.History != t.History && !slices.Contains(givenUp, last.History):
+		return nil, fmt.Errorf("the archive has gone on in history %v, which a recovery has founded "+
+			"without these nodes; stop them, or stop that history and then %s", last.History, advice)
+	}
+	// Writers take some seconds to notice that, and their last records name what is gone.
+	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) {
+		return nil, errors.New("the place has only the remains of a deleted archive; delete those too, or " + advice)
+	} else if err != nil {
+		return nil, err
+	}
+	return last, nil
+}
+
+func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.Archiving) error {
+	table := r.Table()
+	ask := request{History: table.History, Mark: settings.Mark}
+	from := r.Now()
+	standings, epoch, trouble := r.tick(ctx, ask)
+	until := r.Now()
+
+	d := newDraft(r.last, standings, epoch, r.Env.Rand.Uint64)
+	d.Cluster, d.History, d.Schedule, d.Trouble = table.Cluster, table.History, settings.ArchiveSchedule, trouble
+	d.Mark, ask.Record = settings.Mark, d.Number
+	r.ship(ctx, ask, d)
+	d.finish(from.UTC(), until.UTC())
+	d.Time = r.Now().UTC()
+	d.Began = cmp.Or(d.Began, d.Time)
+
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	// Only the directory's leader is sure to have the schemas of all that the shards have committed.
+	if err := r.lead.Barrier(ctx); err != nil {
+		return err
+	}
+	now := r.Table()
+	if now.History != table.History || now.Archive != settings {
+		return errors.New("the cluster's settings have just changed")
+	}
+	d.Origin = r.last.Origin
+	origin := r.Origin(now)
+	if !reflect.DeepEqual(origin, r.origin) {
+		var err error
+		if d.Origin, err = a.PutOrigin(ctx, origin); err != nil {
+			return err
+		}
+	}
+	if err := a.Append(ctx, &d.Record); err != nil {
+		return err
+	}
+	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
+	r.announce(r.lead.Context())
+	return nil
+}
+
+// tick has every shard enter an epoch that none had reached when it was called. So all that had been acknowledged
+// by then is in that epoch's cut, whatever backups and earlier recorders do meanwhile. If it cannot, the epoch is zero.
+func (r *recorder) tick(ctx context.Context, ask request) (_ []standing, epoch uint64, trouble string) {
+	began := time.Now()
+	r.patience = max(r.patience, leastPatience)
+	patience := r.patience + r.Transport.Slack()
+	ask.PatienceMs = patience.Milliseconds()
+	r.patience = min(2*r.patience, mostPatience)
+
+	survey := r.poll(ctx, r.toAll(ask), patience)
+	if trouble = unready(survey); trouble != "" {
+		return survey, 0, trouble
+	}
+	highest, asks := r.last.Cut.Epoch, map[ident.Node]request{}
+	for _, s := range survey {
+		highest = max(highest, s.Epoch)
+	}
+	ask.Epoch = journal.TickAfter(highest)
+	for _, s := range survey {
+		asks[s.node] = ask
+	}
+	ticked := r.poll(ctx, asks, patience)
+	if trouble = unready(ticked); trouble != "" {
+		return ticked, 0, trouble
+	}
+	r.patience = min(time.Since(began), mostPatience)
+	return ticked, ask.Epoch, ""
+}
+
+// toAll addresses a request to every living node.
+func (r *recorder) toAll(ask request) map[ident.Node]request {
+	asks := map[ident.Node]request{}
+	for _, m := range r.Table().Members {
+		if m.ID == r.Self || r.Alive(m.ID) {
+			asks[m.ID] = ask
+		}
+	}
+	return asks
+}
+
+// announce tells the nodes what the last record means to them. It does so at once, since entries that
+// are kept for long must be copied out of the write-ahead log. It waits for no answer: the next will do as well.
+func (r *recorder) announce(ctx context.Context) {
+	if cut := r.last.Cut; cut.Record != 0 {
+		r.news.noteCut(r.Now().Sub(cut.From))
+	}
+	age, hasCut := r.news.cutAge()
+	t, asks := r.Table(), r.toAll(request{Mark: r.mark})
+	for node, ask := range asks {
+		ask.News = &news{Shipped: map[ident.Shard]uint64{}, HasCut: hasCut, CutAgeMs: age.Milliseconds()}
+		asks[node] = ask
+	}
+	for _, g := range r.last.Generations {
+		if s := t.Shard(g.Shard); s != nil {
+			for _, n := range slices.Concat(s.Replicas, s.Target) {
+				if told := asks[n].News; told != nil {
+					told.Shipped[g.Shard] = g.Shipped.Index
+				}
+			}
+		}
+	}
+	r.callAll(ctx, asks, mostPatience)
+}
+
+// poll returns as soon as every shard has answered, since a dead node that leads none may take long not to.
+func (r *recorder) poll(ctx context.Context, asks map[ident.Node]request,
+	patience time.Duration) (standings []standing) {
+	answers := r.callAll(ctx, asks, patience*3/2)
+	for range asks {
+		a := <-answers
+		for _, s := range a.Standings {
+			s.node = a.node
+			standings = append(standings, s)
+		}
+		if standings = latest(standings); unready(standings) == "" {
+			break
+		}
+	}
+	return standings
+}
+
+func (r *recorder) ship(ctx context.Context, ask request, d *draft) {
+	asks := map[ident.Node]request{}
+	for node, orders := range d.plan(r.Now()) {
+		ask.Orders = orders
+		asks[node] = ask
+	}
+	answers := r.callAll(ctx, asks, shipTimeout+time.Second+r.Transport.Slack())
+	for range asks {
+		a := <-answers
+		if m := r.Table().Member(a.node); a.Trouble != "" && m != nil {
+			a.Trouble = fmt.Sprintf("node %s: %s", m.Name, a.Trouble)
+		}
+		for _, shard := range d.absorb(a.answer) {
+			r.Env.Log.Warn("the archive cannot go on with a shard's log, and makes no cut until that has a new base",
+				"shard", shard)
+		}
+	}
+}
+
+type answerFrom struct {
+	answer
+	node ident.Node
+}
+
+// callAll yields one answer for each request. That of a call that fails has only its trouble.
+func (r *recorder) callAll(ctx context.Context, asks map[ident.Node]request, limit time.Duration) <-chan answerFrom {
+	answers := make(chan answerFrom, len(asks))
+	for _, node := range slices.Sorted(maps.Keys(asks)) {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			a, err := r.call(ctx, node, asks[node])
+			if err != nil {
+				a = answer{Trouble: err.Error()}
+			}
+			answers <- answerFrom{a, node}
+		}()
+	}
+	return answers
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// StartArchive asks a cluster to archive itself.
+type StartArchive struct {
+	// Place is s3://BUCKET/PREFIX, or the absolute path of a folder that all nodes share.
+	Place string `json:"place"`
+	ArchiveSchedule
+}
+
+// ArchiveSchedule is how far back an archive reaches, and how often it is added to.
+type ArchiveSchedule struct {
+	KeepMs      int64 `json:"keep_ms,omitempty"`
+	BaseEveryMs int64 `json:"base_every_ms,omitempty"`
+	CutEveryMs  int64 `json:"cut_every_ms,omitempty"`
+}
+
+// Keep is how old a cut must be to be pruned.
+func (s ArchiveSchedule) Keep() time.Duration { return time.Duration(s.KeepMs) * time.Millisecond }
+
+// BaseEvery is the age at which a shard's base is followed by another.
+func (s ArchiveSchedule) BaseEvery() time.Duration {
+	return time.Duration(s.BaseEveryMs) * time.Millisecond
+}
+
+// CutEvery is the time from one cut to the next.
+func (s ArchiveSchedule) CutEvery() time.Duration {
+	return time.Duration(s.CutEveryMs) * time.Millisecond
+}
+
+// ErasedWithin is how long an archive that is pruned daily has anything that its cluster has erased.
+// The oldest cut needs a base from before it. One more day is for the pruning, and one for uploading bases.
+func (s ArchiveSchedule) ErasedWithin() time.Duration { return s.Keep() + s.BaseEvery() + 2*day }
+
+// StaleAfter is the age at which the newest cut shows that something is wrong.
+func (s ArchiveSchedule) StaleAfter() time.Duration { return s.CutEvery() + time.Minute }
+
+const day = 24 * time.Hour
+
+// Or fills in what the schedule leaves out from another, or else by default, and checks the result.
+func (s ArchiveSchedule) Or(old ArchiveSchedule) (ArchiveSchedule, error) {
+	for _, f := range []struct {
+		name               string
+		ms                 *int64
+		old                int64
+		usual, least, most time.Duration
+	}{
+		{"keep", &s.KeepMs, old.KeepMs, 7 * day, time.Minute, 3650 * day},
+		{"base-every", &s.BaseEveryMs, old.BaseEveryMs, day, 10 * time.Second, 30 * day},
+		{"cut-every", &s.CutEveryMs, old.CutEveryMs, time.Second, 100 * time.Millisecond, 10 * time.Minute},
+	} {
+		*f.ms = cmp.Or(*f.ms, f.old, f.usual.Milliseconds())
+		if *f.ms < f.least.Milliseconds() || *f.ms > f.most.Milliseconds() {
+			return s, Errorf(CodeInvalid, "%s must be from %v to %v", f.name, f.least, f.most)
+		}
+	}
+	return s, nil
+}
+
+// Archiving is a cluster's setting for its archive. It is zero if there is none.
+type Archiving struct {
+	Place string `json:"place,omitempty"`
+	ArchiveSchedule
+	// Mark names a file that the latest start has left in the place. A node that does not see it is looking elsewhere.
+	Mark      string `json:"mark,omitempty"`
+	StartedMs int64  `json:"started_ms,omitempty"`
+}
+
+// On reports whether the cluster is being archived.
+func (a Archiving) On() bool { return a.Place != "" }
+
+// MayBecome fails if a running archive would be left for another place.
+func (a Archiving) MayBecome(place string) error {
+	if a.On() && a.Place != place {
+		return Errorf(CodeConflict, "the cluster is being archived to %s; run `keelhaul archive stop` first", a.Place)
+	}
+	return nil
+}
+
+// ArchiveReport is what one node knows of the archive.
+type ArchiveReport struct {
+	Archiving
+	// CutAgeMs is the age of the newest cut that the node has heard of. If HasCut is false, it is the archive's.
+	CutAgeMs int64 `json:"cut_age_ms"`
+	HasCut   bool  `json:"has_cut"`
+	// The directory's leader says why its latest round made no cut, and how old the oldest data in the place is.
+	Trouble     string `json:"trouble,omitempty"`
+	OldestAgeMs int64  `json:"oldest_age_ms,omitempty"`
+}
+
+// LostEffect is an erasure or a call that an archive has from after a cut, and that a restore of the cut forgets.
+type LostEffect struct {
+	Actor    string         `json:"actor"`
+	Position ident.Position `json:"position"`
+	TimeMs   int64          `json:"time_ms"`
+	Erased   bool           `json:"erased,omitempty"`
+	Service  string         `json:"service,omitempty"`
+	Key      string         `json:"key,omitempty"` // that the service was given
+}

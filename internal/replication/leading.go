@@ -1,0 +1,317 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// transfer is what a leader remembers for handing its group over. It ends with the role.
+type transfer struct {
+	order           order
+	takeover        takeover
+	transfereeReady int  // beats for which the preferred replica has kept up
+	mute            bool // it lacked a transferee at the last tick
+	resigned        bool // it is unfit, and has begun a hand-over for that
+}
+
+// lacksTransferee reports whether this replica leads though it is unfit, and gossip knows of
+// nobody to hand over to. It may only be this node's gossip that has failed. So it
+// stops beating, and any follower that is fit will show it by standing for election.
+func (g *group) lacksTransferee() bool {
+	return g.role == raft.StateLeader && !g.fit() && len(g.candidates()) == 0 && !g.handingOver()
+}
+
+func (g *group) tickLeader(now tick) {
+	// A quiet group beats slowly. One that waits for something beats at every
+	// tick, which resends what was lost and soon shows whether it has a quorum.
+	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
+	// Not on a slow network, though: Raft counts beats, and would give up before an answer could come.
+	hurries := (waiting || !g.inTouch(g.desc, now)) && g.store.slack() == 0
+	resumes := g.endsSilence()
+	if !g.mute && !g.health.standsBack(now) && (hurries || resumes || now%beat == 0) {
+		if g.lead != nil {
+			g.lead.barriers.askAgain(now)
+		}
+		g.raft.Tick()
+		g.advance()
+	}
+	if g.lead != nil {
+		g.lead.barriers.expire(time.Now())
+	}
+	if now%roundTime == 0 {
+		g.nextRound()
+	}
+	g.watchHealth(now)
+	g.reviewOrder(now)
+	g.takeover.note(g.applied.Index, g.entries.last)
+	g.resigned = g.resigned && !g.fit()
+	// A hand-over that has just timed out is renewed before a Lead can begin, or
+	// its proposals would put the transferee behind again.
+	switch {
+	case g.role != raft.StateLeader:
+	case g.handingOver():
+		g.remindTransferee()
+	default:
+		g.follow(g.health.judge(now, g.symptoms(now)), now)
+	}
+	g.reviewLead()
+}
+
+func (g *group) symptoms(now tick) symptoms {
+	s := g.store
+	return symptoms{
+		unfit:            !g.fit(),
+		outOfReach:       g.outOfReach(now),
+		replaying:        g.replaying(now),
+		starved:          s.starved.Load(),
+		isolated:         s.reach.isolated(now, s.slack()),
+		learnerUnreached: len(g.unreachedLearners(now, learnerPatience)) > 0,
+	}
+}
+
+// follow looks for the transferee that a verdict calls for.
+func (g *group) follow(v verdict, now tick) {
+	anyPeer := func(*peer) bool { return true }
+	switch v {
+	case mustResign:
+		g.resignUnfit(now)
+	case toComplainer:
+		complainers := g.complainers(now) // they will not hand the shard back
+		others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return !slices.Contains(complainers, n) })
+		g.stepAside(now, others)
+	case toAnyOther:
+		g.stepAside(now, g.candidates())
+	case toApplied:
+		g.yieldToReady(now, anyPeer)
+	case toFasterDisk:
+		g.yieldToReady(now, anyPeer)
+		if g.handingOver() {
+			g.health.decline.renew(now)
+		}
+	case toBetterLinked:
+		// One with the same trouble has lately declined the shard.
+		g.yieldToReady(now, func(p *peer) bool { return p.lateness < degradedAt && !p.starved && !p.offer.putsOff(now) })
+	case toPreferred:
+		g.yieldToPreferred(now)
+	}
+}
+
+// endsSilence reports whether a leader that lacked a transferee no longer does. The last replies that it has are old
+// only because it has not asked since. Told of those, its followers would take it for stale, and depose it just as it
+// began to serve again. So it forgets them, and must beat before it sends anything else.
+func (g *group) endsSilence() bool {
+	was := g.mute
+	if g.mute = g.lacksTransferee(); !was || g.mute {
+		return false
+	}
+	for _, p := range g.peers {
+		p.reply = reply{}
+	}
+	return true
+}
+
+// announce has a leader beat now, when followers should not wait to hear of a commit.
+func (g *group) announce() {
+	if g.role == raft.StateLeader {
+		g.raft.Tick()
+	}
+}
+
+// inTouch reports whether a quorum of d has spoken lately.
+func (g *group) inTouch(d Descriptor, now tick) bool {
+	return d.hasQuorum(func(id uint64) bool { return id == g.id || g.responsive(id, now) })
+}
+
+func (g *group) responsive(id uint64, now tick) bool {
+	heard := g.peers[id].heard
+	return heard != 0 && now-heard <= 2*beat
+}
+
+// keepsUp reports whether a replica has synced and applied all but the last moments of
+// the log, so that it could serve at once.
+func (g *group) keepsUp(r Replica, now tick) bool {
+	replicating := false
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		replicating = replicating || id == r.ID && pr.State == tracker.StateReplicate && pr.Match >= g.commits[1]
+	})
+	return replicating && g.responsive(r.ID, now) && g.peers[r.ID].applied >= g.commits[1]
+}
+
+// yieldToPreferred gives the shard to the replica that gossip chooses, once that
+// has kept up for a while. A node that gossip sees but its replicas do not never
+// keeps up, so it cannot take back a shard that it just lost.
+func (g *group) yieldToPreferred(now tick) {
+	line := g.candidates()
+	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {
+		g.transfereeReady = 0
+		return
+	}
+	transferee, _ := g.desc.on(line[0])
+	if g.transfereeReady++; !g.keepsUp(transferee, now) || g.peers[transferee.ID].lateness > 0 || g.peers[transferee.ID].returning || g.peers[transferee.ID].starved || g.store.reach.lacks(transferee.Node) {
+		g.transfereeReady = 0
+	}
+	if g.transfereeReady >= 2 && !g.peers[transferee.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[transferee.ID], now) {
+		g.handOver(transferee)
+	}
+}
+
+// majoritySinceElected reports whether the node has been in touch with a majority of all nodes since this
+// replica became the leader. If not, it may have been elected on the smaller side of a cut. Its transferee's
+// lease would then be about to lapse like its own, and the heal would undo the hand-over.
+func (g *group) majoritySinceElected(now tick) bool {
+	age := g.store.LeaseAge
+	return age == nil || age() < time.Duration(now-g.roleSince)*tickEvery
+}
+
+// replaying reports whether a new leader has yet to apply what was committed a beat ago. It can
+// serve nothing until it has. It may have had to stand all the same, for having the longest log.
+func (g *group) replaying(now tick) bool {
+	return g.applied.Term != g.hard.term && now-g.roleSince >= 2*beat && g.applied.Index < g.commits[1]
+}
+
+// yieldToReady hands the shard to a suitable replica that could serve at once, if there is one.
+func (g *group) yieldToReady(now tick, suits func(*peer) bool) {
+	for _, n := range g.candidates() {
+		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) && suits(g.peers[r.ID]) {
+			g.handOver(r)
+			return
+		}
+	}
+}
+
+// resignUnfit hands the shard over, and stands back as well if that has failed before. A transferee must have the
+// whole log, which a leader whose disk has stalled may be unable to read. The others can elect one of
+// themselves without the entries that are not committed, but not while its beats keep them loyal.
+func (g *group) resignUnfit(now tick) {
+	if g.resigned {
+		g.health.standBackUnlessJustDone(now, g.othersCanElect())
+	}
+	g.resign(g.candidates())
+	g.resigned = g.handingOver()
+}
+
+// resign hands the shard to the first of the nodes that keeps up, or failing
+// that to the first that answers.
+func (g *group) resign(nodes []ident.Node) {
+	now := g.store.now()
+	var fallback *Replica
+	for _, n := range g.putOffLast(nodes, now) {
+		switch r, _ := g.desc.on(n); {
+		case r.ID == g.id:
+		case g.keepsUp(r, now):
+			g.handOver(r)
+			return
+		case fallback == nil && g.responsive(r.ID, now):
+			fallback = &r
+		}
+	}
+	if fallback != nil {
+		g.handOver(*fallback)
+	}
+}
+
+func (g *group) handingOver() bool {
+	return g.order.transferee != raft.None || g.raft.BasicStatus().LeadTransferee != raft.None
+}
+
+// remindTransferee repeats the order to take over, which Raft gives only once. A transferee
+// ignores it until it has applied every change of membership, its own promotion
+// above all, and the shard would then stand still until the hand-over timed out.
+func (g *group) remindTransferee() {
+	transferee := g.raft.BasicStatus().LeadTransferee
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if id == transferee && pr.Match == g.entries.last {
+			g.send(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: new(g.id), To: new(transferee), Term: new(g.hard.term)})
+		}
+	})
+}
+
+func (g *group) handOver(to Replica) {
+	g.log.Debug("handing over", "to", to.Node)
+	g.endLead()
+	g.transfereeReady = 0
+	g.peers[to.ID].offer.note(g.store.now())
+	g.raft.TransferLeader(to.ID)
+}
+
+// watchHealth scores the quorum and each follower, at each tick of a leader.
+func (g *group) watchHealth(now tick) {
+	own, _ := g.progress(g.id)
+	inTouch := g.inTouch(g.desc, now)
+	due, late := g.health.observe(now, commitSample{
+		synced: own.Match, commit: g.hard.commit, applied: g.applied.Index,
+		linksLate:   inTouch && !g.linksPrompt(now, false),
+		excused:     g.store.starved.Load() || g.linksPrompt(now, true),
+		undelivered: g.undelivered(now),
+		awaitsLarge: !g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.peers[id].feed.flying < largePacket }),
+	})
+	if late {
+		g.store.census.late++
+	} else if g.hard.commit > g.commits[1] {
+		g.store.census.prompt++
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		switch {
+		case id == g.id:
+		case g.responsive(id, now) && pr.State == tracker.StateReplicate: // one that is down or away is not slow
+			g.peers[id].noteLateness(pr.Match < due)
+		case now-g.peers[id].heard > staleAfter:
+			g.peers[id].returning = true
+		}
+	})
+}
+
+// undelivered reports whether commits wait for followers that answer, but do not get what they fetch.
+// A starved node's connections break now and then, so with one at either end it takes more to say so.
+func (g *group) undelivered(now tick) bool {
+	return g.hard.commit < g.entries.last && g.inTouch(g.desc, now) && !g.desc.hasQuorum(func(id uint64) bool {
+		if id == g.id {
+			return true
+		}
+		p, enough := g.peers[id], lostFetches
+		if p.starved || g.store.starved.Load() {
+			enough *= 2
+		}
+		// If the shard has come back all the same, the others' links are no wider, and the entry must be let through.
+		if p.feed.fetches.repeats < enough && (g.health.unwilling || !p.feed.fetches.crawls(now)) {
+			return g.responsive(id, now)
+		}
+		pr, _ := g.progress(id)
+		return pr.Match >= p.feed.fetches.first
+	})
+}
+
+// linksPrompt reports whether a quorum answers heartbeats in time, which takes no
+// sync. If it does and commits are late, the followers are slow at their disks, as
+// under overload, and would lead no better. Nor would starved ones, who may be excused.
+// A leader that waits beats at every tick.
+func (g *group) linksPrompt(now tick, excuse bool) bool {
+	return g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || now-g.peers[id].echoed <= lateAfter || excuse && g.peers[id].starved && g.responsive(id, now)
+	})
+}
+
+func (g *group) othersCanElect() bool {
+	others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.store.self })
+	return len(others) > len(g.desc.Voters())/2
+}
+
+// stepAside hands over to any of the others. The next in line might have the
+// same trouble, and hand the shard straight back. One that has lately been degraded itself is the last resort.
+func (g *group) stepAside(now tick, others []ident.Node) {
+	g.health.standBackUnlessJustDone(now, g.othersCanElect())
+	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
+		r, _ := g.desc.on(n)
+		return r.ID == g.id || now < g.peers[r.ID].degradedUntil || g.peers[r.ID].offer.putsOff(now)
+	}))
+	if !g.handingOver() {
+		g.resign(others)
+	}
+}

@@ -1,0 +1,13 @@
+package pairs
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+)
+
+func TestNoReleaseInPythonLosesOrMisreadsAValue(t *testing.T) {
+	t.Parallel()
+	clustertest.RunPython(t, "models.py", fmt.Sprint(*first), fmt.Sprint(*count))
+}

@@ -1,0 +1,51 @@
+package tutorial_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
+	"github.com/keelhaul/keelhaul/test/solo"
+)
+
+// TestPythonTutorial saves each file and runs each command. If $RELEASE names the folder of a release's files, as under
+// "make release-check", it installs those as the page says. Otherwise it uses the clone's library and programs.
+func TestPythonTutorial(t *testing.T) {
+	t.Parallel()
+	sh, release := newShell(t), os.Getenv("RELEASE")
+	if release == "" {
+		_, env := clustertest.PythonActors(t)
+		sh.must("export '" + strings.Join(env, "' '") + "'")
+		sh.must(fmt.Sprintf(`export PATH="%s:$PATH"`, filepath.Dir(clustertest.Build(t, "cmd/keelhaul"))))
+	}
+	page := strings.NewReplacer("127.0.0.1", solo.IP(), "RELEASE", release).Replace(read(t, "clients/python/ACTORS.md"))
+	for _, b := range blocks(page) {
+		if name := regexp.MustCompile(`^# (\S+)\n`).FindStringSubmatch(b.text); name != nil {
+			sh.save(name[1], b.text)
+			continue
+		} else if b.language == "sh" && release == "" {
+			continue
+		}
+		for _, s := range b.steps() {
+			if command, background := strings.CutSuffix(s.command, " &"); background {
+				dev := sh.start(command)
+				eventually(
+					t,
+					func() error { return step{want: []string{"The cluster is ready at ..."}}.check(dev(), nil) },
+				)
+			} else if strings.HasPrefix(s.command, "keelhaul get ") { // we type faster than the cluster restarts
+				eventually(t, func() error { return s.check(sh.run(s.command)) })
+			} else {
+				must.Do(t, s.check(sh.run(s.command)))
+			}
+		}
+	}
+	if release == "" {
+		sh.must("mypy --strict --cache-dir .cache app.py test_app.py")
+	}
+}
