@@ -401,3 +401,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
 - [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
 - [461](461-trying-the-archive.md) Trying the archive.
+- [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.

@@ -11,9 +11,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
@@ -81,6 +84,16 @@ func scrapeAt(t *testing.T, n *cluster.Node, path string) string {
 	return string(text)
 }
 
+func seriesIn(page string) []string {
+	return regexp.MustCompile(`(?m)^keelhaul_.*`).FindAllString(page, -1)
+}
+
+func isOfHandler(series, actorType, message string) bool {
+	return strings.HasPrefix(series, "keelhaul_handler_") &&
+		strings.Contains(series, fmt.Sprintf("type=%q", actorType)) &&
+		strings.Contains(series, fmt.Sprintf("message=%q", message))
+}
+
 func TestMetricsOfARealNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Args: []string{"--otlp-url=http://127.0.0.1:1"}})
@@ -108,21 +121,44 @@ func TestMetricsOfARealNode(t *testing.T) {
 	t.Run("names follow the conventions", func(t *testing.T) { promtool(t, []byte(fresh), "check", "metrics") })
 
 	t.Run("clients cannot add series", func(t *testing.T) {
-		pry := func(from, to int) int {
+		pry := func(from, to int) []string {
 			for i := from; i < to; i++ {
 				word := fmt.Sprint("pry", i)
 				send(t, c, api.Send{Type: "shipment", Key: word, Message: "carrier_event", ID: word}, map[string]string{"code": word})
 				_ = c.Nodes[0].Get(t.Context(), "/"+word, nil)
 				_ = c.Nodes[0].Post(t.Context(), "/v1/actors/"+word+"/x/"+word, struct{}{}, nil)
+				_ = c.Nodes[0].Post(t.Context(), "/v1/actors/shipment/x/"+word, struct{}{}, nil)
 			}
-			return len(regexp.MustCompile(`(?m)^keelhaul_`).FindAllString(scrape(t, c.Nodes[0]), -1))
+			return seriesIn(scrape(t, c.Nodes[0]))
 		}
 		few, many := pry(0, 1), pry(1, 30)
-		t.Logf("%d series", many)
-		text := scrape(t, c.Nodes[0])
-		ofHandlers, handlers := strings.Count(text, "\nkeelhaul_handler_"), strings.Count(text, "\nkeelhaul_handler_refused_mail_total")
-		if few != many || many-ofHandlers > 400 || ofHandlers > 11*handlers {
-			t.Errorf("%d series became %d", few, many)
+		if len(few) != len(many) {
+			t.Errorf("%d series became %d", len(few), len(many))
+		}
+	})
+
+	t.Run("the series are few", func(t *testing.T) {
+		const ofNode, ofHandler, ofSteps = 400, 11, 136
+		plain := seriesIn(scrape(t, c.Nodes[0]))
+		// The program says which handlers there are, so a series under any other name counts against the node.
+		types, err := actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings)
+		must.Do(t, err)
+		rest := slices.Clone(plain)
+		for name, typ := range types {
+			for message := range typ.Handlers {
+				before := len(rest)
+				rest = slices.DeleteFunc(rest, func(series string) bool { return isOfHandler(series, name, message) })
+				if n := before - len(rest); n == 0 || n > ofHandler {
+					t.Errorf("%s/%s has %d series, and may have %d", name, message, n, ofHandler)
+				}
+			}
+		}
+		t.Logf("%d series, of which %d are the node's own", len(plain), len(rest))
+		if len(rest) > ofNode {
+			t.Errorf("the node has %d series of its own, and may have %d", len(rest), ofNode)
+		}
+		if n := len(seriesIn(scrapeAt(t, c.Nodes[0], "/metrics?steps=true"))) - len(plain); n > ofSteps {
+			t.Errorf("the steps have %d series, and may have %d", n, ofSteps)
 		}
 	})
 
