@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -40,6 +41,33 @@ func TestHostThatHasRefusedGetsShortChainsForAWhile(t *testing.T) {
 		s.done(new(batch), feedback{refused: answer.refused}, began.Add(answer.after))
 		if got := q.limitsOfChains(s, new(node)).turns; got != answer.want {
 			t.Errorf("after %+v, a chain may take %v", answer, got)
+		}
+	}
+}
+
+// The host is so far that the pace alone would let only a few calls into each batch.
+func TestPaceDoesNotCutAChainShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		overlaps              bool
+		inFlight, waiting     int
+		leastWanted, mostSent int
+	}{
+		"the rest would wait a round trip": {waiting: 400, leastWanted: 400, mostSent: 400},
+		"it must be worth its names":       {overlaps: true, inFlight: 400, waiting: 400, leastWanted: 200, mostSent: 201},
+	} {
+		s, now := newSender(), time.Now()
+		s.trip = time.Second
+		l := &line{shard: &shard{sender: s}, overlaps: c.overlaps, reach: lineWindow, queued: true}
+		for i := range c.inFlight + c.waiting {
+			l.push(&call{Message: Message{ID: strconv.Itoa(i)}, hash: uint64(i), number: uint64(i)})
+		}
+		var earlier batch
+		earlier.add(l, c.inFlight)
+		earlier.sealed()
+		s.push(l.shard, l)
+		b, _ := s.next(now)
+		if got := len(b.calls); got < c.leastWanted || got > c.mostSent {
+			t.Errorf("%s: the chain has %d calls, want %d to %d", name, got, c.leastWanted, c.mostSent)
 		}
 	}
 }

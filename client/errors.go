@@ -10,8 +10,7 @@ import (
 var (
 	// ErrUnknown is joined to the error of a message that may be applied all the
 	// same. Sending it again with the same id is safe. An acknowledgement or a refusal
-	// then settles the question; another error may speak of that repeat alone. Through
-	// another Client, send it as [InOrder]: that one cannot know that the id is not new.
+	// then settles the question; another error may speak of that repeat alone.
 	//
 	// The exception is an error that also has [CodeExpired]: do not send that message again.
 	ErrUnknown = errors.New("the message may or may not be applied")

@@ -34,6 +34,12 @@ var _ = guard([]safeguard{
 		pkg: "test/chains", test: "TestDefaultOrderHoldsThroughFailoversAndLateCopies", unseen: chainsJudge,
 	},
 	{
+		name: "chain: neither the pace nor the size of a batch cuts it short",
+		file: "client/chain.go",
+		find: "if b.shut || b.most > 0 {", put: "if BROKEN || b.shut || b.most > 0 {",
+		test: "TestPaceDoesNotCutAChainShort", unseen: clientManners,
+	},
+	{
 		name: "chain: a slow actor's is short",
 		file: "client/chain.go",
 		find: "case room <= 0 ||", put: "case !BROKEN && room <= 0 ||",
