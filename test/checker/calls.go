@@ -23,6 +23,7 @@ type Debit struct {
 // and one sequel that knows what the provider did. A key that changed between
 // attempts, or left before its turn was committed, has no sequel.
 func checkCalls(x *index, v *Verdict) {
+	checkHolds(x, v)
 	attempts := map[string][]Debit{}
 	for _, d := range x.Debits {
 		attempts[d.Key] = append(attempts[d.Key], d)
@@ -76,7 +77,10 @@ func checkCall(x *index, v *Verdict, a *actor, settle, sequel *Turn, attempts []
 	if last := attempts[len(attempts)-1]; !(last.Paid && sequel.Result == replied || last.Declined && sequel.Result == refused) {
 		v.violate(a.name, "the result %s is not what the provider did: %s", show(sequel), show(last))
 	}
-	if delay, late := x.lateByWallClock(v, settle.TimeMs, attempts[0].TimeMs, a.name); late {
+	wait := span{x.offset(settle.TimeMs) + x.ClockError, x.offset(attempts[0].TimeMs) - x.ClockError}
+	delay := x.unexcusedApartFrom(wait, x.held(), a.name)
+	v.WorstMs = max(v.WorstMs, delay.Milliseconds())
+	if delay > ResumeWithin {
 		v.violate(a.name, "the settle at position %d took %v to reach the provider", settle.Position, delay)
 	}
 }

@@ -17,6 +17,7 @@ type line struct {
 	Read         *Read         `json:"read,omitempty"`
 	Final        *Final        `json:"final,omitempty"`
 	Debit        *Debit        `json:"debit,omitempty"`
+	Hold         *Hold         `json:"hold,omitempty"`
 	Watch        *Watch        `json:"watch,omitempty"`
 	Reading      *Reading      `json:"reading,omitempty"`
 	Search       *Search       `json:"search,omitempty"`
@@ -46,6 +47,9 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Debits); i++ {
 		err = encoder.Encode(line{Debit: &h.Debits[i]})
+	}
+	for i := 0; err == nil && i < len(h.Holds); i++ {
+		err = encoder.Encode(line{Hold: &h.Holds[i]})
 	}
 	for i := 0; err == nil && i < len(h.Watches); i++ {
 		err = encoder.Encode(line{Watch: &h.Watches[i]})
@@ -100,6 +104,8 @@ func Load(r io.Reader) (*History, error) {
 			h.Finals = append(h.Finals, *l.Final)
 		case l.Debit != nil:
 			h.Debits = append(h.Debits, *l.Debit)
+		case l.Hold != nil:
+			h.Holds = append(h.Holds, *l.Hold)
 		case l.Watch != nil:
 			h.Watches = append(h.Watches, *l.Watch)
 		case l.Reading != nil:

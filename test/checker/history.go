@@ -20,6 +20,7 @@ type History struct {
 	Faults        []Fault
 	Finals        []Final
 	Debits        []Debit
+	Holds         []Hold
 	Watches       []Watch
 	Readings      []Reading
 	Searches      []Search
@@ -199,6 +200,9 @@ func (r *Recorder) Watch(w Watch) { record(r, &r.history.Watches, w) }
 // Intervention records an operator's request.
 func (r *Recorder) Intervention(o Intervention) { record(r, &r.history.Interventions, o) }
 
+// Hold records a hold that has been released.
+func (r *Recorder) Hold(h Hold) { record(r, &r.history.Holds, h) }
+
 // Fault records a fault that has ended.
 func (r *Recorder) Fault(f Fault) { record(r, &r.history.Faults, f) }
 
@@ -243,7 +247,7 @@ func (r *Recorder) History() *History {
 	h.Sends, h.Reads = slices.Clip(h.Sends), slices.Clip(h.Reads)
 	h.Faults, h.Finals = slices.Clip(h.Faults), slices.Clip(h.Finals)
 	h.Watches, h.Interventions = slices.Clip(h.Watches), slices.Clip(h.Interventions)
-	h.Condemnations = slices.Clip(h.Condemnations)
+	h.Condemnations, h.Holds = slices.Clip(h.Condemnations), slices.Clip(h.Holds)
 	return &h
 }
 

@@ -46,12 +46,26 @@ func (m *message) waited() (from, to time.Duration) {
 	return from, min(to, served)
 }
 
+// span is a stretch of the history's time. It is empty if it ends before it begins.
+type span struct{ from, to time.Duration }
+
+func (s span) length() time.Duration { return max(s.to-s.from, 0) }
+
 // unexcused returns the longest part of a wait during which no fault began and
 // no outage was in force. The heal of any other fault does not restart the
 // clock: the actor should have resumed without it.
 //
 // The actors are all those that the awaited work needs. If there are none, it needs the whole cluster.
 func (x *index) unexcused(from, to time.Duration, actors ...string) time.Duration {
+	var longest time.Duration
+	for _, part := range x.unexcusedParts(from, to, actors) {
+		longest = max(longest, part.length())
+	}
+	return longest
+}
+
+// unexcusedParts returns all such parts.
+func (x *index) unexcusedParts(from, to time.Duration, actors []string) []span {
 	var excuses [][2]time.Duration
 	for _, f := range x.Faults {
 		until := f.Start
@@ -63,11 +77,12 @@ func (x *index) unexcused(from, to time.Duration, actors ...string) time.Duratio
 		}
 	}
 	slices.SortFunc(excuses, func(p, q [2]time.Duration) int { return slices.Compare(p[:], q[:]) })
-	var longest time.Duration
+	var parts []span
 	for _, e := range excuses {
-		longest, from = max(longest, e[0]-from), max(from, e[1])
+		parts = append(parts, span{from, e[0]})
+		from = max(from, e[1])
 	}
-	return max(longest, to-from)
+	return append(parts, span{from, to})
 }
 
 // spares reports whether there are some actors, and all are among those that the fault spared.

@@ -16,17 +16,19 @@ import (
 // No debit may reach the provider under a hold. One that was made before it may still be on its way.
 func (s *simulation) holdPayments(ctx context.Context) error {
 	r := env.Seeded(s.Seed, rollbackStream+1)
-	insist := func(path string, order api.ServiceHold) (answer api.ServiceHold, err error) {
+	insist := func(path string, order api.ServiceHold) (answer api.ServiceHold, tried checker.Command, err error) {
 		for giveUp := time.Now().Add(3 * wholeWithin); time.Now().Before(giveUp); time.Sleep(200 * time.Millisecond) {
-			err = s.request(http.MethodPost, pick(r, s.machines...).url()+path, 5*time.Second, order, &answer)
+			m, began := pick(r, s.machines...), s.recorder.Now()
+			err = s.request(http.MethodPost, m.url()+path, 5*time.Second, order, &answer)
+			tried = append(tried, checker.Request{Node: m.name, Call: began, Return: s.recorder.Now()})
 			if err == nil {
 				break
 			}
 		}
-		return answer, err
+		return answer, tried, err
 	}
 	for wake.After(ctx, between(r, 2*time.Second, 4*time.Second)) {
-		hold, err := insist("/v1/calls/hold", api.ServiceHold{Service: "payments"})
+		hold, holding, err := insist("/v1/calls/hold", api.ServiceHold{Service: "payments"})
 		if err != nil {
 			return err
 		}
@@ -37,9 +39,11 @@ func (s *simulation) holdPayments(ctx context.Context) error {
 		if err := debitAfter(before, s.provider.Debits()); err != nil {
 			return err
 		}
-		if _, err := insist("/v1/calls/release", hold); err != nil {
+		_, releasing, err := insist("/v1/calls/release", hold)
+		if err != nil {
 			return err
 		}
+		s.recorder.Hold(checker.Hold{Hold: holding, Release: releasing})
 		s.log.Info("PAYMENTS RELEASED")
 	}
 	return nil
