@@ -402,3 +402,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
 - [461](461-trying-the-archive.md) Trying the archive.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
+- [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.

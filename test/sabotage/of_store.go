@@ -30,6 +30,27 @@ var _ = guard([]safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "snapshot: the cache does without the memory that it holds",
+		file: "internal/storage/disk",
+		find: "f.cache.cover(s.Total)", put: "if BROKEN { f.cache.cover(s.Unflushed) } else { f.cache.cover(s.Total) }",
+		test:   "TestOldSnapshotsKeepNoMemory",
+		unseen: "it does not measure memory",
+	},
+	{
+		name: "room: a copy counts what fetches have claimed",
+		file: "internal/storage/disk",
+		find: "floor += copiesOnDisk * uint64(s.spending.fetched.Load())",
+		put:  "if !BROKEN { floor += copiesOnDisk * uint64(s.spending.fetched.Load()) }",
+		test: "TestCopyAndFetchDoNotBothGetTheLastRoom", unseen: "its disks are never full",
+	},
+	{
+		name: "room: a fetch counts what copies have claimed",
+		file: "internal/storage/disk",
+		find: "fits := func(fetched int64) bool {",
+		put:  "fits := func(fetched int64) bool { if BROKEN { return uint64(copiesOnDisk*fetched)+floor <= usage.AvailBytes }",
+		test: "TestCopyAndFetchDoNotBothGetTheLastRoom", unseen: "its disks are never full",
+	},
+	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
 		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",

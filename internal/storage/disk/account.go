@@ -138,23 +138,36 @@ func (s *space) Fits(bytes int) bool {
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
 // If commits wait for the replica, it leaves only the log its next segment, as an urgent copy does.
 func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
-	copying := uint64(s.spending.copying.Load())
-	usage, err := s.spare() // afresh, since copies may have taken the room a moment ago
-	if err != nil || s.full.Load() {
+	copying := s.spending.copying.Load() // first, or a write that ends in between would count in neither
+	usage, known := s.freshest()         // since copies may have taken the room a moment ago
+	if !known || s.full.Load() {
 		return true
 	}
-	floor := copying + buffersInFloor*s.buffer + s.expected(usage)
+	floor := buffersInFloor*s.buffer + s.expected(usage)
 	if urgent {
-		floor = copying + s.buffer/segmentsPerBuffer
+		floor = s.buffer / segmentsPerBuffer
+	}
+	fits := func(fetched int64) bool {
+		return uint64(copiesOnDisk*fetched+max(copying, s.spending.copying.Load()))+floor <= usage.AvailBytes
 	}
 	for {
 		fetched := s.spending.fetched.Load()
-		if copiesOnDisk*uint64(fetched+int64(bytes))+floor > usage.AvailBytes {
+		if !fits(fetched + int64(bytes)) {
 			return false
 		} else if s.spending.fetched.CompareAndSwap(fetched, fetched+int64(bytes)) {
-			return true
+			// A fetch and a copy each record their claim and then read the other's, so one at least sees both.
+			return fits(fetched + int64(bytes))
 		}
 	}
+}
+
+// freshest is [space.spare], or if that fails, what it last said to [Disk.WatchRoom].
+func (s *space) freshest() (_ vfs.DiskUsage, known bool) {
+	usage, err := s.spare()
+	if last := s.spending.measured.Load(); err != nil && last != nil {
+		return *last, true
+	}
+	return usage, err == nil
 }
 
 // ClaimForCopy sets room above the floor aside for so many bytes of a shard's copy, which may go through the log.
@@ -165,12 +178,12 @@ func (s *space) ClaimForCopy(bytes int, logged, urgent bool) (written func()) {
 	if urgent {
 		floor = s.buffer / segmentsPerBuffer
 	}
-	floor += copiesOnDisk * uint64(s.spending.fetched.Load()) // promised to replicas that catch up
 	if logged {
 		need *= 2 // and then into the tree
 	}
 	claimed := uint64(s.spending.copying.Add(need)) // first, or a write that ends in between would count in neither
 	written = func() { s.spending.copying.Add(-need) }
+	floor += copiesOnDisk * uint64(s.spending.fetched.Load()) // promised to replicas that catch up
 	if usage, err := s.idle(); s.alarmIf(err == nil && !s.full.Load() && usage.AvailBytes < claimed+floor) {
 		written()
 		return nil

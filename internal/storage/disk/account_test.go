@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/storage/memtable"
 	"github.com/keelhaul/keelhaul/test/smalldisk"
 )
 
@@ -300,4 +301,62 @@ func TestOnlyAnUrgentCopyGoesBelowTheFloor(t *testing.T) {
 			}
 		}
 	})
+}
+
+// hookedUsageFS calls a function whenever the disk is measured, and fails with its error.
+type hookedUsageFS struct {
+	vfs.FS
+	meanwhile func() error
+}
+
+func (m hookedUsageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if err := m.meanwhile(); err != nil {
+		return vfs.DiskUsage{}, err
+	}
+	return m.FS.GetDiskUsage(path)
+}
+
+func TestCopyAndFetchDoNotBothGetTheLastRoom(t *testing.T) {
+	const room = 4 << 20
+	claimCopy := func(s *space) bool { return s.ClaimForCopy(room*3/4, false, false) != nil }
+	claimFetch := func(s *space) bool { return s.SpendOnBacklog(room*3/4/copiesOnDisk, false) }
+	for name, claims := range map[string][2]func(*space) bool{
+		"a copy, then a fetch": {claimCopy, claimFetch},
+		"a fetch, then a copy": {claimFetch, claimCopy},
+	} {
+		for _, overlap := range []bool{false, true} {
+			files, granted := vfs.NewMem(), 0
+			s := &space{buffer: 1 << 20, unflushed: memtable.New(0)}
+			files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: s.buffer + room, TotalBytes: tightDisk})
+			pending := claims[:]
+			claimNext := func() {
+				claim := pending[0]
+				pending = pending[1:]
+				if claim(s) {
+					granted++
+				}
+			}
+			s.env.FS = hookedUsageFS{files, func() error {
+				if overlap && len(pending) > 0 {
+					claimNext()
+				}
+				return nil
+			}}
+			for len(pending) > 0 {
+				claimNext()
+			}
+			if granted != 1 {
+				t.Errorf("%s (while the first measures: %v): %d got the room", name, overlap, granted)
+			}
+		}
+	}
+}
+
+func TestFetchGoesByTheLastMeasurementIfTheDiskGivesNone(t *testing.T) {
+	s := &space{buffer: 1 << 20, unflushed: memtable.New(0)}
+	s.env.FS = hookedUsageFS{vfs.NewMem(), func() error { return errors.New("statfs fails") }}
+	s.spending.renew(vfs.DiskUsage{AvailBytes: s.buffer, TotalBytes: tightDisk}, nil)
+	if s.SpendOnBacklog(4<<10, false) {
+		t.Error("it goes below the floor")
+	}
 }

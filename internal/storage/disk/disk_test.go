@@ -32,7 +32,7 @@ func tryOpen(files vfs.FS, name string, options ...Option) (*Disk, error) {
 			return nil, err
 		}
 	}
-	return Open(e, testDir, name, append(options, WithMemory(4<<20))...)
+	return Open(e, testDir, name, append([]Option{WithMemory(4 << 20)}, options...)...)
 }
 
 func mustOpen(t *testing.T, files vfs.FS, options ...Option) *Disk {

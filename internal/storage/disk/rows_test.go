@@ -277,10 +277,24 @@ func TestRowThatComesAndGoesWithinAWindowIsNotFlushed(t *testing.T) {
 	})
 }
 
+// checkMemtableIsPaidFor allows writes two windows and snapshots a third, all of which the cache must do without.
+func checkMemtableIsPaidFor(t *testing.T, d *Disk) {
+	t.Helper()
+	const slack = 128 << 10
+	sizes, window, loan := d.DB.recent.Sizes(), d.flusher.window, &d.flusher.cache
+	if sizes.Unflushed > 2*window+slack || sizes.Total > min(3*window, d.cache.MaxSize())+slack {
+		t.Fatalf("with windows of %d bytes and a cache of %d, the memtable takes %+v", window, d.cache.MaxSize(), sizes)
+	}
+	lent := loan.steps.Load() * loan.step
+	if total := min(sizes.Total, d.DB.recent.Sizes().Total); total > lent+loan.step+slack {
+		t.Fatalf("the memtable takes %d bytes, and the cache has lent only %d", total, lent)
+	}
+}
+
 func TestOldSnapshotsKeepNoMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewMem()
-		d := mustOpen(t, files)
+		d := mustOpen(t, files, WithMemory(windowsInMemory<<20)) // the least at which a window is its usual share
 		defer d.Close()
 		var snapshots []*Snapshot
 		for step := range uint64(12) {
@@ -288,9 +302,7 @@ func TestOldSnapshotsKeepNoMemory(t *testing.T) {
 				commit(t, d, fmt.Sprint("row ", step%2, row), stamped(step, 4000))
 			}
 			snapshots = append(snapshots, d.DB.NewSnapshot())
-			if total := d.DB.recent.Sizes().Total; total > 3*d.flusher.window+128<<10 {
-				t.Fatalf("the memtable takes %d bytes", total)
-			}
+			checkMemtableIsPaidFor(t, d)
 		}
 		synctest.Wait()
 		if sizes := d.DB.recent.Sizes(); sizes.Total-sizes.Unflushed > d.flusher.window/8 {

@@ -29,7 +29,7 @@ func TestOpenSnapshotStallsNoWrite(t *testing.T) {
 					time.Sleep(time.Millisecond)
 				}
 				return nil
-			})), WithMemory(64<<20))
+			})))
 			defer d.Close()
 			for i := range 1200 {
 				if snapshot && i == 450 { // the first flush has begun

@@ -68,7 +68,7 @@ func fillHalf(t *testing.T, d *Disk) {
 // onTightDisk fails if the store's own work takes any of the reserve, for which turns would be held back.
 func onTightDisk(t *testing.T, folder vfs.FS, work func(*Disk)) {
 	files := tightFS{folder, new(atomic.Uint64)}
-	d := mustOpen(t, files, WithMemory(8<<20))
+	d := mustOpen(t, files)
 	defer d.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer synctest.Wait()
@@ -100,7 +100,7 @@ func TestMergesLeaveTheReserveWhileASnapshotKeepsTheirInputs(t *testing.T) {
 func TestAdoptionLeavesTheReserveWhileASnapshotKeepsTheRowsBeneath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := vfs.NewMem()
-		old := mustOpen(t, folder, WithMemory(8<<20))
+		old := mustOpen(t, folder)
 		b := old.db.NewBatch()
 		for round := range byte(4) {
 			receipts(round, func(key, value []byte) { must(t, b.Set(key, value, nil)) })
