@@ -388,6 +388,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [402](402-bursts-of-timers.md) Bursts of timers.
 - [403](403-small-receipts-designed.md) Small receipts: a design, not built.
 - [391](391-work-that-can-wait.md) Work that can wait.
+- [480](480-a-shard-that-has-moved-stays.md) A shard that has moved stays.
 - [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
 - [430](430-actors-in-python.md) Actors in Python: workers that keep nothing, and lanes that run ahead.
 - [431](431-two-decoders.md) Two decoders for one value.

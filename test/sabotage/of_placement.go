@@ -58,6 +58,27 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "hosting: a shard that has moved stays",
+		file: "internal/cluster/placement/stays.go",
+		find: "return moved", put: "return !BROKEN && moved",
+		test:   "TestSteadyConditionsComeToRest",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: a stay ends when conditions change",
+		file: "internal/cluster/placement/stays.go",
+		find: "if changed[host] ||", put: "if BROKEN {\ncontinue\n}\nif changed[host] ||",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: a move that overloads its taker is undone",
+		file: "internal/cluster/placement/stays.go",
+		find: "if host.moved ||", put: "if BROKEN || host.moved ||",
+		test:   "TestAnOverloadedNodeIsSeldomTriedAgain",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a trickle moves nothing",
 		file: "internal/cluster/placement/hosting.go",
 		find: "worth := ", put: "worth := BROKEN || ",
@@ -81,7 +102,7 @@ var _ = guard([]safeguard{
 	{
 		name: "hosting: a relieved node is believed only by degrees",
 		file: "internal/cluster/placement/health.go",
-		find: "speed := min(before+regain, 1)", put: "speed := min(before+regain, 1)\nif BROKEN {\nspeed = 1\n}",
+		find: "speed := min(before+regain, ss", put: "if BROKEN {\nbefore = 1\n}\nspeed := min(before+regain, ss",
 		test:   "TestHostBalancer",
 		unseen: "it only costs time",
 	},

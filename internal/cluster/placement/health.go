@@ -71,6 +71,15 @@ func (ss samples) with(s Sample) samples {
 	}})
 }
 
+func (s judged) anyOverloaded() bool {
+	for _, h := range s.Health {
+		if h.Overloaded {
+			return true
+		}
+	}
+	return false
+}
+
 // size is a node's cores over the median node's. They are measured, so a small difference counts as none.
 func (s judged) size(n ident.Node) float64 {
 	if cores := s.Health[n].Cores; cores > 0 && math.Abs(cores/s.median.Cores-1) > 0.1 {
@@ -134,19 +143,25 @@ const (
 	overloadedSpeed = 0.9
 )
 
+// unrobbed is the share of its cores that is not taken from a node.
+func (ss samples) unrobbed(n ident.Node) float64 {
+	robbed := func(h, median Health) bool {
+		return h.Waiting > robbedFactor*(median.slowdown()-1)*max(h.Running, 0.01)+robbedWaiting
+	}
+	if !ss.lasts(n, robbed) {
+		return 1
+	}
+	var shares []float64
+	for _, s := range ss {
+		shares = append(shares, s.median.slowdown()/s.Health[n].slowdown())
+	}
+	return min(median(shares), 1)
+}
+
 // speed is the share of its cores that a node can be counted on for, given the share at the last sample.
 // A node that is busier than most has shown the cause of its overload.
 func (ss samples) speed(n ident.Node, before float64, busier bool) float64 {
-	speed := min(before+regain, 1)
-	if ss.lasts(n, func(h, median Health) bool {
-		return h.Waiting > robbedFactor*(median.slowdown()-1)*max(h.Running, 0.01)+robbedWaiting
-	}) {
-		var shares []float64
-		for _, s := range ss {
-			shares = append(shares, s.median.slowdown()/s.Health[n].slowdown())
-		}
-		speed = min(speed, median(shares))
-	}
+	speed := min(before+regain, ss.unrobbed(n))
 	alone := func(h, median Health) bool { return h.Overloaded && !median.Overloaded }
 	if last := ss.latest(); ss.lasts(n, alone) && last.Health[n].Overloaded && !busier {
 		speed = min(speed, overloadedSpeed*before)

@@ -27,13 +27,16 @@ const (
 // second it predicts every node's load: the rates of its shards, over its cores less what is taken from them. A shard
 // of a node that stands out gets a stand-in, which copies nothing. The same rule holds during an outage.
 //
-// Each move lowers the greater of two loads, so under steady conditions the moves end, and a hot shard cannot circle.
+// Each move lowers the greater of two loads, and under steady conditions a shard leaves once and returns once: [stays].
 // The table has the result, so a new leader of the directory can start with the zero value.
 type HostBalancer struct {
 	now      int // counts samples
 	samples  samples
 	speeds   map[ident.Node]float64
 	ceilings ceilings
+
+	stays      stays
+	conditions lastConditions
 
 	departures, evacuations rests
 }
@@ -56,16 +59,19 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	if b.now == 0 {
 		b.departures, b.evacuations, b.ceilings = rests{}, rests{}, ceilings{}
+		b.stays, b.conditions = stays{}, lastConditions{}
 	}
 	b.now++
 	b.samples = b.samples.with(sample)
 	b.departures.forget(b.now)
 	b.evacuations.forget(b.now)
+	b.stays.revise(t, b.samples, b.conditions.update(t, b.samples), b.now)
 	b.reviseCapacities(t)
 
 	r := b.newRound(t, false)
 	r.evacuate()
 	r.passOnUnreadable()
+	r.undoHarm()
 	displaced := slices.ContainsFunc(t.Shards, func(s Shard) bool { return s.StandIn != 0 })
 	if displaced && b.newRound(t, true).isEven() {
 		r.goHome(true)
@@ -122,6 +128,7 @@ type round struct {
 	now                     int
 	samples                 samples
 	departures, evacuations rests
+	stays                   stays
 
 	nodes   []*hostLoad // those that are present, the most loaded first
 	byID    map[ident.Node]*hostLoad
@@ -132,7 +139,7 @@ type round struct {
 // newRound divides the work as the table does, or as it would with every shard at home: on its first replica.
 func (b *HostBalancer) newRound(t *Table, atHome bool) *round {
 	r := &round{
-		now: b.now, samples: b.samples, departures: b.departures, evacuations: b.evacuations,
+		now: b.now, samples: b.samples, departures: b.departures, evacuations: b.evacuations, stays: b.stays,
 		byID: map[ident.Node]*hostLoad{}, shards: map[ident.Shard]*hostedShard{}, changes: StandIns{},
 	}
 	unsettled := map[ident.Node]bool{}
@@ -175,6 +182,7 @@ func (r *round) move(s *hostedShard, to *hostLoad) {
 	from.work, to.work = from.work-s.weight, to.work+s.weight
 	from.moved, to.moved = true, true
 	s.host, to.hosted = to, append(to.hosted, s)
+	r.stays[s.ID] = stay{since: r.now, from: from.id}
 	r.changes[s.ID] = to.id
 	if to.id == s.Replicas[0] {
 		r.changes[s.ID] = 0
@@ -201,14 +209,18 @@ func (r *round) away(s *hostedShard) (home *hostLoad) {
 
 // isEven reports whether no node stands out, even by half the margin. The other half is the hysteresis.
 func (r *round) isEven() bool {
-	r.departures = nil // a move that must wait is still wanted
+	r.departures, r.stays = nil, nil // a move that must wait is still wanted
 	return !slices.ContainsFunc(r.nodes, func(from *hostLoad) bool { return r.relief(from, 0.5) != nil })
 }
 
 // goHome dismisses stand-ins: all, a few at a time, or those whose shards would be no worse off at home.
 func (r *round) goHome(all bool) {
+	overload := r.samples.latest().anyOverloaded()
 	for _, from := range r.nodes {
 		for _, s := range from.hosted {
+			if overload && r.stays.holds(s.ID) { // rates then show less than the demand
+				continue
+			}
 			home := r.away(s)
 			if !from.moved && r.mayMove(s, home) && (all || home.with(s.weight) <= from.with(0)) {
 				r.move(s, home)
@@ -280,6 +292,9 @@ func (r *round) hopsAfter(h *hop, next []*hop) []*hop {
 		taken = h.shard.weight
 	}
 	for _, s := range h.to.hosted {
+		if r.stays.holds(s.ID) {
+			continue
+		}
 		for _, n := range s.Replicas {
 			if to := r.byID[n]; r.mayMove(s, to) {
 				next = append(next, &hop{s, to, h, h.to.with(taken - s.weight), to.with(s.weight)})

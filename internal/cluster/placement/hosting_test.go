@@ -201,8 +201,15 @@ func newHostingPlayer(table *Table, rate float64) *hostingPlayer {
 	return p
 }
 
-// However the load is spread and whichever machines are slow or away, while that stays the same nothing flaps.
-func TestSteadyConditionsComeToRest(t *testing.T) {
+// steadyMove is a move under conditions that stay the same.
+type steadyMove struct {
+	second, nth int
+	// overload says that some node was overloaded, and relieves that the shard's own host was.
+	overload, relieves bool
+}
+
+// checkSteadyMoves draws how the load is spread and which machines are slow or away, and watches for twelve minutes.
+func checkSteadyMoves(t *testing.T, allowed func(steadyMove) bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.IntRange(3, 12).Draw(t, "nodes")
 		p := newHostingPlayer(found(t, nodes(size, 3), Charter{Shards: 4 * size}), 0)
@@ -217,13 +224,33 @@ func TestSteadyConditionsComeToRest(t *testing.T) {
 		for _, s := range p.table.Shards {
 			p.rates[s.ID] = rapid.SampledFrom([]float64{0, 30, 30, 100, 500, 5000}).Draw(t, "rate")
 		}
-		for second := range 600 {
-			rows := p.balancer.Next(p.table, p.sample()).Rows(p.table)
-			if second > 300 && !rows.Empty() { // a speed takes 95 s to recover, and a shard may then have to rest
-				t.Fatalf("after %d s, shard %d moves from %s", second, rows.Shards[0].ID, p.hosts())
+		moves := make(map[ident.Shard]int)
+		for second := range 720 {
+			sample := p.sample()
+			overloaded := func(n ident.Node) bool { return sample.Health[n].Overloaded }
+			rows := p.balancer.Next(p.table, sample).Rows(p.table)
+			for _, s := range rows.Shards {
+				moves[s.ID]++
+				move := steadyMove{second: second, nth: moves[s.ID]}
+				move.overload = slices.ContainsFunc(everyone(p.table), overloaded)
+				move.relieves = overloaded(Host(p.table.Shard(s.ID), p.present))
+				if !allowed(move) {
+					t.Fatalf("shard %d makes the move %+v, from %s", s.ID, move, p.hosts())
+				}
 			}
 			p.table = p.table.With(p.table.Version+1, rows)
 		}
+	})
+}
+
+// Nothing flaps. A shard may go back once: if later moves have left its first replica room, but not during an
+// overload, or if it has overloaded its new host. From the fifth minute nothing moves, until a ceiling is tried.
+func TestSteadyConditionsComeToRest(t *testing.T) {
+	checkSteadyMoves(t, func(m steadyMove) bool {
+		if m.second >= firstCeiling {
+			return true
+		}
+		return m.second <= 300 && (m.nth == 1 || m.nth == 2 && (!m.overload || m.relieves))
 	})
 }
 
