@@ -404,3 +404,5 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [461](461-trying-the-archive.md) Trying the archive.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
 - [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
+- [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
+- [511](511-a-collection-that-no-test-can-see.md) A collection that no test can see.

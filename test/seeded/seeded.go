@@ -1,5 +1,5 @@
 // Package seeded builds programs on a Go runtime whose every choice within a synctest bubble follows
-// a seed, given one thread and no garbage collection. The installed Go is never touched: the
+// a seed, given one thread and GOGC=off. The installed Go is never touched: the
 // compiler is shown edited copies of a few of its files, through -overlay.
 package seeded
 
@@ -46,6 +46,13 @@ var Runtime = []Edit{
 	// and not how long a write to the trace takes.
 	{File: "runtime/proc.go", Old: "func retake(now int64) uint32 {", New: "func retake(now int64) uint32 {\nif true { return 0 }"},
 	{File: "runtime/sema.go", Old: "func internal_sync_nanotime() int64 {", New: "func internal_sync_nanotime() int64 {\nif b := getg().bubble; b != nil { return b.now }"},
+	// Nor on when the heap reaches its limit. That collection leaves the pools alone, and nothing runs after it.
+	{File: "runtime/mgc.go", Old: "\tfor trigger.test() && sweepone()",
+		New: "if trigger.kind == gcTriggerHeap && gomaxprocs == 1 { collectUnseen(); return }\n" +
+			"for trigger.test() && sweepone()"},
+	{File: "runtime/mgc.go", Old: "if poolcleanup != nil {", New: "if poolcleanup != nil && !collectingUnseen {"},
+	{File: "runtime/mgcscavenge.go", Old: "func (s *scavengerState) wake() {",
+		New: "func (s *scavengerState) wake() {\nif true { s.sysmonWake.Store(0); return }"},
 }
 
 // Apply returns the new text of each file that the edits change, by its path under the folder source.

@@ -64,7 +64,7 @@ var (
 //go:embed unseeded.txt
 var unseeded string
 
-// heapLimit is where the collector begins in a seeded test. From then on its course may vary.
+// heapLimit is where the collector begins in a seeded test. That does not change its course.
 const heapLimit = "1536MiB"
 
 // Tests lists the package's tests.

@@ -23,3 +23,6 @@ We also had a slow leader keep its shard while every quorum needs it. 9000176 th
 
 Seeds 9000176, 9000304 and 9000449 are long, since a lagging node takes up to 110 s to refill. They reach the limit after 165 to 330 s of load, with the cluster whole after each round so far. Seed 2817 needs 3.2 GiB.
 A profile of 9000379, which allocates 2.2 GiB, is flat: the largest part is the memtable's chunks, at 9%. So we saw nothing to cut, and left the limit as it is.
+
+[`sweep -collect`](../../decisions/511-a-collection-that-no-test-can-see.md) has since played them to their end. 2817 and 9000304 pass.
+9000449 fails one check of time: the lagging node loses its disk, and takes 126 s to refill, of 114 s allowed. No actor waits for it.

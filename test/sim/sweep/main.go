@@ -35,6 +35,10 @@ var (
 	out   = flag.String("out", "bin/sim", "the folder for the evidence of runs that fail")
 	twice = flag.Bool("twice", false, "run each seed twice, and fail if the traces or histories differ")
 
+	// A collector gives a verdict to a long run, on the same course: see journal/decisions/511. It is off because
+	// the limit of 3 GiB is also what finds a run that spins. Turn it on for a seed that has reached that limit.
+	collect = flag.Bool("collect", false, "collect garbage, so that only memory in use counts toward the 3 GiB")
+
 	buildOnly = flag.String("build", "", "only build the simulator, as this file")
 	changes   = flag.String("overlay", "", "changes to the sources, in the format of go build -overlay")
 )
@@ -147,6 +151,9 @@ func run(program string, seed uint64, dir string) result {
 	cmd := exec.CommandContext(ctx, program, "-test.run=^TestOne$", "-seed", fmt.Sprint(seed), "-rare", "-out", ".")
 	cmd.Dir = dir
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all"}
+	if *collect {
+		cmd.Env = append(cmd.Env, "GOMEMLIMIT=1536MiB")
+	}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // for its stacks
 	output, err := cmd.CombinedOutput()
 	if cmd.ProcessState != nil {
