@@ -25,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -169,7 +170,7 @@ func (n Node) Run(ctx context.Context) error {
 	e := env.System(n.Log.With("node", n.Name))
 	e.Files = env.ProcessFileLimit()
 	if Sandboxed() {
-		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, process.SandboxMemory(n.Memory))
+		sandbox.Main(invoke.Program{Types: types, Services: services}, e.Rand, process.SandboxMemory(n.Memory))
 	}
 	running, err := code.Start(ctx, commands.WorkerLimits{Count: n.Workers, Memory: n.WorkerMemory, TurnTimeout: n.TurnTimeout}, e.Log)
 	if err != nil {

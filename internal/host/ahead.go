@@ -5,7 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
 
 // A trip to a worker process costs more than a turn. So a job that needs one takes along the jobs that its lane will
@@ -32,9 +32,9 @@ func (a *activation) handleInWorker(j *job, in app.Input) (app.Output, error) {
 	}
 	in.Step = step
 	sh := a.shard
-	call := sandbox.Call{Code: sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, Input: in}
-	r, err := sandbox.Program{Types: sh.Types}.Run(sh.session.Context(), &call)
-	j.slow = err != nil && (sandbox.Is(err, sandbox.Overran) || sandbox.Is(err, sandbox.Held))
+	call := invoke.Call{Code: invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, Input: in}
+	r, err := invoke.Program{Types: sh.Types}.Run(sh.session.Context(), &call)
+	j.slow = err != nil && (invoke.Is(err, invoke.Overran) || invoke.Is(err, invoke.Held))
 	return r.Output, err
 }
 

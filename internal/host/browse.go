@@ -8,8 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -69,7 +69,7 @@ func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after strin
 		return api.Items{}, h.errOutdated(a, fmt.Errorf("it has no collection %q: %w", collection, app.ErrNewer))
 	}
 	call := &quarantine.Call{
-		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.ViewItems, Name: typ.Name, Part: collection}, Input: app.Input{Actor: a}},
+		Call:   invoke.Call{Code: invoke.Code{Role: invoke.ViewItems, Name: typ.Name, Part: collection}, Input: app.Input{Actor: a}},
 		Number: uint64(page.Position),
 	}
 	for _, item := range page.Items {

@@ -11,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -291,15 +291,15 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			defer cancel()
 		}
 		// A provider that ignores its context is abandoned, or it would keep the slot for ever.
-		var r sandbox.Return
+		var r invoke.Return
 		r, found.err = sh.Quarantine.Await(ctx, &quarantine.Call{
-			Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
+			Call:   invoke.Call{Code: invoke.Code{Role: invoke.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
-		found.untried = sandbox.Is(found.err, sandbox.BadRequest) || sandbox.Is(found.err, sandbox.Held)
+		found.untried = invoke.Is(found.err, invoke.BadRequest) || invoke.Is(found.err, invoke.Held)
 		found.result = r.Result
 	}
-	found.unsent = found.untried || sandbox.Is(found.err, sandbox.NotSent)
+	found.unsent = found.untried || invoke.Is(found.err, invoke.NotSent)
 	endSpan(found)
 	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()
 	if found.err != nil && ctx.Err() == nil {
@@ -330,7 +330,7 @@ func (a *activation) screenAttempt(j *job) (owed bool, err error) {
 		j.resume(call)
 		j.setAt, j.result = ident.Position(call.SetAt), &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}
 		return true, nil
-	case sandbox.Is(found.err, sandbox.Crashed):
+	case invoke.Is(found.err, invoke.Crashed):
 		j.takeCall(call)
 		return false, j.providerFailed(found.err)
 	}
@@ -348,7 +348,7 @@ func (a *activation) keepAnswer(j *job) error {
 
 // providerFailed is the failure by which a call is parked, or stays so.
 func (j *job) providerFailed(err error) error {
-	if failure := asFailure(err); failure.Kind == sandbox.Crashed {
+	if failure := asFailure(err); failure.Kind == invoke.Crashed {
 		j.crash = failure.Stack
 	}
 	return api.Errorf(api.CodeHandlerFailed, "the provider of %s failed, and the call has no result: %v", j.service, err)

@@ -13,8 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -189,7 +189,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 		return fill(p)
 	})
 	if unfinished != nil {
-		_, err = h.checkView(unfinished.Input.Actor, "state", sandbox.Return{}, err)
+		_, err = h.checkView(unfinished.Input.Actor, "state", invoke.Return{}, err)
 	}
 	if err != nil {
 		return api.FeedRecords{}, bounds, err
@@ -262,7 +262,7 @@ func (p *feedPage) withState(ctx context.Context, a ident.Actor) (api.FeedActor,
 		return api.FeedActor{}, err
 	}
 	shown, err := p.calls.Run(p.quit, &quarantine.Call{
-		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
+		Call:   invoke.Call{Code: invoke.Code{Role: invoke.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
 		Number: uint64(position),
 	})
 	p.views[a.Type].note(len(state.Data), len(shown.Output.Reply))

@@ -33,8 +33,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
@@ -209,7 +209,7 @@ func New(c Config) *Host {
 		c.RoomFor = func(ident.Shard) Room { return Room{} }
 	}
 	if c.Quarantine == nil {
-		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})
+		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: invoke.Program{Types: c.Types, Services: c.Services}})
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},

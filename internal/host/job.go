@@ -1,15 +1,12 @@
 package host
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
@@ -31,7 +28,7 @@ const (
 // job is a message on its way to a turn, or other work that must come between an actor's turns.
 type job struct {
 	kind    jobKind
-	slow    bool // its handler overran, now or on an earlier try, or is held by the quarantine
+	slow    bool // its handler overran, now or on an earlier try, or could not be run
 	onTrial bool // work has less room than its handler's forecast asks for
 	pulled  bool // from an agenda, by a [firing] that has waited for room
 	paid    bool // a timer whose run has had its turn in the admission queue: see [unpaid]
@@ -81,7 +78,7 @@ type job struct {
 
 	step  *app.Step            // that a worker has been asked for, ahead of its turn
 	now   time.Time            // of its turn
-	crash string               // how its handler crashed a sandbox, if it did
+	crash string               // how its handler crashed a worker process, if it did
 	held  admission.Claim      // what it was admitted at
 	to    *activation          // once it is admitted
 	work  admission.Claim      // on the workspace
@@ -191,14 +188,6 @@ func (j *job) fingerprint() journal.Digest {
 		j.digest = journal.Fingerprint(j.message, j.body)
 	}
 	return j.digest
-}
-
-// call is the job as a call into the application.
-func (j *job) call(code sandbox.Code, in app.Input) quarantine.Call {
-	return quarantine.Call{
-		Call:   sandbox.Call{Code: code, Input: in},
-		Source: cmp.Or(j.id, j.from, j.timer), Number: max(j.number, uint64(j.setAt)), Crashed: j.parked.GetCrash() != "",
-	}
 }
 
 // record is the job as history will show it.

@@ -10,23 +10,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // rewrite is a [journal.Rewriter]. It runs the program's unmarshalers, which may crash or hang as any of its code may.
 func (s *sweeper) rewrite(a ident.Actor, row string, old journal.Value) (app.State, error) {
-	ctx, code := s.session.Context(), sandbox.Code{Role: sandbox.Rewriter, Name: old.Holder, Part: old.Place}
-	if !(sandbox.Program{Types: s.Types, Services: s.Services}).CanRewrite(code) {
+	ctx, code := s.session.Context(), invoke.Code{Role: invoke.Rewriter, Name: old.Holder, Part: old.Place}
+	if !(invoke.Program{Types: s.Types, Services: s.Services}).CanRewrite(code) {
 		return app.State{}, fmt.Errorf("the program on %s has no %s in %s", s.Name, old.Place, old.Holder)
 	}
-	call := &quarantine.Call{Call: sandbox.Call{Code: code, Input: app.Input{Actor: a, State: old.State}}, Source: row}
+	call := &quarantine.Call{Call: invoke.Call{Code: code, Input: app.Input{Actor: a, State: old.State}}, Source: row}
 	r, err := s.Quarantine.Await(ctx, call, s.TurnTimeout*time.Duration(1+len(old.Data)/slowestReading))
 	switch fresh := r.Output.State; {
 	case ctx.Err() != nil:
 		return fresh, journal.ErrEnded
-	case sandbox.Is(err, sandbox.Held), sandbox.Is(err, sandbox.Overran) && s.overruns.excuse(overrun{a, row, old.Place}):
+	case invoke.Is(err, invoke.Held), invoke.Is(err, invoke.Overran) && s.overruns.excuse(overrun{a, row, old.Place}):
 		return fresh, fmt.Errorf("%w; %w", err, journal.ErrNotYet)
 	case err != nil:
 		return fresh, err

@@ -11,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -68,7 +68,7 @@ func (r *stateRead) perform(w *worker) bool {
 		return true
 	}
 	w.call = quarantine.Call{
-		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: r.actor.Type}, Input: app.Input{Actor: r.actor, State: state}},
+		Call:   invoke.Call{Code: invoke.Code{Role: invoke.View, Name: r.actor.Type}, Input: app.Input{Actor: r.actor, State: state}},
 		Number: uint64(position),
 	}
 	shown, err := w.run(sh, r)
@@ -112,9 +112,9 @@ func (r *stateRead) hangs(int, bool) {}
 
 func (r *stateRead) takeOver(why error) {
 	if why == errOverran {
-		why = sandbox.Failuref(sandbox.Overran, "it ran for more than %v", r.shard.TurnTimeout)
+		why = invoke.Failuref(invoke.Overran, "it ran for more than %v", r.shard.TurnTimeout)
 	}
-	_, err := r.shard.checkView(r.actor, "state", sandbox.Return{}, why)
+	_, err := r.shard.checkView(r.actor, "state", invoke.Return{}, why)
 	r.answer(api.State{}, err)
 	r.shard.workers.work(nil)
 }
@@ -127,13 +127,13 @@ func (r *stateRead) answer(state api.State, err error) {
 }
 
 // view has the application turn something of an actor's into JSON for a reader.
-func (h *Host) view(c *quarantine.Call, what string) (sandbox.Return, error) {
+func (h *Host) view(c *quarantine.Call, what string) (invoke.Return, error) {
 	shown, err := h.Quarantine.Await(h.quit, c, h.TurnTimeout)
 	return h.checkView(c.Input.Actor, what, shown, err)
 }
 
 // checkView passes on what a view has shown, or says to the reader why it cannot.
-func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err error) (sandbox.Return, error) {
+func (h *Host) checkView(a ident.Actor, what string, shown invoke.Return, err error) (invoke.Return, error) {
 	size := len(shown.Output.Reply)
 	for _, item := range shown.Items {
 		size += len(item)
@@ -146,13 +146,13 @@ func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err e
 	case err == nil:
 		return shown, nil
 	case h.quit.Err() != nil:
-		return sandbox.Return{}, ErrNotHost
-	case sandbox.Is(err, sandbox.NewerState):
-		return sandbox.Return{}, h.errUnreadable(a, err)
-	case sandbox.Is(err, sandbox.Overran), sandbox.Is(err, sandbox.Held): // as sound code may be, if starved or after kills
+		return invoke.Return{}, ErrNotHost
+	case invoke.Is(err, invoke.NewerState):
+		return invoke.Return{}, h.errUnreadable(a, err)
+	case invoke.Is(err, invoke.Overran), invoke.Is(err, invoke.Held): // as sound code may be, if starved or after kills
 		code = api.CodeUnavailable
 	}
-	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, a, err)
+	return invoke.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, a, err)
 }
 
 var shownOutcomes = map[pb.Outcome]api.Outcome{

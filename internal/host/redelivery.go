@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -160,7 +160,7 @@ func (r redelivery) identify(body []byte, schema uint32) (app.Identity, error) {
 	if resting {
 		return app.Identity{}, nil
 	}
-	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, app.Input{Actor: a.actor, Body: body})
+	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, app.Input{Actor: a.actor, Body: body})
 	w.call.BodyOnly, w.call.Schema, w.call.Hung = true, schema, hangs
 	out, err := w.run(a.shard, r)
 	switch {
@@ -168,7 +168,7 @@ func (r redelivery) identify(body []byte, schema uint32) (app.Identity, error) {
 		return app.Identity{}, err
 	case a.shard.session.Context().Err() != nil:
 		return app.Identity{}, journal.ErrEnded
-	case sandbox.Is(err, sandbox.Held):
+	case invoke.Is(err, invoke.Held):
 		return app.Identity{}, api.Errorf(api.CodeUnavailable, "id %q has had its turn, but this body cannot be compared with that one yet: %v; retry with the same id", j.id, err)
 	}
 	return out.Output.Identity, nil

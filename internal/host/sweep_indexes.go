@@ -5,8 +5,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -15,8 +15,8 @@ func (h *Host) index(ctx context.Context, a ident.Actor, position ident.Position
 	if typ := h.Types[a.Type]; typ == nil || len(typ.Indexes) == 0 || state.Version == 0 {
 		return nil, nil
 	}
-	code := sandbox.Code{Role: sandbox.Indexer, Name: a.Type}
-	call := &quarantine.Call{Call: sandbox.Call{Code: code, Input: app.Input{Actor: a, State: state}, Index: only}, Number: uint64(position)}
+	code := invoke.Code{Role: invoke.Indexer, Name: a.Type}
+	call := &quarantine.Call{Call: invoke.Call{Code: code, Input: app.Input{Actor: a, State: state}, Index: only}, Number: uint64(position)}
 	r, err := h.Quarantine.Await(ctx, call, h.TurnTimeout)
 	if ctx.Err() != nil {
 		return nil, journal.ErrEnded

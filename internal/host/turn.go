@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -201,18 +201,18 @@ func (j *job) refreshTime(in *app.Input) {
 // objection says why a handler's run, which ended with err, cannot be a turn.
 func (a *activation) objection(j *job, out *app.Output, err error) error {
 	switch {
-	case sandbox.Is(err, sandbox.BadMessage) && j.kind == sendJob:
+	case invoke.Is(err, invoke.BadMessage) && j.kind == sendJob:
 		return api.Errorf(api.CodeInvalid, "the body does not fit message %q: %v", j.message, err)
 	case errors.Is(err, journal.ErrEnded):
 		return err
 	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
 		return journal.ErrEnded
-	case sandbox.Is(err, sandbox.NotYet):
+	case invoke.Is(err, invoke.NotYet):
 		return api.Errorf(api.CodeNotYet, "%v", err)
-	case sandbox.Is(err, sandbox.NewerState) && j.kind == sendJob:
+	case invoke.Is(err, invoke.NewerState) && j.kind == sendJob:
 		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
 		return a.shard.errUnreadable(a.actor, err)
-	case sandbox.Is(err, sandbox.Held) && j.kind == sendJob:
+	case invoke.Is(err, invoke.Held) && j.kind == sendJob:
 		return api.Errorf(api.CodeUnavailable, "the handler of %q has not run: %v; retry with the same id", j.message, err)
 	case err != nil:
 		return a.failed(j, err)
@@ -261,7 +261,7 @@ func (a *activation) failed(j *job, err error) error {
 	sh.metrics.failures.Inc()
 	sh.Outcomes.Of(a.actor.Type, j.message).Failed()
 	failure := asFailure(err)
-	if failure.Kind == sandbox.Crashed {
+	if failure.Kind == invoke.Crashed {
 		j.crash = failure.Stack
 	}
 	sh.complaint.Do(func() {
@@ -275,11 +275,11 @@ func (a *activation) failed(j *job, err error) error {
 }
 
 // asFailure takes any other error for one of the runtime's own, which quote no message.
-func asFailure(err error) *sandbox.Failure {
-	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
+func asFailure(err error) *invoke.Failure {
+	if failure, ok := errors.AsType[*invoke.Failure](err); ok {
 		return failure
 	}
-	return sandbox.Failuref(sandbox.Failed, "%v", err)
+	return invoke.Failuref(invoke.Failed, "%v", err)
 }
 
 // cancelTimers completes the output of a turn that ends its actor.

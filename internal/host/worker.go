@@ -1,14 +1,15 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 )
 
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.
@@ -112,7 +113,7 @@ type callOwner interface {
 var errOverran = errors.New("the application overran")
 
 // run makes w.call. After errOverran, the owner is another goroutine's.
-func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
+func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 	ctx := sh.session.Context()
 	if err = sh.Quarantine.Vet(ctx, &w.call, sh.TurnTimeout); err == nil {
 		err = sh.Quarantine.VetBody(ctx, &w.call, sh.TurnTimeout)
@@ -135,9 +136,9 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 		switch {
 		case !w.alarm.stop():
 			w.countHung(-1)
-			r, err = sandbox.Return{}, errOverran
+			r, err = invoke.Return{}, errOverran
 		case !returned: // nothing can stop runtime.Goexit
-			go owner.takeOver(sandbox.ErrGoexit)
+			go owner.takeOver(invoke.ErrGoexit)
 		default:
 			w.forget()
 		}
@@ -187,17 +188,25 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 		return app.Output{}, errors.New("it is still running from an earlier try")
 	}
 	in.Renew = w.renew
-	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
+	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, in)
 	w.call.Hung = hangs
 	r, err := w.run(a.shard, j)
-	if sandbox.Is(err, sandbox.Overran) { // in a sandbox
+	if invoke.Is(err, invoke.Overran) { // in a sandbox
 		j.slow = true
 		a.shard.hung.count(a.actor, j, 0, false)
 	}
-	if sandbox.Is(err, sandbox.Held) { // kills can hold a sound call, and must not park it at once
+	if invoke.Is(err, invoke.Held) { // kills can hold a sound call, and must not park it at once
 		j.slow = true
 	}
 	return r.Output, err
+}
+
+// call is the job as a call into the application.
+func (j *job) call(code invoke.Code, in app.Input) quarantine.Call {
+	return quarantine.Call{
+		Call:   invoke.Call{Code: code, Input: in},
+		Source: cmp.Or(j.id, j.from, j.timer), Number: max(j.number, uint64(j.setAt)), Crashed: j.parked.GetCrash() != "",
+	}
 }
 
 func (j *job) hangs(delta int, inBody bool) { j.to.shard.hung.count(j.to.actor, j, delta, inBody) }

@@ -23,8 +23,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/gateway/router"
 	"github.com/keelhaul/keelhaul/internal/host"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/quarantine"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
@@ -134,7 +134,7 @@ func begin(cfg Config) (*life, error) {
 	l.backups = newBackups(l)
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
 	l.quarantine = quarantine.Open(quarantine.Config{
-		Env: e, Program: sandbox.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox, Cores: cfg.Cores,
+		Env: e, Program: invoke.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox, Cores: cfg.Cores,
 		Executable: cfg.Executable,
 	})
 	l.quarantine.Listen(l.transport)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/node"
 )
@@ -30,7 +31,7 @@ func Die() { panic(death{}) }
 // kill must cut the process off from the network and from its mapped files before it
 // returns, and may be called again by other handlers. The Env, Types and Services of cfg must be set.
 func Arm(cfg *node.Config, kill func()) {
-	program, random := sandbox.Program{Types: cfg.Types, Services: cfg.Services}, cfg.Env.Rand
+	program, random := invoke.Program{Types: cfg.Types, Services: cfg.Services}, cfg.Env.Rand
 	own := mortal(program, kill)
 	own.Services = mortal(program, reporting(&cfg.Env, kill)).Services
 	cfg.Types, cfg.Services = own.Types, own.Services
@@ -69,7 +70,7 @@ type process struct {
 
 func (p *process) Kill() { p.Close() }
 
-func (p *process) Wait() *sandbox.Failure {
+func (p *process) Wait() *invoke.Failure {
 	if p.died.Load() {
 		return sandbox.Crash("exit status 2", Report)
 	}
@@ -77,7 +78,7 @@ func (p *process) Wait() *sandbox.Failure {
 }
 
 // mortal returns a copy of the program in which [Die] calls kill.
-func mortal(p sandbox.Program, kill func()) sandbox.Program {
+func mortal(p invoke.Program, kill func()) invoke.Program {
 	catch := func(err *error) {
 		switch value := recover(); value.(type) {
 		case nil:
@@ -122,5 +123,5 @@ func mortal(p sandbox.Program, kill func()) sandbox.Program {
 		}
 		services[name] = &service
 	}
-	return sandbox.Program{Types: types, Services: services}
+	return invoke.Program{Types: types, Services: services}
 }

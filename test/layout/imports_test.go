@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/cluster/placement"},
 	{"internal/transport"},
 	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing", "internal/ops/outcomes"},
-	{"internal/transport/keys", "internal/admission"},
+	{"internal/transport/keys", "internal/admission", "internal/host/invoke"},
 	{"internal/values/gate"},
 	{"internal/gateway/members"},
 	{"internal/values/clientjson", "internal/migrate/frozen"},

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -76,7 +77,7 @@ func playWithSandbox(t *testing.T, fire func(app.Input) (app.Output, error), sto
 		services, err := actor.Services(provider)
 		c.Must(err)
 		n.Config.Services = services
-		lacking := sandbox.Program{
+		lacking := invoke.Program{
 			Types: app.Registry{"box": {
 				Handlers: map[string]*app.Handler{"fire": {Run: fire}},
 				View:     func(app.State) ([]byte, error) { return []byte("{}"), nil },

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -48,8 +49,8 @@ func bankWith(session bool) actor.Provider {
 
 type pipedSandbox struct{ net.Conn }
 
-func (p pipedSandbox) Kill()                  { p.Close() }
-func (p pipedSandbox) Wait() *sandbox.Failure { return sandbox.Crash("signal: killed", "") }
+func (p pipedSandbox) Kill()                 { p.Close() }
+func (p pipedSandbox) Wait() *invoke.Failure { return sandbox.Crash("signal: killed", "") }
 
 func TestBugSuspectCallNeverAcquitted(t *testing.T) {
 	invoices := actor.Define("invoice", actor.On[collect]("collect"), actor.OnAnswer[collected]("collected"))
@@ -63,7 +64,7 @@ func TestBugSuspectCallNeverAcquitted(t *testing.T) {
 			n.Config.Services = inNode
 			n.Config.Sandbox = func() (sandbox.Process, error) {
 				near, far := net.Pipe()
-				go sandbox.Serve(far, sandbox.Program{Types: n.Config.Types, Services: inSandbox}, env.Seeded(1, 1))
+				go sandbox.Serve(far, invoke.Program{Types: n.Config.Types, Services: inSandbox}, env.Seeded(1, 1))
 				return pipedSandbox{near}, nil
 			}
 		}

@@ -56,7 +56,7 @@ func (q *Quarantine) overranInSandbox(c *Call) {
 	}
 	if inquire {
 		ctx, end := context.WithCancelCause(q.life)
-		call, size := c.Detach(func() { end(nil) })
+		call, size := sandbox.Detach(&c.Call, func() { end(nil) })
 		if q.findRoom(id, size) {
 			go q.inquire(ctx, end, id, call, size, deaths[0].TimeMs)
 		} else {

@@ -118,7 +118,7 @@ func BenchmarkTurn(b *testing.B) {
 }
 
 func TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall(t *testing.T) {
-	const inside, outside = "goroutine 7 [running]:\ninternal/host/sandbox.Program.Run(...)\n\n", "goroutine 9 [running]:\nmain.notify()\n\n"
+	const inside, outside = "goroutine 7 [running]:\ninternal/host/invoke.Program.Run(...)\n\n", "goroutine 9 [running]:\nmain.notify()\n\n"
 	for report, want := range map[string]verdict{
 		"": trusted, // SIGKILL
 		"fatal error: stack overflow\n\n" + inside + outside: trusted,

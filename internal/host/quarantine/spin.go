@@ -106,4 +106,4 @@ func busyInApplication() (busy []runner) {
 }
 
 // inCall reports whether the stack of a goroutine, as Go prints it, is in the application's code.
-func inCall(stack string) bool { return strings.Contains(stack, "sandbox.Program.Run") }
+func inCall(stack string) bool { return strings.Contains(stack, "invoke.Program.Run") }

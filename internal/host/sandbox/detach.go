@@ -9,7 +9,7 @@ import (
 // Detach copies a call, so that it can be made when its actor has moved on. The copy has
 // the actor's first rows, as far as wholeBytes go, and calls lacking if it is asked for others.
 // size is about how many bytes it keeps alive.
-func (c *Call) Detach(lacking func()) (_ *Call, size int) {
+func Detach(c *Call, lacking func()) (_ *Call, size int) {
 	copied := *c
 	size = len(c.Input.Body) + len(c.Input.State.Data) + len(c.Input.Result.Data) + sizeOf(c.Items)
 	copied.Input.MayEncode, copied.Input.Renew, copied.Input.BodyRead = nil, nil, nil

@@ -58,7 +58,7 @@ func TestMain(m *testing.M) {
 }
 
 func handler(message string) *Call {
-	return &Call{Code: Code{Handler, "t", message}, Input: app.Input{Body: []byte(`{"code":"arrived"}`), State: app.State{Version: 1, Data: make([]byte, 200)}}}
+	return &Call{Code: Code{Role: Handler, Name: "t", Part: message}, Input: app.Input{Body: []byte(`{"code":"arrived"}`), State: app.State{Version: 1, Data: make([]byte, 200)}}}
 }
 
 func TestRunawayAllocationIsACrash(t *testing.T) {

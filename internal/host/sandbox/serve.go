@@ -67,7 +67,7 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	r := &response{Number: number, Failure: ErrGoexit} // unless the call returns
 	defer s.respond(r)
 	r.DeepStack = b.Code == Code{} && s.deepStack()
-	if r.Lacks = !s.program.has(b.Code); r.Lacks {
+	if r.Lacks = !s.program.Has(b.Code); r.Lacks {
 		return
 	}
 	if b.Follow > 0 && s.offspring != nil {

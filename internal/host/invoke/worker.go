@@ -1,4 +1,4 @@
-package sandbox
+package invoke
 
 import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -14,7 +14,7 @@ func (p Program) InWorker(c Code) bool {
 }
 
 func failureInWorker(r *app.Raised) *Failure {
-	f := &Failure{Text: brief(r.Text), ForLog: brief(r.ForLog), Stack: limits.Cut(r.Stack, limits.Crash)}
+	f := &Failure{Text: Brief(r.Text), ForLog: Brief(r.ForLog), Stack: limits.Cut(r.Stack, limits.Crash)}
 	if r.Overran {
 		f.Kind = Overran
 	}

@@ -1,12 +1,8 @@
-// Package sandbox calls an application's code, in this process or in a child.
+// Package invoke makes one call into an application's code.
 //
-// A [Call] and its outcome are plain data. So nothing that the application made, not
-// even an error, is touched outside [Program.Run], which recovers from panics. And the
-// same call can be rehearsed in a child process, where a stack overflow, a runaway
-// allocation or os.Exit is one more way to fail, and an endless loop can be ended.
-// A child lacks whatever only a node loads, so it tells how a call ended, and never what it returned.
-// Package quarantine decides which calls need that.
-package sandbox
+// A [Call] and its outcome are plain data. So nothing that the application made, not even an error, is touched
+// outside [Program.Run], which recovers from panics. And the same call can be made in another process.
+package invoke
 
 import (
 	"cmp"
@@ -91,8 +87,8 @@ type Program struct {
 	Services app.Services
 }
 
-// has reports whether the program has some code for a child to run. The zero Code does nothing, and is always there.
-func (p Program) has(c Code) bool {
+// Has reports whether the program has some code for a child to run. The zero Code does nothing, and is always there.
+func (p Program) Has(c Code) bool {
 	switch typ := p.Types[c.Name]; c.Role {
 	case Handler:
 		return typ != nil && typ.Handlers[c.Part] != nil
@@ -204,21 +200,21 @@ func Is(err error, kind Kind) bool {
 // ErrGoexit is the failure of code that ended its goroutine.
 var ErrGoexit = Failuref(Failed, "it called runtime.Goexit")
 
-// brief bounds a text that the application made.
-func brief(text string) string { return limits.Cut(text, limits.Reason) }
+// Brief bounds a text that the application made.
+func Brief(text string) string { return limits.Cut(text, limits.Reason) }
 
 func panicked(value any) *Failure {
-	f := &Failure{Text: "panic: " + brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: stack()}
+	f := &Failure{Text: "panic: " + Brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: stack()}
 	if _, fromGo := value.(runtime.Error); fromGo {
-		f.ForLog = "panic: " + brief(withoutValues(describe(value)))
+		f.ForLog = "panic: " + Brief(WithoutValues(describe(value)))
 	}
 	return f
 }
 
 var number = regexp.MustCompile(`-?\b(0x[0-9a-f]+|[0-9]+)\b`)
 
-// withoutValues takes the indices and lengths out of one of Go's own panics, since a message may have supplied them.
-func withoutValues(text string) string { return number.ReplaceAllString(text, "N") }
+// WithoutValues takes the indices and lengths out of one of Go's own panics, since a message may have supplied them.
+func WithoutValues(text string) string { return number.ReplaceAllString(text, "N") }
 
 // stack lists this goroutine's functions and lines. Go's own form has their arguments too, and so a message's fields.
 func stack() string {
@@ -254,7 +250,7 @@ func failureOf(err error, role Role) *Failure {
 		return Failuref(Held, "%v", err)
 	}
 	text := err.Error()
-	f := &Failure{Text: brief(text), ForLog: brief(text)}
+	f := &Failure{Text: Brief(text), ForLog: Brief(text)}
 	// A provider words its errors for the log. All others that wrap a cause have it from
 	// a decoder or from the application, so only its type is named.
 	// So it is if a provider's request or reply does not fit: the mark is then followed by such an error.
@@ -267,7 +263,7 @@ func failureOf(err error, role Role) *Failure {
 	}
 	if cause != nil {
 		ours, _, _ := strings.Cut(text, cause.Error())
-		f.ForLog = fmt.Sprintf("%sa %T", brief(ours), cause)
+		f.ForLog = fmt.Sprintf("%sa %T", Brief(ours), cause)
 	}
 	if _, bad := err.(*app.BadMessage); bad {
 		f.Kind = BadMessage
