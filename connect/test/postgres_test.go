@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -37,6 +39,26 @@ func TestTableThatHasLostItsRowsStopsTheSink(t *testing.T) {
 		w.command(0, "is empty", "refill", w.name+"-sql")
 	}
 	w.wantRows(paid, "[[a 2]]")
+}
+
+func TestTableKeepsASampleWhileAnotherPartDeletesIt(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.pay("gone", 1)
+	w.wantRows(paid, "[[gone 1]]")
+
+	settings := must.Get(pgx.ParseConfig(databaseURL(sharedPostgres(), w.name)))
+	settings.Password = password
+	other := must.Get(pgx.ConnectConfig(t.Context(), settings))
+	defer other.Close(t.Context())
+	must.Get(other.Exec(t.Context(), "BEGIN; DELETE FROM keelhaul.shipment; DELETE FROM keelhaul._samples"))
+	w.pay("a", 1)
+	w.wantRows(paid, "[[a 1] [gone 1]]")
+	must.Get(other.Exec(t.Context(), "COMMIT"))
+
+	w.wantRows("TRUNCATE keelhaul.shipment", "[]")
+	c.says("has lost rows")
 }
 
 func TestCopyEndsOnAQuietCluster(t *testing.T) {

@@ -50,11 +50,12 @@ func (t *tables) checkSamples(batch *pgx.Batch) {
 	}
 }
 
-// takeSamples gives one to each table that has rows and none. It passes over a row that another
-// part is deleting, and the lock has a part that is about to delete it wait, and so see the sample.
+// takeSamples gives one to each table that has rows and none. It passes over a row or a sample that another
+// part is deleting, and the locks have a part that is about to delete either wait, and so see what this one wrote.
 func (t *tables) takeSamples(batch *pgx.Batch) {
 	for _, name := range t.Types {
 		batch.Queue(`INSERT INTO `+t.table(samplesTable)+` SELECT $1::text, key FROM (SELECT key FROM `+t.table(name)+`
-			WHERE NOT EXISTS (SELECT FROM `+t.table(samplesTable)+` s WHERE s.type = $1) LIMIT 1 FOR KEY SHARE SKIP LOCKED) one ON CONFLICT DO NOTHING`, name)
+			WHERE NOT EXISTS (SELECT FROM `+t.table(samplesTable)+` s WHERE s.type = $1 FOR KEY SHARE SKIP LOCKED)
+			LIMIT 1 FOR KEY SHARE SKIP LOCKED) one ON CONFLICT DO NOTHING`, name)
 	}
 }
