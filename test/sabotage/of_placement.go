@@ -79,6 +79,13 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "hosting: a node regains no more speed than it shows",
+		file: "internal/cluster/placement/health.go",
+		find: "share < 1-margin {", put: "!BROKEN && share < 1-margin {",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a trickle moves nothing",
 		file: "internal/cluster/placement/hosting.go",
 		find: "worth := ", put: "worth := BROKEN || ",

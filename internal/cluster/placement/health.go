@@ -151,6 +151,11 @@ func (ss samples) unrobbed(n ident.Node) float64 {
 	if !ss.lasts(n, robbed) {
 		return 1
 	}
+	return ss.share(n)
+}
+
+// share is how fast a node's threads get on, against the median node's.
+func (ss samples) share(n ident.Node) float64 {
 	var shares []float64
 	for _, s := range ss {
 		shares = append(shares, s.median.slowdown()/s.Health[n].slowdown())
@@ -162,6 +167,10 @@ func (ss samples) unrobbed(n ident.Node) float64 {
 // A node that is busier than most has shown the cause of its overload.
 func (ss samples) speed(n ident.Node, before float64, busier bool) float64 {
 	speed := min(before+regain, ss.unrobbed(n))
+	// With less to do it no longer stands out as robbed, though as much is taken from it.
+	if share := ss.share(n); share < 1-margin {
+		speed = min(speed, max(before, share))
+	}
 	alone := func(h, median Health) bool { return h.Overloaded && !median.Overloaded }
 	if last := ss.latest(); ss.lasts(n, alone) && last.Health[n].Overloaded && !busier {
 		speed = min(speed, overloadedSpeed*before)
