@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -243,8 +244,11 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		return
 	}
 	defer release()
-	if first < hi {
+	if first < hi && needed {
 		entries, err = g.entries.load(first, hi, bytes)
+	} else if first < hi {
+		slicer := admission.Slicer{Queue: s.Queue}
+		entries, err = g.entries.loadInSteps(first, hi, bytes, slicer.Step)
 	}
 	if ifValid(func() {
 		entries = upTo(entries, g.feedLimit(g.peers[ask.From]))

@@ -31,9 +31,6 @@ const (
 	maxWindow = limits.MessageFull
 	// pieceBytes is how much of a log is read or fetched at once, unless one entry is more.
 	pieceBytes = limits.EntryFull
-	// maxCatchingUp is how many pieces a node fetches at once in the background. They pass
-	// through its one writer, ahead of entries that clients are waiting for.
-	maxCatchingUp = 4
 	// If a piece's sync takes over slowSync, more are fetched meanwhile and share the next. With one piece for each sync, a slow
 	// disk would fall ever further behind, though it has the bandwidth. Nobody would notice until another replica failed.
 	slowSync, maxPiecesPerSync = 100 * time.Millisecond, 8

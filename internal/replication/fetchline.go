@@ -7,12 +7,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-// fetchLine gives out the [maxCatchingUp] places for fetches in the background.
+// fetchLine gives out the places for fetches in the background.
 //
 // If replicas simply took turns, all would catch up together at the very end, and their stand-ins would have no relief
 // until then. So they go one after another, and first those that the node is to host. Every [fairEvery]th
 // place is for whoever has waited longest, since those ahead may never keep up.
 type fetchLine struct {
+	places int
+
 	mu      sync.Mutex
 	taken   int
 	passed  int            // places that were handed on
@@ -20,6 +22,10 @@ type fetchLine struct {
 }
 
 const fairEvery = 8
+
+// catchUpPlaces is how many pieces a node fetches at once. Each is fetched, synced and applied in turn, and so keeps
+// about half a processor busy. They pass through the node's one writer, ahead of entries that clients are waiting for.
+func catchUpPlaces(cores int) int { return min(max(cores, 4), 16) }
 
 type fetchTicket struct {
 	rank   uint64        // the lowest goes first
@@ -34,7 +40,7 @@ func (l *fetchLine) join(shard ident.Shard, toHost bool) *fetchTicket {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.taken < maxCatchingUp {
+	if l.taken < l.places {
 		l.taken++
 		close(t.called)
 	} else {

@@ -20,6 +20,8 @@ import (
 //	wait for=N line=(NODE,...) FACT...    ticks without a leader, and prints when it stands
 //	lead for=N FACT...                    ticks as a leader with a new entry at each, and prints its verdicts
 //	catch-up for=N FACT...                ticks as a node that has returned
+//	rounds for=N load=X [commit=T] [pressed]
+//	                                      ticks under a load, and prints the period at each
 //	role                                  its role changes
 //	stand-back [alone]                    it leaves the shard to the others, unless it has just done so
 func TestPolicies(t *testing.T) {
@@ -35,6 +37,7 @@ type scripted struct {
 	election  election
 	health    leaderHealth
 	handBacks handBacks
+	rounds    roundPolicy
 	log       commitSample
 }
 
@@ -45,6 +48,15 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 		return tick(n)
 	}
 	switch d.Cmd {
+	case "rounds":
+		sample := roundSample{pressed: d.HasArg("pressed")}
+		d.ScanArgs(t, "load", &sample.load)
+		d.MaybeScanArgs(t, "commit", &sample.commit)
+		var periods []string
+		for range number("for") {
+			periods = append(periods, r.rounds.next(sample).String())
+		}
+		return strings.Join(periods, " ")
 	case "news":
 		news := leaderNews{
 			silence: number("silence"), replyAge: number("reply-age"),

@@ -17,13 +17,6 @@ import (
 //
 // To Raft these are proposals that were made a little later, so safety is not involved.
 
-const (
-	shortestRound, longestRound = 2 * time.Millisecond, 8 * time.Millisecond
-	// busyRatePerCore is how many overlapping writes a second make a node work in the shortest rounds.
-	// Without rounds they would take about a fifth of its time.
-	busyRatePerCore = 500
-)
-
 // commitScheduler decides when a node's proposals leave for its disk and its peers: in rounds
 // if it is busy, and otherwise as its [pacer] says. Until then their appends are corked.
 type commitScheduler struct {
@@ -39,8 +32,7 @@ type commitScheduler struct {
 
 	// The ticker's own.
 	since  time.Time
-	load   float64       // in multiples of busyRate
-	commit time.Duration // the mean
+	policy roundPolicy
 
 	gathering atomic.Bool // waiting is not empty
 	mu        sync.Mutex
@@ -71,7 +63,7 @@ func (c *commitScheduler) gathers() bool {
 // round is the period of the rounds, or zero unless the node is busy.
 func (c *commitScheduler) round() time.Duration { return time.Duration(c.period.Load()) }
 
-// AtNextRound has propose called once, on another goroutine, within [longestRound]. It must not block.
+// AtNextRound has propose called once, on another goroutine, within [longestPressedRound]. It must not block.
 func (l *Lead) AtNextRound(propose func()) { l.g.store.scheduler.join(propose) }
 
 func (c *commitScheduler) join(propose func()) {
@@ -112,30 +104,16 @@ func (c *commitScheduler) applied(serial uint64, took time.Duration) {
 	c.commitTime.Add(int64(took))
 }
 
-// review sets the period by the load since it was last called.
-func (c *commitScheduler) review() {
+// review sets the period by the load since it was last called. It runs at each tick.
+func (c *commitScheduler) review(pressed bool) {
 	now := time.Now()
-	load := float64(c.overlaps.Swap(0)) / max(now.Sub(c.since), tickEvery).Seconds() / c.busyRate
-	if load > 0 { // A node that stalls counts few writes, and needs its rounds most just after.
-		load = max(load, min(c.load, float64(2*longestRound/shortestRound))*3/4)
+	sample := roundSample{
+		load:    float64(c.overlaps.Swap(0)) / max(now.Sub(c.since), tickEvery).Seconds() / c.busyRate,
+		pressed: pressed,
 	}
 	if commits := c.commits.Swap(0); commits > 0 {
-		c.commit = time.Duration(c.commitTime.Swap(0) / commits)
+		sample.commit = time.Duration(c.commitTime.Swap(0) / commits)
 	}
-	c.since, c.load = now, load
-	c.period.Store(int64(roundFor(load, c.commit)))
-}
-
-// roundFor doubles the period with the load, but not beyond twice what a commit takes. So callers that wait for
-// each answer cannot leave a fast node idle. Up to what a commit takes it doubles anyway: behind a backlog,
-// turns come in fewer and larger writes, and the load seems to fall.
-func roundFor(load float64, commit time.Duration) time.Duration {
-	if load < 1 {
-		return 0
-	}
-	period := shortestRound
-	for ; period < longestRound && (load >= 2 && period <= commit || 2*period <= commit); load /= 2 {
-		period *= 2
-	}
-	return period
+	c.since = now
+	c.period.Store(int64(c.policy.next(sample)))
 }

@@ -92,6 +92,7 @@ type Store struct {
 	handBacks handBacks
 	openings  atomic.Uint64 // of replicas
 	throttle  throttle
+	pressure  pressure // the ticker's own
 	bars      bars
 	peerSeqs  *peerSeqs
 	dispute   dispute
@@ -156,6 +157,7 @@ func New(c Config) *Store {
 		sending:    newPeerPool(maxSending),
 		receiving:  make(slots, maxReceiving),
 		checking:   make(slots, 2),
+		catchingUp: fetchLine{places: catchUpPlaces(env.Cores())},
 		rebuilding: make(slots, 1),
 		donating:   make(slots, 1),
 		groups:     map[ident.Shard]*group{},
@@ -283,14 +285,18 @@ func (s *Store) tickLoop() {
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
-		s.scheduler.review()
+		s.scheduler.review(s.pressure.pressed)
 		now := tick(s.ticks.Add(1))
 		if now%beat == 0 {
 			s.syncs.note(s.Disk.SyncTime())
-			s.throttle.review(s.Env.Busy, s.scheduler.round() != 0)
+			if s.Env.Busy != nil {
+				overloaded := s.Queue.Overload() != nil
+				s.pressure.note(time.Now(), s.Env.Busy(), overloaded)
+				s.throttle.review(s.pressure.pressed, overloaded || s.scheduler.policy.busy())
+			}
 		}
 		s.handBacks.noteCatchUp(catchUpState{
-			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.throttle.spare, flushesLag: s.Disk.DB.FlushesLag(),
+			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.pressure.spare, flushesLag: s.Disk.DB.FlushesLag(),
 		}, now)
 		logs = logs[:0]
 		for _, g := range s.all() {

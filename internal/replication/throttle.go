@@ -17,8 +17,6 @@ import (
 // Snapshots queue for a few places. So while commits wait for one, neither of its nodes limits any.
 
 const (
-	// busyShare of its processors in use is where a node's waits begin to grow.
-	busyShare = 0.6
 	// leastCopyRate, in bytes a second for each processor, takes about a thirtieth of that one's time.
 	leastCopyRate = 3 << 20
 	// copyLead is how many times as fast as a node writes it may copy, so that every catch-up ends. Two of five replicas may be behind.
@@ -35,10 +33,7 @@ type throttle struct {
 
 	awaited atomic.Int64 // the tick until which commits are known to wait for a snapshot from this node
 
-	// These three are the ticker's own.
-	reviewed time.Time
-	worked   time.Duration // by [env.Env.Busy], then
-	spare    bool          // under busyShare of the processors are known to be in use
+	reviewed time.Time // the ticker's own
 
 	mu     sync.Mutex
 	rate   float64   // bytes a second, or zero for no limit
@@ -47,19 +42,15 @@ type throttle struct {
 }
 
 // review runs at each beat. A node that is busy with nothing but copies hosts no load, and has no limit.
-func (t *throttle) review(busy func() time.Duration, hostsLoad bool) {
-	if busy == nil {
-		return
-	}
-	now, worked := time.Now(), busy()
-	elapsed := now.Sub(t.reviewed).Seconds()
-	t.spare = (worked - t.worked).Seconds() < busyShare*elapsed
-	t.reviewed, t.worked = now, worked
-	written := float64(t.proposed.Swap(0)) / elapsed
+func (t *throttle) review(pressed, hostsLoad bool) {
+	now := time.Now()
+	written := float64(t.proposed.Swap(0)) / now.Sub(t.reviewed).Seconds()
+	t.reviewed = now
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.rate = 0; hostsLoad && !t.spare {
+	t.rate = 0
+	if pressed && hostsLoad {
 		t.rate = max(copyLead*written, float64(leastCopyRate*runtime.GOMAXPROCS(0)))
 	}
 }
