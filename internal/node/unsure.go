@@ -66,7 +66,7 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		return false
 	}
 	why := fmt.Sprintf("after a reboot its disk could be an old copy, so in %d of its shards it does not vote until it has heard from the other replicas", shards)
-	if accusers := s.store.Accusers(); len(accusers) > 0 {
+	if accusers := s.store.Peers.Accusers(); len(accusers) > 0 {
 		why = s.dispute(t, accusers, names)
 	} else if len(names) > 0 {
 		why += ", and it waits for " + witness.List(names) +

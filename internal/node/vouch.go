@@ -76,7 +76,7 @@ func (c cluster) answerVouchAll(_ ident.Node, question []byte, answer func([]byt
 	case err != nil:
 		v.Refusal = err.Error()
 	case v.Waiting == "":
-	case c.life.witness.Disputed() || len(c.life.store.Accusers()) > 0:
+	case c.life.witness.Disputed() || len(c.life.store.Peers.Accusers()) > 0:
 		v.Refusal = "there is evidence that its disk is a copy"
 	case confirms(request, func(start string) bool { return start == v.Start }):
 		if err := c.Vouch(); err != nil {

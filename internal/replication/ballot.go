@@ -29,7 +29,7 @@ func (g *group) tellBallot(now tick) {
 	}
 	for _, r := range g.desc.Replicas {
 		if r.ID != g.id && !r.Learner {
-			s.post(r.Node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: r.ID, Balloting: true})
+			s.Peers.post(r.Node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: r.ID, Balloting: true})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,6 +16,13 @@ import (
 // tick is the store's own time. It stands still while the process does, so a
 // node that wakes from a pause does not blame the others for the silence.
 type tick int64
+
+// clock counts ticks, from 1.
+type clock struct{ ticks atomic.Int64 }
+
+func (c *clock) now() tick { return tick(c.ticks.Load()) }
+
+func (c *clock) advance() tick { return tick(c.ticks.Add(1)) }
 
 const (
 	tickEvery = 100 * time.Millisecond

@@ -32,30 +32,30 @@ func (s *Store) HandOver(shard ident.Shard, to ident.Node) {
 
 // CopyMemory returns a function that gives a new store this one's peer sequence numbers as they are now.
 func (s *Store) CopyMemory() (restore func(*Store)) {
-	s.peerSeqs.mu.Lock()
-	defer s.peerSeqs.mu.Unlock()
-	first, with := s.peerSeqs.first, map[ident.Node]*exchange{}
-	for peer, e := range s.peerSeqs.with {
+	s.Peers.seqs.mu.Lock()
+	defer s.Peers.seqs.mu.Unlock()
+	first, with := s.Peers.seqs.first, map[ident.Node]*exchange{}
+	for peer, e := range s.Peers.seqs.with {
 		with[peer] = &exchange{ours: e.ours, theirs: e.theirs, bar: e.bar} // a new store's ticks start again
 	}
 	return func(to *Store) {
-		to.peerSeqs.mu.Lock()
-		defer to.peerSeqs.mu.Unlock()
-		to.peerSeqs.first, to.peerSeqs.with = first, with
+		to.Peers.seqs.mu.Lock()
+		defer to.Peers.seqs.mu.Unlock()
+		to.Peers.seqs.first, to.Peers.seqs.with = first, with
 	}
 }
 
 // MomentWith is what the store's next message to that peer would carry.
-func (s *Store) PeerSeqWith(peer ident.Node) uint64 { return uint64(s.peerSeqs.get(peer).ours) }
+func (s *Store) PeerSeqWith(peer ident.Node) uint64 { return uint64(s.Peers.seqs.get(peer).ours) }
 
 // Connected is called as if the peer had made a new connection.
-func (s *Store) Connected(peer ident.Node) { s.connected(peer) }
+func (s *Store) Connected(peer ident.Node) { s.Peers.connected(peer) }
 
 // CopyVouch returns a function that gives a new store this one's memory of a vouch.
 func (s *Store) CopyVouch() (restore func(*Store)) {
 	return func(to *Store) {
-		to.vouchedAt.Store(s.vouchedAt.Load())
-		to.vouched.Store(s.vouched.Load())
+		to.Peers.vouchedAt.Store(s.Peers.vouchedAt.Load())
+		to.Peers.vouched.Store(s.Peers.vouched.Load())
 	}
 }
 

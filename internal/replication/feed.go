@@ -122,7 +122,7 @@ func (g *group) feed(id uint64, cued bool) {
 	if g.proposing {
 		by = g.store.scheduler.cork
 	}
-	if !g.store.postBy(by, p.node, w) {
+	if !g.store.Peers.postBy(by, p.node, w) {
 		g.raft.ReportUnreachable(id)
 	}
 }

@@ -87,7 +87,7 @@ func (g *group) acknowledgesGivenUp(p *peer, w *pb.Message) bool {
 	}
 	own := g.appendAfter(min(w.Index, g.entries.last), w.From, nil)
 	if forked || own.Overrules || vouchedBetween(w.LogTerm, w.Term) {
-		g.store.post(p.node, own)
+		g.store.Peers.post(p.node, own)
 	}
 	return true
 }

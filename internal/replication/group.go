@@ -438,7 +438,7 @@ func (g *group) sendBy(by poster, m *raftpb.Message) {
 		w.Limping = g.health.degraded(g.store.now())
 		g.noteOrder(m.GetTo())
 	}
-	g.store.postBy(by, p.node, w)
+	g.store.Peers.postBy(by, p.node, w)
 }
 
 func (g *group) receive(from ident.Node, w *pb.Message) {

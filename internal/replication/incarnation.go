@@ -66,70 +66,60 @@ type word struct {
 	at     tick
 }
 
-func (s *Store) ask(to ident.Node, question uint32, number uint64) {
-	s.post(to, &pb.Message{
+func (p *PeerGate) ask(to ident.Node, question uint32, number uint64) {
+	p.post(to, &pb.Message{
 		Shard: noShard, Epoch: question, From: number, Type: int32(raftpb.MsgHeartbeat), Term: 1,
-		Reject: question == askOwn && !s.Disk.Unannounced(to),
+		Reject: question == askOwn && !p.disk.Unannounced(to),
 	})
 }
 
-// checkIncarnation reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
-func (s *Store) checkIncarnation(peer ident.Node) bool {
-	number := s.Disk.Unowned(peer)
+// CheckIncarnation reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
+// It never blocks.
+func (p *PeerGate) CheckIncarnation(peer ident.Node) bool {
+	number := p.disk.Unowned(peer)
 	if number != 0 {
-		s.ask(peer, askOwn, number)
+		p.ask(peer, askOwn, number)
 	}
 	return number == 0
 }
 
-// CheckIncarnation is false while a peer has yet to confirm a sync of an earlier boot, and then asks it.
-// It never blocks.
-func (s *Store) CheckIncarnation(peer ident.Node) bool { return s.checkIncarnation(peer) }
-
-// checkIncarnations does not wait to be spoken to, since followers have nothing to say to each other.
-func (g *group) checkIncarnations() {
-	for _, r := range g.desc.Replicas {
-		g.store.checkIncarnation(r.Node)
-	}
-}
-
 // hearIncarnationCheck takes in a message for [noShard].
-func (s *Store) hearIncarnationCheck(from ident.Node, w *pb.Message) {
+func (p *PeerGate) hearIncarnationCheck(from ident.Node, w *pb.Message) {
 	answer := missing(w)
 	switch {
 	case w.Missing && w.Epoch == askOwn:
-		if s.Disk.Owned(from, w.To) {
-			s.checkIncarnation(from) // there may be more boots
+		if p.disk.Owned(from, w.To) {
+			p.CheckIncarnation(from) // there may be more boots
 		}
 	case w.Missing && w.Reject:
-		s.weigh(from, neutral)
+		p.weigh(from, neutral)
 	case w.Missing:
-		s.weigh(from, backs)
+		p.weigh(from, backs)
 	case w.Epoch == askOwn:
 		says := against
 		if w.Reject {
 			says = wary
 		}
-		if !s.Disk.Skipped(w.From) || s.accuse(from, says) {
-			s.post(from, answer)
+		if !p.disk.Skipped(w.From) || p.accuse(from, says) {
+			p.post(from, answer)
 		}
-	case s.checkIncarnation(from):
-		answer.Reject = s.Disk.Unannounced(from)
-		s.post(from, answer)
+	case p.CheckIncarnation(from):
+		answer.Reject = p.disk.Unannounced(from)
+		p.post(from, answer)
 	}
 }
 
 // accuse is weigh for a peer that names a skipped number. A vouch that came before lets the
 // disk vote, but settles nothing: it may have been given among the copies.
-func (s *Store) accuse(peer ident.Node, says stance) (cleared bool) {
-	cleared = s.weigh(peer, says)
-	d := &s.dispute
+func (p *PeerGate) accuse(peer ident.Node, says stance) (cleared bool) {
+	cleared = p.weigh(peer, says)
+	d := &p.dispute
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.settled == nil {
 		d.settled = map[ident.Node]bool{}
 	}
-	d.settled[peer] = d.settled[peer] || cleared && !s.vouched.Load()
+	d.settled[peer] = d.settled[peer] || cleared && !p.vouched.Load()
 	return cleared
 }
 
@@ -142,31 +132,31 @@ func (d *dispute) settle() {
 }
 
 // AccusedBy reports whether that peer has named a number which this disk skipped, and nobody has cleared it since.
-func (s *Store) AccusedBy(peer ident.Node) bool {
-	s.dispute.mu.Lock()
-	defer s.dispute.mu.Unlock()
-	settled, named := s.dispute.settled[peer]
+func (p *PeerGate) AccusedBy(peer ident.Node) bool {
+	p.dispute.mu.Lock()
+	defer p.dispute.mu.Unlock()
+	settled, named := p.dispute.settled[peer]
 	return named && !settled
 }
 
 // Backed reports whether this disk is in a majority of its roster of which none has named a number that it skipped.
 // If not, it asks those that are silent. A peer answers only after it has named its numbers, so no accuser is counted early.
-func (s *Store) Backed() bool {
-	backers := slices.DeleteFunc(append(s.whoIs(backs), s.whoIs(neutral)...), s.AccusedBy)
-	if 2*(1+len(backers)) > len(s.Roster()) {
+func (p *PeerGate) Backed() bool {
+	backers := slices.DeleteFunc(append(p.whoIs(backs), p.whoIs(neutral)...), p.AccusedBy)
+	if 2*(1+len(backers)) > len(p.roster()) {
 		return true
 	}
-	for _, id := range s.whoIs(silent) {
-		s.ask(id, askBack, 1)
+	for _, id := range p.whoIs(silent) {
+		p.ask(id, askBack, 1)
 	}
 	return false
 }
 
 // weigh takes a peer's word, and reports whether this disk is cleared.
-func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
-	roster := s.Roster()
-	if s.vouched.Load() {
-		s.dispute.note(peer, word{says, s.now()})
+func (p *PeerGate) weigh(peer ident.Node, says stance) (cleared bool) {
+	roster := p.roster()
+	if p.vouched.Load() {
+		p.dispute.note(peer, word{says, p.clock.now()})
 		return true
 	} else if !slices.Contains(roster, peer) {
 		return false // it cannot put the disk in dispute, but may be an original that the copies have removed
@@ -175,24 +165,24 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 	if says == wary {
 		says = against
 	}
-	d, now := &s.dispute, s.now()
+	d, now := &p.dispute, p.clock.now()
 	d.note(peer, word{says, now})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch who := d.tally(s.self, roster, now); {
+	switch who := d.tally(p.disk.Node(), roster, now); {
 	case len(who[against]) == 0, len(who[backs]) > 0 && 2*(len(who[against])+len(who[silent])) <= len(roster):
 		d.until.Store(0)
 		return true
 	case 2*len(who[against]) > len(roster), len(who[silent]) == 0 && !spared:
-		s.Disk.Fail(fmt.Errorf("%w, since nodes %v saw syncs that it never made", disk.ErrForked, who[against]))
+		p.disk.Fail(fmt.Errorf("%w, since nodes %v saw syncs that it never made", disk.ErrForked, who[against]))
 	case d.askedAt == 0 || now-d.askedAt >= beat: // no oftener, since a question may be answered by another
 		d.askedAt = now
 		for _, id := range who[silent] {
-			s.ask(id, askBack, 1)
+			p.ask(id, askBack, 1)
 		}
 	}
 	if tick(d.until.Swap(int64(now+wordLasts))) <= now {
-		s.Env.Log.Warn("a peer saw syncs that this disk never made, so it does not vote until the other nodes have answered", "peer", peer)
+		p.log.Warn("a peer saw syncs that this disk never made, so it does not vote until the other nodes have answered", "peer", peer)
 	}
 	return false
 }
@@ -221,19 +211,28 @@ func (d *dispute) tally(self ident.Node, roster []ident.Node, now tick) (who [ba
 }
 
 // disputed reports whether this node must keep out of Raft for now.
-func (s *Store) disputed() bool { return s.now() < tick(s.dispute.until.Load()) && !s.vouched.Load() }
-
-// Accusers names the members that saw syncs which this disk skipped, while that keeps it out of Raft.
-func (s *Store) Accusers() []ident.Node {
-	if !s.disputed() {
-		return nil
-	}
-	return s.whoIs(against)
+func (p *PeerGate) disputed() bool {
+	return p.clock.now() < tick(p.dispute.until.Load()) && !p.vouched.Load()
 }
 
-func (s *Store) whoIs(stance stance) []ident.Node {
-	roster := s.Roster()
-	s.dispute.mu.Lock()
-	defer s.dispute.mu.Unlock()
-	return s.dispute.tally(s.self, roster, s.now())[stance]
+// Accusers names the members that saw syncs which this disk skipped, while that keeps it out of Raft.
+func (p *PeerGate) Accusers() []ident.Node {
+	if !p.disputed() {
+		return nil
+	}
+	return p.whoIs(against)
+}
+
+func (p *PeerGate) whoIs(stance stance) []ident.Node {
+	roster := p.roster()
+	p.dispute.mu.Lock()
+	defer p.dispute.mu.Unlock()
+	return p.dispute.tally(p.disk.Node(), roster, p.clock.now())[stance]
+}
+
+// checkIncarnations does not wait to be spoken to, since followers have nothing to say to each other.
+func (g *group) checkIncarnations() {
+	for _, r := range g.desc.Replicas {
+		g.store.Peers.CheckIncarnation(r.Node)
+	}
 }

@@ -80,7 +80,7 @@ func (g *group) countsVote(from *peer, w *pb.Message) bool {
 // tickRecall asks for the answers that an unsure replica lacks.
 func (g *group) tickRecall(now tick) {
 	s := g.store
-	if s.vouched.Load() && !g.mayStand() {
+	if s.Peers.vouched.Load() && !g.mayStand() {
 		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
 	if !g.unsure() && !g.mayStand() && s.excuses(ident.Node(g.rejoin.recalled.Holder), 0) {
@@ -98,7 +98,7 @@ func (g *group) tickRecall(now tick) {
 	}
 	for id, p := range g.peers { // a leader that has spoken is among them, though no descriptor here names it
 		if p.node != s.self && g.rejoin.asks(id, now) {
-			s.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.rejoin.nonce})
+			s.Peers.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.rejoin.nonce})
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (g *group) answerRecall(to ident.Node, question *pb.Message) {
 		Sure: g.mayStand(), Leads: g.role == raft.StateLeader,
 	})
 	g.writing++
-	g.store.writer.add(write{g: g, hard: g.hardState(), synced: func() { g.store.post(to, answer) }})
+	g.store.writer.add(write{g: g, hard: g.hardState(), synced: func() { g.store.Peers.post(to, answer) }})
 }
 
 // changeIsDue reports whether a change of membership is committed and not yet applied.
@@ -149,7 +149,7 @@ func (s *Store) answerForNobody(to ident.Node, question *pb.Message) {
 	}
 	self, _ := descriptorOf(&had).on(s.self)
 	if newer(question.Epoch, question.To, had.Epoch, self.ID) && newer(question.Epoch, question.To, grave.Epoch, grave.Replica) {
-		s.post(to, answerTo(question, new(pb.Recollection)))
+		s.Peers.post(to, answerTo(question, new(pb.Recollection)))
 	}
 }
 
@@ -242,10 +242,9 @@ func (s *Store) sure() *pb.Recalled {
 // Vouch takes an operator's word that the disk has lost nothing, or that what it has lost
 // is given up (givenup.go). That ends every wait in [Store.Unsure].
 func (s *Store) Vouch() {
-	s.vouchedAt.Store(s.Disk.Syncs())
+	syncs := s.Disk.Syncs()
 	s.vouchedLogs.note(s.Replicas())
-	s.vouched.Store(true)
-	s.dispute.settle()
+	s.Peers.vouch(syncs)
 }
 
 // Wait is a voter that cannot go on without word from other replicas.
@@ -264,8 +263,8 @@ func (s *Store) Unsure() (waits []Wait) {
 	for _, g := range s.all() {
 		g.mu.Lock()
 		switch {
-		case !g.stopped && s.disputed():
-			waits = append(waits, Wait{g.shard, s.whoIs(silent)})
+		case !g.stopped && s.Peers.disputed():
+			waits = append(waits, Wait{g.shard, s.Peers.whoIs(silent)})
 		case g.stopped || g.mayStand():
 		case !g.desc.votes(s.self) && !g.rejoin.newest(g.desc).votes(s.self):
 			// While it is unsure it takes no entries, so only the answers can tell it of its promotion.

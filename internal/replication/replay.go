@@ -74,7 +74,7 @@ type FindDonor func(context.Context, Replay) (*disk.Remains, Salvageable, error)
 
 // SendLog serves a stream of [transport.KindReplay]. It returns an error only if the donor's log could not be read.
 func (s *Store) SendLog(conn net.Conn, find FindDonor) error {
-	st, closeStream := s.newStream(s.ctx, 0, conn)
+	st, closeStream := newStream(s.ctx, 0, conn, s.memory)
 	defer closeStream()
 	var asked pb.Replay
 	if st.read(&asked, nil) != nil {
@@ -196,7 +196,7 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 	if err != nil {
 		return err
 	}
-	st, closeStream := s.newStream(s.ctx, 0, conn)
+	st, closeStream := newStream(s.ctx, 0, conn, s.memory)
 	defer closeStream()
 	asked := own.descriptor()
 	asked.Range = r

@@ -26,39 +26,39 @@ type bars struct {
 	marks map[ident.Node]uint64
 }
 
-func (s *Store) connected(peer ident.Node) {
-	s.peerSeqs.connected(peer)
-	s.bars.mu.Lock()
-	defer s.bars.mu.Unlock()
-	s.bars.marks[peer] = s.Disk.Mark(peer)
+func (p *PeerGate) connected(peer ident.Node) {
+	p.seqs.connected(peer)
+	p.bars.mu.Lock()
+	defer p.bars.mu.Unlock()
+	p.bars.marks[peer] = p.disk.Mark(peer)
 }
 
-func (s *Store) bar(peer ident.Node) uint64 {
-	s.bars.mu.RLock()
-	defer s.bars.mu.RUnlock()
-	return max(s.bars.marks[peer], disk.BootStart(s.Disk.Mark(peer)))
+func (p *PeerGate) bar(peer ident.Node) uint64 {
+	p.bars.mu.RLock()
+	defer p.bars.mu.RUnlock()
+	return max(p.bars.marks[peer], disk.BootStart(p.disk.Mark(peer)))
 }
 
 // bothCurrent reports whether a message shows neither this node nor its sender to have gone back.
-func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
-	switch syncs, with := s.Disk.Syncs(), s.peerSeqs.get(from); {
+func (p *PeerGate) bothCurrent(from ident.Node, w *pb.Message) bool {
+	switch syncs, with := p.disk.Syncs(), p.seqs.get(from); {
 	case w.Seen > syncs:
-		s.Disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
-	case s.Disk.Rival(w.Seen) && !s.Disk.Vouched():
-		s.Disk.Fail(fmt.Errorf("%w: node %v saw another copy of it make sync %d", disk.ErrStale, from, w.Seen))
+		p.disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
+	case p.disk.Rival(w.Seen) && !p.disk.Vouched():
+		p.disk.Fail(fmt.Errorf("%w: node %v saw another copy of it make sync %d", disk.ErrStale, from, w.Seen))
 	case peerSeq(w.SeenMoment).after(with.ours):
-		s.Disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))
+		p.disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))
 	case w.Refused:
-		s.estranged(from, w)
-	case w.Syncs < s.bar(from), with.bar.after(peerSeq(w.Moment)):
-		s.post(from, &pb.Message{Refused: true})
-	case s.estranged(from, w):
-		s.post(from, &pb.Message{Refused: true, Disowns: true})
-		s.Disk.Witness(from, w.Syncs) // the questions of incarnation.go may yet tell which is the copy
+		p.estranged(from, w)
+	case w.Syncs < p.bar(from), with.bar.after(peerSeq(w.Moment)):
+		p.post(from, &pb.Message{Refused: true})
+	case p.estranged(from, w):
+		p.post(from, &pb.Message{Refused: true, Disowns: true})
+		p.disk.Witness(from, w.Syncs) // the questions of incarnation.go may yet tell which is the copy
 		return w.Shard == noShard
 	default:
-		s.hearStamp(from, w, with.ours)
-		s.peerSeqs.hear(from, peerSeq(w.Moment), peerSeq(w.SeenMoment), s.now())
+		p.hearStamp(from, w, with.ours)
+		p.seqs.hear(from, peerSeq(w.Moment), peerSeq(w.SeenMoment), p.clock.now())
 		return true
 	}
 	return false

@@ -6,119 +6,22 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 var errNeedless = errors.New("the replica has all that the snapshot holds")
 
-var errLowDisk = errors.New("the disk is nearly full")
-
-// No replica is worth a node. Its copy stops before the disk is full, and is not begun again for
-// lowDiskFor after that, or the disk would be filled and emptied without a pause.
-const lowDiskFor = 30 * time.Second
-
-// roomEvery is less than compactions need to write an eighth of the reserve.
-const roomEvery = 50 * time.Millisecond
-
-// roomForCopy says why a snapshot cannot go on, of which so many bytes have come.
-func (s *Store) roomForCopy(d Descriptor, bytes int) error {
-	if d.votes(s.self) {
-		return s.roomForVoter(d.Shard, bytes)
-	} else if since := s.lowDiskAt.Load(); since != nil && time.Since(*since) < lowDiskFor {
-		return errLowDisk
-	} else if s.Disk.AlmostFull() {
-		return s.refuseNewcomer(d.Shard)
-	}
-	return nil
-}
-
-func (s *Store) refuseNewcomer(shard ident.Shard) error {
-	s.lowDiskAt.Store(new(time.Now()))
-	s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", shard)
-	aside, _ := s.Disk.SetAside() // it is only advice
-	for _, old := range aside {
-		s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; unless this node soon deletes it, move its folder to another disk",
-			"path", old.Path)
-	}
-	return errLowDisk
-}
-
-// LowDisk reports whether a snapshot, a newcomer's or a voter's, has lately been refused for want of room.
-func (s *Store) LowDisk() bool {
-	lately := func(since time.Time) bool { return time.Since(since) < 2*lowDiskFor }
-	for _, last := range s.unfitting.Range {
-		if lately(last.(refusedCopy).at) {
-			return true
-		}
-	}
-	since := s.lowDiskAt.Load()
-	return since != nil && lately(*since)
-}
-
-// roomForVoter is more lenient, since the shard may need its voter. The copy may take more
-// of the reserve, a small one all that is above the floor, and one that does not fit keeps no other out.
-func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
-	if bytes <= smallSnapshot || !s.Disk.Brimming() {
-		return nil
-	}
-	return s.refuseVoter(shard, bytes)
-}
-
-// refusedCopy is a voter's copy that found no room, after so many bytes had come.
-type refusedCopy struct {
-	at    time.Time
-	bytes int
-}
-
-// roomToBegin says why a snapshot's offer is refused. The size of a small copy is known from its last try, so it waits only until that fits.
-func (s *Store) roomToBegin(d Descriptor, urgent bool) error {
-	stored, _ := s.unfitting.Load(d.Shard)
-	last, refused := stored.(refusedCopy)
-	if !refused || !d.votes(s.self) || time.Since(last.at) >= lowDiskFor {
-		return s.roomForCopy(d, 0)
-	}
-	if last.bytes <= smallSnapshot {
-		if release := s.Disk.ClaimForCopy(last.bytes, true, urgent); release != nil {
-			release()
-			return nil
-		}
-	}
-	return errLowDisk
-}
-
-func (s *Store) refuseVoter(shard ident.Shard, bytes int) error {
-	s.unfitting.Store(shard, refusedCopy{time.Now(), bytes})
-	s.Env.Log.Error("the disk has no room for a new copy of a shard beside the old one, so its replica stays behind; make room", "shard", shard, "copied_mib", bytes>>20)
-	return errLowDisk
-}
-
-// newStaging refuses a write for which the disk has no room. The directory is small, and a node needs it whatever else it lacks.
-func (s *Store) newStaging(d Descriptor, urgent bool) *staging {
-	stage := &staging{disk: s.Disk, spans: append([]Span{lineageSpan(d.Shard)}, s.machine(d.Shard).Spans(d)...)}
-	stage.claim = func(bytes int, logged bool) (func(), error) {
-		if d.Shard == ident.Directory {
-			return func() {}, nil
-		} else if written := s.Disk.ClaimForCopy(bytes, logged, logged && urgent); written != nil {
-			return written, nil
-		} else if d.votes(s.self) {
-			return nil, s.refuseVoter(d.Shard, stage.heldBytes)
-		}
-		return nil, s.refuseNewcomer(d.Shard)
-	}
-	return stage
-}
+// LowDisk reports whether a snapshot has lately been refused for want of room.
+func (s *Store) LowDisk() bool { return s.room.refusedLately() }
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
-	st, closeStream := s.newStream(s.ctx, from, conn)
+	st, closeStream := newStream(s.ctx, from, conn, s.memory)
 	defer closeStream()
 	verdict := new(pb.Verdict)
-	stop := s.sayPending(st)
+	stop := st.sayPending()
 	err := s.takeSnapshot(st, from)
 	stop()
 	switch {
@@ -130,31 +33,6 @@ func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
 	_ = st.write(verdict) // a sender that misses it offers again
 }
 
-// sayPending keeps a snapshot's sender waiting, and so keeping its log, while this node is what it waits for.
-// A slow disk may take any time, and would take as long again over another snapshot. One that hangs ends its node.
-// It also says so while bytes come, for on a narrow link those may have left the sender long ago. While it waits
-// and none do, it says nothing, so a link that loses the chunks still times out.
-func (s *Store) sayPending(st *stream) (stop func()) {
-	stopped := make(chan struct{})
-	var saying sync.WaitGroup
-	saying.Go(func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(streamTimeout / 10):
-			}
-			if st.moved.Swap(false) || !st.awaiting.Load() {
-				_ = st.write(&pb.Verdict{Pending: true}) // the next read finds a broken stream
-			}
-		}
-	})
-	return func() {
-		close(stopped)
-		saying.Wait()
-	}
-}
-
 func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	var offer pb.Offer
 	if err := st.read(&offer, nil); err != nil {
@@ -163,7 +41,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if offer.Applied == nil || offer.Desc.GetStart() > offer.Desc.GetEnd() || offer.Desc.GetEnd() > ident.Slices {
 		return errors.New("malformed offer")
 	}
-	if !s.checkIncarnation(from) {
+	if !s.Peers.CheckIncarnation(from) {
 		return errors.New("the sender has yet to own to its earlier boots")
 	}
 	rows := at(descriptorOf(offer.Desc), offer.Applied)
@@ -179,7 +57,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard), nil) }); err != nil {
 		return err
 	}
-	if err := s.roomToBegin(rows.desc, offer.Urgent); err != nil {
+	if err := s.room.toBegin(rows.desc, offer.Urgent); err != nil {
 		return err
 	}
 	if err := st.write(new(pb.Verdict)); err != nil {
@@ -188,7 +66,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 	shard := rows.desc.Shard
 	ancestors := ancestryFor(&offer, s.group(shard))
-	stage := s.newStaging(rows.desc, offer.Urgent)
+	stage := s.room.newStaging(rows.desc, s.machine(shard).Spans(rows.desc), offer.Urgent)
 	defer stage.discard()
 	if err := s.takeChunks(st, rows.desc, stage, ancestors); err != nil {
 		return err
@@ -224,12 +102,12 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *
 		}
 		s.throttle.wait(st.ctx, chunkBytes)
 		s.Queue.Yield()
-		stop := s.watchRoom(st, d, stage.heldBytes)
+		stop := s.room.watch(st, d, stage.heldBytes)
 		err := st.read(chunkInPlace{&chunk}, use)
 		if stop(); err != nil {
 			return err
 		}
-		if err := s.roomForCopy(d, stage.heldBytes); err != nil {
+		if err := s.room.forCopy(d, stage.heldBytes); err != nil {
 			return err
 		}
 	}
@@ -240,22 +118,6 @@ func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging, ancestors *
 type chunkInPlace struct{ *pb.Chunk }
 
 func (c chunkInPlace) UnmarshalVT(frame []byte) error { return c.UnmarshalVTUnsafe(frame) }
-
-// watchRoom breaks a stream off if there is no more room for its copy, of which so many bytes have come.
-func (s *Store) watchRoom(st *stream, d Descriptor, bytes int) (stop func()) {
-	ctx, stop := context.WithCancel(st.ctx)
-	if bytes > smallSnapshot { // or else they take none
-		go func() {
-			for wake.After(ctx, roomEvery) {
-				if s.roomForCopy(d, bytes) != nil {
-					st.breakOff()
-					return
-				}
-			}
-		}()
-	}
-	return stop
-}
 
 // wants says why a snapshot must not replace g, which may be nil.
 //

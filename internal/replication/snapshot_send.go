@@ -96,7 +96,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	if err != nil {
 		return err
 	}
-	st, closeStream := s.newStream(ctx, to, conn)
+	st, closeStream := newStream(ctx, to, conn, s.memory)
 	defer closeStream()
 	offer.Urgent = s.copyIsAwaited()
 	if err := st.write(offer); err != nil {

@@ -22,31 +22,31 @@ type strangers struct {
 
 // estranged reports whether a message is from such a peer. An operator's vouch overrules what peers
 // say, and the stamps of the syncs until then. It says nothing of copies that are made afterwards.
-func (s *Store) estranged(from ident.Node, w *pb.Message) bool {
-	stamp, vouched := disk.Stamp{Syncs: w.SeenStampSyncs, Time: w.SeenStampTime}, s.vouched.Load()
+func (p *PeerGate) estranged(from ident.Node, w *pb.Message) bool {
+	stamp, vouched := disk.Stamp{Syncs: w.SeenStampSyncs, Time: w.SeenStampTime}, p.vouched.Load()
 	disowned := w.Disowns && !vouched
-	disowns := s.Disk.Disowns(stamp) && !(vouched && stamp.Syncs <= s.vouchedAt.Load())
+	disowns := p.disk.Disowns(stamp) && !(vouched && stamp.Syncs <= p.vouchedAt.Load())
 	if !disowned && !disowns {
 		return false
 	}
-	roster, now := s.Roster(), s.now()
-	s.strangers.mu.Lock()
-	defer s.strangers.mu.Unlock()
-	lately := func(id ident.Node) bool { return s.strangers.at[id] != 0 && now-s.strangers.at[id] <= wordLasts }
+	roster, now := p.roster(), p.clock.now()
+	p.strangers.mu.Lock()
+	defer p.strangers.mu.Unlock()
+	lately := func(id ident.Node) bool { return p.strangers.at[id] != 0 && now-p.strangers.at[id] <= wordLasts }
 	if !lately(from) {
-		s.Env.Log.Error("this node and a peer refuse each other, since one has run from a snapshot of its memory, or beside such copies; stop that one, and start it on an empty folder", "peer", from)
+		p.log.Error("this node and a peer refuse each other, since one has run from a snapshot of its memory, or beside such copies; stop that one, and start it on an empty folder", "peer", from)
 	}
-	s.strangers.at[from] = now
+	p.strangers.at[from] = now
 	if who := slices.DeleteFunc(slices.Clone(roster), func(id ident.Node) bool { return !lately(id) }); 2*len(who) > len(roster) {
-		s.Disk.Fail(fmt.Errorf("%w, since it and nodes %v remember each other's syncs differently", disk.ErrForked, who))
+		p.disk.Fail(fmt.Errorf("%w, since it and nodes %v remember each other's syncs differently", disk.ErrForked, who))
 	}
 	return true
 }
 
 // hearStamp waits until the peer has accepted a message of this process. If it
 // disowns the stamp that this node has of it, that evidence must not be replaced.
-func (s *Store) hearStamp(from ident.Node, w *pb.Message, ours peerSeq) {
+func (p *PeerGate) hearStamp(from ident.Node, w *pb.Message, ours peerSeq) {
 	if seen := peerSeq(w.SeenMoment); w.StampSyncs != 0 && (seen == ours || ours.after(seen)) {
-		s.Disk.HearStamp(from, disk.Stamp{Syncs: w.StampSyncs, Time: w.StampTime})
+		p.disk.HearStamp(from, disk.Stamp{Syncs: w.StampSyncs, Time: w.StampTime})
 	}
 }

@@ -85,6 +85,10 @@ type Config struct {
 // Store is all of a node's replicas.
 type Store struct {
 	Config
+	// Peers tells which nodes may take part in Raft with this one.
+	Peers *PeerGate
+
+	clock     clock
 	self      ident.Node
 	writer    *writer
 	scheduler *commitScheduler
@@ -93,10 +97,6 @@ type Store struct {
 	openings  atomic.Uint64 // of replicas
 	throttle  throttle
 	pressure  pressure // the ticker's own
-	bars      bars
-	peerSeqs  *peerSeqs
-	dispute   dispute
-	strangers strangers
 	reach     reach
 	busyPeers busyPeers // the ticker's own
 	metrics   metrics
@@ -105,12 +105,8 @@ type Store struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	started   atomic.Bool
-	lowDiskAt atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
-	unfitting sync.Map                  // likewise for a voter's: a refusedCopy by shard
-	vouched   atomic.Bool
-	vouchedAt atomic.Uint64 // the disk's sync number then
-	fit       atomic.Bool   // the Advisor's word at the last tick
+	started atomic.Bool
+	fit     atomic.Bool // the Advisor's word at the last tick
 
 	fitForDirectory atomic.Bool // likewise
 	vouchedLogs     vouchedLogs
@@ -121,7 +117,6 @@ type Store struct {
 	census    census    // the ticker's own
 	logs      logBudget // likewise
 	resting   atomic.Bool
-	ticks     atomic.Int64
 	leading   atomic.Int64
 	barriers  atomic.Uint64
 	obsolete  atomic.Pointer[func(Descriptor) bool] // see obsolete.go
@@ -130,6 +125,7 @@ type Store struct {
 	completeAt atomic.Int64 // when no listed replica was last missing
 
 	memory              *memory
+	room                copyRoom
 	sending             *peerPool // places for snapshots
 	receiving, checking slots
 	catchingUp          fetchLine
@@ -162,18 +158,17 @@ func New(c Config) *Store {
 		donating:   make(slots, 1),
 		groups:     map[ident.Shard]*group{},
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
-		bars:       bars{marks: map[ident.Node]uint64{}},
-		peerSeqs:   newPeerSeqs(),
 		busyPeers:  busyPeers{},
-		strangers:  strangers{at: map[ident.Node]tick{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.ticks.Store(1)
+	s.clock.advance()
+	s.Peers = newPeerGate(c, &s.clock)
+	s.room = copyRoom{disk: c.Disk, log: c.Env.Log}
 	s.metrics = newMetrics(s)
 	s.writer = startWriter(s)
 	s.scheduler = newCommitScheduler(s.writer.start, c.Transport.NewCork(), c.Env.Now, c.BusyRate)
 	c.Transport.OnSilence(s.replaceSilent)
-	c.Transport.HandlePoster(s.connected)
+	c.Transport.HandlePoster(s.Peers.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.AfterPosts(s.writer.startHeard)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
@@ -272,7 +267,7 @@ func (s *Store) machine(shard ident.Shard) Machine {
 	return s.Actors
 }
 
-func (s *Store) now() tick { return tick(s.ticks.Load()) }
+func (s *Store) now() tick { return s.clock.now() }
 
 // share is one replica's part of a budget.
 func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
@@ -286,7 +281,7 @@ func (s *Store) tickLoop() {
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
 		s.scheduler.review(s.pressure.pressed)
-		now := tick(s.ticks.Add(1))
+		now := s.clock.advance()
 		if now%beat == 0 {
 			s.syncs.note(s.Disk.SyncTime())
 			if s.Env.Busy != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
 const (
@@ -39,10 +40,10 @@ type stream struct {
 	moved    atomic.Bool   // part of a frame has come
 }
 
-func (s *Store) newStream(ctx context.Context, peer ident.Node, conn net.Conn) (st *stream, closeStream func()) {
+func newStream(ctx context.Context, peer ident.Node, conn net.Conn, m *memory) (st *stream, closeStream func()) {
 	ctx, breakOff := context.WithCancel(ctx)
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	return &stream{ctx: ctx, breakOff: breakOff, conn: conn, peer: peer, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
+	return &stream{ctx: ctx, breakOff: breakOff, conn: conn, peer: peer, memory: m, writing: make(chan struct{}, 1)}, func() {
 		stop()
 		breakOff()
 		conn.Close()
@@ -133,4 +134,29 @@ func (st *stream) read(m codec.Message, use func() error) error {
 		return err
 	}
 	return use()
+}
+
+// sayPending keeps a snapshot's sender waiting, and so keeping its log, while this node is what it waits for.
+// A slow disk may take any time, and would take as long again over another snapshot. One that hangs ends its node.
+// It also says so while bytes come, for on a narrow link those may have left the sender long ago. While it waits
+// and none do, it says nothing, so a link that loses the chunks still times out.
+func (st *stream) sayPending() (stop func()) {
+	stopped := make(chan struct{})
+	var saying sync.WaitGroup
+	saying.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(streamTimeout / 10):
+			}
+			if st.moved.Swap(false) || !st.awaiting.Load() {
+				_ = st.write(&pb.Verdict{Pending: true}) // the next read finds a broken stream
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		saying.Wait()
+	}
 }

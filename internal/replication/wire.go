@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -78,30 +77,9 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 	return w, nil
 }
 
-// post sends a message with this disk's sync number. An acknowledgement or vote
-// leaves only after its sync, so the number that it carries covers it.
-func (s *Store) post(to ident.Node, w *pb.Message) bool { return s.postBy(s.Transport, to, w) }
-
 // poster is the transport, or a cork on it. Either queues a copy.
 type poster interface {
 	Post(ident.Node, transport.Kind, []byte) bool
-}
-
-func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
-	if s.Disk.Restored() || s.MayPost != nil && !s.MayPost(to) || w.Shard != noShard && s.disputed() {
-		return false
-	}
-	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
-	with := s.peerSeqs.get(to)
-	w.Moment, w.SeenMoment = uint64(with.ours), uint64(with.theirs)
-	own, theirs := s.Disk.Stamps(to)
-	w.StampSyncs, w.StampTime, w.SeenStampSyncs, w.SeenStampTime = own.Syncs, own.Time, theirs.Syncs, theirs.Time
-	if s.Observer != nil {
-		s.Observer.Sent(w)
-	}
-	var buffer codec.Buffer
-	defer buffer.Release()
-	return by.Post(to, transport.KindRaft, buffer.Encode(w))
 }
 
 // receive routes a peer's message to its replica.
@@ -114,19 +92,9 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 		s.Env.Log.Warn("dropped a malformed Raft message", "from", from, "err", err)
 		return
 	}
-	if !s.bothCurrent(from, w) {
+	if !s.Peers.admits(from, w) {
 		return
 	}
-	s.Disk.Witness(from, w.Syncs)
-	if w.Shard == noShard {
-		s.hearIncarnationCheck(from, w)
-		return
-	}
-	// To answer a recall does no harm, and saves a node that has rebooted a tick.
-	if s.disputed() || !s.checkIncarnation(from) && (w.Recall == 0 || w.Recollection != nil) {
-		return
-	}
-
 	g := s.group(ident.Shard(w.Shard))
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
@@ -138,7 +106,7 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	case w.Recall != 0 && w.Recollection == nil:
 		s.answerForNobody(from, w)
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:
-		s.post(from, missing(w))
+		s.Peers.post(from, missing(w))
 	}
 }
 

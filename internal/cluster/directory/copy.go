@@ -72,7 +72,7 @@ func (d *Directory) believes(peer ident.Node) bool {
 	if unchecked && time.Since(said) < uncheckedFor {
 		return false
 	}
-	return d.store.CheckIncarnation(peer)
+	return d.store.Peers.CheckIncarnation(peer)
 }
 
 // Heard notes that a peer of this history has that version of the table. It never blocks.

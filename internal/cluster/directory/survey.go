@@ -234,12 +234,12 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request 
 
 // checkAccusers refuses a survey while this disk and a peer may be of two histories.
 func (d *Directory) checkAccusers() error {
-	if len(d.store.Accusers()) > 0 { // its terms may be later than the originals', and say nothing of their turns
+	if len(d.store.Peers.Accusers()) > 0 { // its terms may be later than the originals', and say nothing of their turns
 		return api.Errorf(api.CodeConflict, "a peer saw syncs that its disk never made, so it may be a copy that has run elsewhere; "+
 			"stop it, or if it is the disk that the cluster should go on with, run `keelhaul vouch` against it first")
 	}
 	for _, m := range d.members.View().Members() {
-		if d.store.AccusedBy(m.ID) { // a copy accuses its originals just as they do it
+		if d.store.Peers.AccusedBy(m.ID) { // a copy accuses its originals just as they do it
 			return api.Errorf(api.CodeConflict, "%s saw syncs that its disk never made, so either of the two may be a copy that has run elsewhere; "+
 				"stop the one that is, or if shards may restart from either history, run `keelhaul vouch` against %s now", m.Name, d.Self.Name)
 		}

@@ -80,5 +80,5 @@ func leap(t *placement.Table, now time.Time) *placement.Table {
 // the peer that has them believes it. But the vouch may have been given among copies, whose table removes the originals.
 // So against such a peer it takes a majority as well, or a vouch that was given since.
 func (d *Directory) offersTable(to ident.Node) bool {
-	return !d.store.AccusedBy(to) || d.store.Backed()
+	return !d.store.Peers.AccusedBy(to) || d.store.Peers.Backed()
 }
