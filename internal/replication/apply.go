@@ -92,7 +92,7 @@ func countStubs(entries []*raftpb.Entry) int {
 
 // DropCaches has every machine start again from an empty cache.
 func (s *Store) DropCaches() {
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.dropCache.Store(true)
 		wake.Up(g.applyWake)
 	}
@@ -114,7 +114,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 		o.Applied(GroupID{g.shard, g.epoch}, e)
 	}
 	db := g.store.Disk.DB
-	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.share(g.store.CacheBytes)}
+	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.groups.share(g.store.CacheBytes)}
 	tx.Opening, tx.room.memory = g.opening, g.store.memory
 	defer tx.room.release()
 	defer tx.Write.Close()

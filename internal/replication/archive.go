@@ -177,8 +177,8 @@ func (g *group) keptForArchive() uint64 {
 	shipped := min(max(s.Archived(g.shard), l.truncated()), l.last)
 	room := s.Disk.RoomForLogs()
 	entries := s.logLimit().entries
-	if s.logs.total.bytes > room && l.bytes-l.bytesUpTo(shipped) > s.share(room) ||
-		s.logs.total.entries > entries && int(l.last-shipped) > s.share(entries) {
+	if s.logs.total.bytes > room && l.bytes-l.bytesUpTo(shipped) > s.groups.share(room) ||
+		s.logs.total.entries > entries && int(l.last-shipped) > s.groups.share(entries) {
 		return l.last
 	}
 	return shipped

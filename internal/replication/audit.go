@@ -47,7 +47,7 @@ func (s *Store) checkLoop() {
 			}
 		}
 		var checks []func()
-		for _, g := range s.all() {
+		for _, g := range s.groups.all() {
 			g.do(func() {
 				if l, from := g.lead, g.cursor; l != nil && len(g.desc.Replicas) > 1 {
 					checks = append(checks, func() {
@@ -122,7 +122,7 @@ func (s *Store) receiveChecksum(from ident.Node, payload []byte) {
 	if report.UnmarshalVT(payload) != nil {
 		return
 	}
-	if g := s.group(ident.Shard(report.Shard)); g != nil && g.epoch == report.Epoch {
+	if g := s.groups.get(ident.Shard(report.Shard)); g != nil && g.epoch == report.Epoch {
 		g.do(func() { g.compare(from, &report) })
 	}
 }

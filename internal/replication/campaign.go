@@ -65,7 +65,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	case leader != raft.None:
 		g.election.leaderFound()
 		g.health.leaderFound()
-		if p := g.peers[leader]; p != nil {
+		if p := g.peers.byID[leader]; p != nil {
 			p.offer = offer{}
 		}
 	case role == raft.StateCandidate:
@@ -80,7 +80,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	} else {
 		g.observe(Observer.Elected)
 	}
-	for _, p := range g.peers {
+	for _, p := range g.peers.byID {
 		p.feed, p.failedTrials, p.round, p.misses = feed{window: firstWindow, check: true}, 0, learnerRound{}, misses{}
 	}
 	g.stopFetching()
@@ -97,7 +97,7 @@ func (g *group) awaitsVote(now tick) bool {
 	if g.role != raft.StateCandidate || now >= g.roleSince+maxStanding+s.slack() {
 		return false
 	}
-	for _, p := range g.peers {
+	for _, p := range g.peers.byID {
 		if p.willVoteIn == g.hard.term && !s.Transport.Refused(p.node) && s.Advisor.Willing(p.node) {
 			return true
 		}
@@ -131,7 +131,7 @@ func (g *group) tick(now tick) {
 
 // leaderNews gathers what a follower knows of its leader.
 func (g *group) leaderNews(now tick) leaderNews {
-	s, p := g.store, g.peers[g.leader]
+	s, p := g.store, g.peers.byID[g.leader]
 	silence := now - p.heard
 	return leaderNews{
 		silence:      silence,
@@ -139,14 +139,14 @@ func (g *group) leaderNews(now tick) leaderNews {
 		overdue:      s.Transport.Overdue(p.node),
 		refused:      s.Transport.Refused(p.node),
 		unwilling:    silence >= beat && (!s.Advisor.Willing(p.node) || g.keepsPausing(p)),
-		starved:      p.starved || s.starved.Load(),
+		starved:      p.starved || s.health.starved.Load(),
 		excusesStale: p.starved || s.wouldLeadBadly(),
 	}
 }
 
 func (g *group) forgetLeader() {
 	if g.leader != raft.None {
-		g.election.leaderLost(g.peers[g.leader].node, g.hard.term)
+		g.election.leaderLost(g.peers.byID[g.leader].node, g.hard.term)
 		_ = g.raft.ForgetLeader()
 		g.advance()
 	}
@@ -157,7 +157,7 @@ func (g *group) canvassed(by uint64, now tick) {
 	if g.role == raft.StateFollower && g.leader != raft.None && (by == g.leader || g.leaderNews(now).seconds()) {
 		g.forgetLeader()
 	}
-	if transferee, _ := g.desc.on(g.peers[by].node); transferee.ID == by && g.lacksTransferee() {
+	if transferee, _ := g.desc.on(g.peers.byID[by].node); transferee.ID == by && g.lacksTransferee() {
 		g.raft.Tick() // a beat makes it a follower again; a candidate would ignore the hand-over
 		g.handOver(transferee)
 	}
@@ -173,7 +173,7 @@ func (g *group) campaign(now tick) {
 		eligible:   !g.removed && g.desc.votes(s.self) && !g.health.standsBack(now) && g.mayStand(),
 		fit:        g.fit(),
 		needed:     !g.fit() && !g.othersCanElect(),
-		slowDisk:   s.syncs.slow.Load(),
+		slowDisk:   s.health.syncs.slow.Load(),
 		syncing:    g.syncedTerm < g.hard.term,
 		awaitsVote: g.awaitsVote(now),
 	})

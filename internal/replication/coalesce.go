@@ -22,21 +22,21 @@ type heartbeatCoalescer struct {
 func (g *group) unhurried(heartbeat *raftpb.Message, to *peer) bool {
 	last := g.entries.last
 	return g.commits[1] == last && to.applied == last && len(heartbeat.Context) == 0 &&
-		g.lead != nil && g.responsive(heartbeat.GetTo(), g.store.now())
+		g.lead != nil && g.peers.byID[heartbeat.GetTo()].responsive(g.store.now())
 }
 
 // keepsBack reports whether a message is an answer that has been put by for [group.answerLate].
 // Whether it waits or not, it replaces the answer before.
-func (g *group) keepsBack(m *raftpb.Message) bool {
+func (c *heartbeatCoalescer) keepsBack(m *raftpb.Message, now tick) bool {
 	if m.GetType() != raftpb.MsgHeartbeatResp {
 		return false
 	}
-	if g.mayKeepBack {
-		g.keptBack, g.keptAt = m, g.store.now()
-	} else if m != g.keptBack {
-		g.keptBack = nil
+	if c.mayKeepBack {
+		c.keptBack, c.keptAt = m, now
+	} else if m != c.keptBack {
+		c.keptBack = nil
 	}
-	return g.mayKeepBack
+	return c.mayKeepBack
 }
 
 // answerLate runs at each of this node's beats. If the leader's beats fall at about

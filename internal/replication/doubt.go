@@ -68,14 +68,14 @@ func (s *Store) Lagging() (lagging bool) {
 	return lagging || s.now()-tick(s.completeAt.Load()) > missingLimit
 }
 
-func (g *group) lags(now tick) bool { return now-max(g.currentAt, g.graceFrom) > lagLimit }
+func (c *currency) lags(now tick) bool { return now-max(c.currentAt, c.graceFrom) > lagLimit }
 
 // Leaderless lists the replicas that have long been missing, or without a leader although enough of their
 // voters are up. Such a replica helps to commit nothing. Call it after [Store.Lagging].
 func (s *Store) Leaderless() (shards []ident.Shard) {
 	for _, shard := range s.listed() {
 		lost := s.now()-tick(s.completeAt.Load()) > missingLimit
-		if g := s.group(shard); g != nil {
+		if g := s.groups.get(shard); g != nil {
 			g.do(func() { lost = g.leader == raft.None && g.lags(s.now()) })
 		}
 		if lost {
@@ -89,7 +89,7 @@ func (s *Store) Leaderless() (shards []ident.Shard) {
 // whether any is missing, unless too few of that shard's replicas are up to send it.
 func (s *Store) eachListed(visit func(*group, tick)) (missing bool) {
 	for _, shard := range s.listed() {
-		if g := s.group(shard); g != nil && g.do(func() {
+		if g := s.groups.get(shard); g != nil && g.do(func() {
 			g.reviewCurrency(s.now())
 			visit(g, s.now())
 		}) {
@@ -106,7 +106,7 @@ func (s *Store) listed() (shards []ident.Shard) {
 	if s.Listed != nil {
 		return s.Listed()
 	}
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		shards = append(shards, g.shard)
 	}
 	return shards
@@ -115,9 +115,7 @@ func (s *Store) listed() (shards []ident.Shard) {
 // cannotElect reports whether the group has no leader for want of voters. If enough
 // are up, it may well have one that this replica cannot hear.
 func (g *group) cannotElect() bool {
-	return g.leader == raft.None && !g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || g.store.Advisor.Willing(g.peers[id].node)
-	})
+	return g.leader == raft.None && !g.peers.quorum(g.desc, func(p *peer) bool { return g.store.Advisor.Willing(p.node) })
 }
 
 // farBehind is the leader's word that the receiver of a heartbeat lacks what was committed
@@ -156,12 +154,12 @@ func (g *group) reviewCurrency(now tick) {
 		return
 	}
 	confirm := func(at tick) {
-		if at > g.currentAt && g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.peers[id].echoed >= at }) {
+		if at > g.currentAt && g.peers.quorum(g.desc, func(p *peer) bool { return p.echoed >= at }) {
 			g.currentAt = at
 		}
 	}
 	confirm(now) // it may be the only voter
-	for _, p := range g.peers {
+	for _, p := range g.peers.byID {
 		confirm(min(p.echoed, now))
 	}
 }

@@ -23,7 +23,7 @@ func (s *Store) Call(leader ident.Node, ask *pb.Fetch) *pb.Message { return s.ca
 
 // HandOver has a shard's leader begin a hand-over now, whatever its advisor says.
 func (s *Store) HandOver(shard ident.Shard, to ident.Node) {
-	g := s.group(shard)
+	g := s.groups.get(shard)
 	g.do(func() {
 		transferee, _ := g.desc.on(to)
 		g.handOver(transferee)
@@ -61,7 +61,7 @@ func (s *Store) CopyVouch() (restore func(*Store)) {
 
 // Logged is how many bytes of a shard's log the replica keeps.
 func (s *Store) Logged(shard ident.Shard) (bytes int) {
-	g := s.group(shard)
+	g := s.groups.get(shard)
 	g.do(func() { bytes = g.entries.bytes })
 	return bytes
 }
@@ -69,7 +69,7 @@ func (s *Store) Logged(shard ident.Shard) (bytes int) {
 // Reopen stops a replica and opens it again, as a snapshot does.
 func (s *Store) Reopen(shard ident.Shard) error {
 	return s.rebuild(func() error {
-		s.shut(s.group(shard))
+		s.shut(s.groups.get(shard))
 		return s.open(shard)
 	})
 }

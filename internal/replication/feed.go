@@ -48,17 +48,6 @@ type joining struct {
 	until tick
 }
 
-// evictable is the last entry that a leader may drop from memory for such followers' sake. The budget of memory overrides it.
-func (g *group) evictable(now tick) uint64 {
-	last := g.entries.last
-	for _, p := range g.peers {
-		if j := p.feed.joining; now < j.until && p.feed.sent <= j.after {
-			last = min(last, j.after)
-		}
-	}
-	return last
-}
-
 type inflight struct {
 	last  uint64
 	bytes int
@@ -86,7 +75,7 @@ func (g *group) progress(id uint64) (found tracker.Progress, ok bool) {
 // Raft would also tell it of each commit at once, and it would answer, which doubles the packets
 // of an append. Nobody waits for a follower to apply, so that news rides on the next append or beat.
 func (g *group) feed(id uint64, cued bool) {
-	p := g.peers[id]
+	p := g.peers.byID[id]
 	if g.role != raft.StateLeader || p == nil {
 		return
 	}
@@ -169,7 +158,7 @@ func (g *group) needs(id, index uint64) bool {
 	return index > g.hard.commit || g.raft.BasicStatus().LeadTransferee == id || !g.desc.hasQuorum(func(other uint64) bool {
 		pr, _ := g.progress(other)
 		return other == g.id || other != id && pr.Match >= g.hard.commit &&
-			g.responsive(other, now) && g.store.Advisor.Willing(g.peers[other].node)
+			g.peers.byID[other].responsive(now) && g.store.Advisor.Willing(g.peers.byID[other].node)
 	})
 }
 
@@ -178,7 +167,7 @@ func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte, 
 	var ask pb.Fetch
 	if ask.UnmarshalVT(payload) == nil {
 		// Close stops each replica before it waits for the tasks, so none is added too late.
-		if g := s.group(ident.Shard(ask.Shard)); g != nil && g.do(func() { s.tasks.Go(func() { g.serve(from, &ask, answer) }) }) {
+		if g := s.groups.get(ident.Shard(ask.Shard)); g != nil && g.do(func() { s.tasks.Go(func() { g.serve(from, &ask, answer) }) }) {
 			return
 		}
 	}
@@ -190,7 +179,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	// While that holds the entries are the ones asked for: a leader never overwrites its own log.
 	ifValid := func(f func()) (valid bool) {
 		g.do(func() {
-			p := g.peers[ask.From]
+			p := g.peers.byID[ask.From]
 			valid = !s.Disk.Restored() && g.role == raft.StateLeader && g.hard.term == ask.Term && g.epoch == ask.Epoch &&
 				p != nil && p.node == from && ask.After >= g.entries.truncated() && ask.After <= g.entries.last
 			if valid {
@@ -251,11 +240,11 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		entries, err = g.entries.loadInSteps(first, hi, bytes, slicer.Step)
 	}
 	if ifValid(func() {
-		entries = upTo(entries, g.feedLimit(g.peers[ask.From]))
+		entries = upTo(entries, g.feedLimit(g.peers.byID[ask.From]))
 		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
 			g.fail(err)
 		} else if len(entries) > 0 {
-			f := &g.peers[ask.From].feed
+			f := &g.peers.byID[ask.From].feed
 			f.fetches.note(first)
 			f.fetches.served, f.fetches.left = s.now(), left
 			if end := entries[len(entries)-1].GetIndex(); end+1 >= g.entries.tailStart() {

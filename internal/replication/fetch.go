@@ -39,7 +39,7 @@ const (
 // window is how many bytes this replica's leader may send beyond those that are synced.
 // It closes while the applier is behind.
 func (g *group) window() int {
-	return max(min(g.store.share(g.store.memory.forWindows), maxWindow)-g.applying, 0)
+	return max(min(g.store.groups.share(g.store.memory.forWindows), maxWindow)-g.applying, 0)
 }
 
 // fetcher is a follower's part in that.
@@ -64,7 +64,7 @@ func (g *group) noteWithheld(w *pb.Message) {
 	if g.endFetch == nil {
 		var ctx context.Context
 		ctx, g.endFetch = context.WithCancel(g.store.ctx)
-		leader := g.peers[g.leader].node
+		leader := g.peers.byID[g.leader].node
 		wake.Up(g.applyWake) // a fetch waits for it
 		g.store.tasks.Go(func() {
 			for g.fetch(ctx, leader) {
@@ -74,12 +74,12 @@ func (g *group) noteWithheld(w *pb.Message) {
 }
 
 // stopFetching runs when the leader changes, and when nothing is left to fetch.
-func (g *group) stopFetching() {
-	if g.endFetch != nil {
-		g.endFetch()
+func (f *fetcher) stopFetching() {
+	if f.endFetch != nil {
+		f.endFetch()
 	}
-	g.offer, g.endFetch = nil, nil
-	g.atLeisure.Store(false)
+	f.offer, f.endFetch = nil, nil
+	f.atLeisure.Store(false)
 }
 
 // fetch takes up the latest offer, and reports whether there is another. If it fails,
@@ -176,7 +176,10 @@ func (g *group) takePiece(leader ident.Node, w *pb.Message) bool {
 	if len(w.Entries) == 0 {
 		return false
 	}
-	g.chargeGain(w)
+	gain := g.gain(w)
+	if g.atLeisure.Load() {
+		g.store.throttle.charge(gain)
+	}
 	last := w.Entries[len(w.Entries)-1]
 	if term, _ := g.entries.Term(last.Index); term != last.Term {
 		return false
@@ -185,16 +188,16 @@ func (g *group) takePiece(leader ident.Node, w *pb.Message) bool {
 	return true
 }
 
-// chargeGain has the throttle count a piece only as far as it gains on the leader. So a catch-up ends, however fast that writes.
-func (g *group) chargeGain(piece *pb.Message) {
-	if g.fetched.index == 0 || piece.Index != g.fetched.index { // a new catch-up
-		g.leaderAt = piece.Commit
+// gain is how far a piece gains on the leader. The throttle counts only that, so a catch-up ends, however fast the
+// leader writes.
+func (f *fetcher) gain(piece *pb.Message) (bytes int) {
+	if f.fetched.index == 0 || piece.Index != f.fetched.index { // a new catch-up
+		f.leaderAt = piece.Commit
 	}
 	entries := uint64(len(piece.Entries))
-	written := min(piece.Commit-min(piece.Commit, g.leaderAt), entries)
-	if g.leaderAt += written; g.atLeisure.Load() {
-		g.store.throttle.charge(piece.SizeVT() * int(entries-written) / int(entries))
-	}
+	written := min(piece.Commit-min(piece.Commit, f.leaderAt), entries)
+	f.leaderAt += written
+	return piece.SizeVT() * int(entries-written) / int(entries)
 }
 
 // noteBacklog runs once a fetched piece is appended. The replica knew the log to be committed up to an index before that.
@@ -217,11 +220,11 @@ func (g *group) appliesAfterFetches() bool {
 		g.shard != ident.Directory && g.applied.Index+g.allowedBacklog() >= g.hard.commit
 }
 
-func (g *group) allowedBacklog() uint64 {
-	if g.atLeisure.Load() {
+func (f *fetcher) allowedBacklog() uint64 {
+	if f.atLeisure.Load() {
 		return 0
 	}
-	return g.backlog
+	return f.backlog
 }
 
 // awaitTurn waits for a turn at catching up, or until the group needs this replica.

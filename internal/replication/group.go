@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -48,7 +47,7 @@ type group struct {
 	hard    struct{ term, vote, commit uint64 }
 	role    raft.StateType
 	leader  uint64
-	peers   map[uint64]*peer
+	peers   peerSet
 
 	writing    int               // writes handed to the writer and not yet done
 	written    uint64            // writes done
@@ -74,42 +73,6 @@ type group struct {
 	audit
 	heartbeatCoalescer
 	currency
-}
-
-// peer is what a replica knows of another.
-type peer struct {
-	node    ident.Node
-	heard   tick               // when it last spoke
-	reached tick               // likewise, even if only to say that it has no replica yet; at first, when this record was made
-	applied uint64             // as it last said
-	copying bool               // a snapshot is on its way to it
-	endCopy context.CancelFunc // gives that up
-	gaveUp  bool               // a copy was given up for want of room, which is logged once
-	copyAt  tick               // the earliest time for another
-	catchUp catchUp            // from its last snapshot
-	misses  misses             // of snapshots, while this replica leads it
-	feed    feed               // of entries, while this replica leads it
-	change  entryID            // the last that this replica proposed to its place in the group
-	ballot  ballot
-	offer   offer
-	round   learnerRound // while it is a learner, and this replica leads it
-
-	willVoteIn uint64 // the term for which it has granted a pre-vote or handed over, until it votes; see [group.awaitsVote]
-
-	beat     tick        // on its latest heartbeat, by its own count
-	echoed   tick        // the latest of our heartbeats that it answered
-	reply    reply       // from the follower, if one of us leads the other
-	starved  bool        // as it last said
-	pauses   pauseStreak // while it leads
-	lateness lateness    // of its acknowledgements; a late replica is not made leader
-	// degradedUntil is how long we go by its own report that it is degraded.
-	// To a leader that is degraded itself, all followers look late.
-	degradedUntil tick
-
-	nodeBehind   bool   // its node is catching up, as it last said; see handback.go
-	returning    bool   // it was absent, and has not been prompt since
-	shunnedUntil tick   // see [shunFor]
-	failedTrials uint32 // of this replica, its leader, as it last said; see reach.go
 }
 
 // storage is a group as Raft reads it.
@@ -145,7 +108,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		store: s, machine: s.machine(shard), log: s.Env.Log.With("shard", shard),
 		shard: shard, id: self.ID, epoch: rows.desc.Epoch,
 		applyWake: make(chan struct{}, 1), applyDone: make(chan struct{}), fetcher: fetcher{progressed: make(chan struct{}, 1)},
-		opening: s.openings.Add(1), applied: rows.applied, peers: map[uint64]*peer{},
+		opening: s.openings.Add(1), applied: rows.applied, peers: peerSet{self: self.ID, byID: map[uint64]*peer{}},
 	}
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
 	g.syncedTerm = rows.hard.Term
@@ -213,10 +176,10 @@ func (g *group) describe(d Descriptor) {
 // peer finds or makes the record of a replica. One that is not in the
 // descriptor yet must be answered too: it may be the leader who will tell us so.
 func (g *group) peer(id uint64, node ident.Node) *peer {
-	p := g.peers[id]
+	p := g.peers.byID[id]
 	if p == nil {
 		p = &peer{node: node, reached: g.store.now()}
-		g.peers[id] = p
+		g.peers.byID[id] = p
 	}
 	return p
 }
@@ -390,7 +353,7 @@ func (g *group) stored(w write) {
 			g.release(w.readable)
 			g.advance() // so that the applier has its entries from memory
 			tails := g.store.memory.forTails
-			g.entries.shrink(tails, g.store.share(tails))
+			g.entries.shrink(tails, g.store.groups.share(tails))
 		})
 	}
 }
@@ -410,8 +373,8 @@ func (g *group) releaseBy(by poster, messages []*raftpb.Message) {
 func (g *group) send(m *raftpb.Message) { g.sendBy(g.store.Transport, m) }
 
 func (g *group) sendBy(by poster, m *raftpb.Message) {
-	p := g.peers[m.GetTo()]
-	if p == nil || g.keepsBack(m) || g.lead != nil && g.lead.barriers.spares(m) {
+	p := g.peers.byID[m.GetTo()]
+	if p == nil || g.keepsBack(m, g.store.now()) || g.lead != nil && g.lead.barriers.spares(m) {
 		return
 	}
 	w := wireMessage(m)
@@ -423,7 +386,7 @@ func (g *group) sendBy(by poster, m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
-		w.Starved, w.FailedTrials = g.store.starved.Load(), g.mostFailedTrials()
+		w.Starved, w.FailedTrials = g.store.health.starved.Load(), g.peers.mostFailedTrials(g.desc, g.store.now())
 		w.FarBehind, w.Unhurried, w.Overrules = g.farBehind(m, p), g.unhurried(m, p), g.overrules()
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
@@ -517,7 +480,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		if p.willVoteIn <= w.Term {
 			p.willVoteIn = 0
 		}
-		if !g.countsVote(p, w) {
+		if !g.peers.countsVote(g.hard.term, p, w) {
 			return
 		}
 	}

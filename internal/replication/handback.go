@@ -65,20 +65,14 @@ func (h *handBacks) take(leading int, now tick) bool {
 func (g *group) mayHandBack(transferee *peer, now tick) bool {
 	s := g.store
 	order := s.Advisor.Preference(g.shard)
-	if g.shard == ident.Directory || s.starved.Load() || len(order) > 2 && order[len(order)-1] == s.self {
+	if g.shard == ident.Directory || s.health.starved.Load() || len(order) > 2 && order[len(order)-1] == s.self {
 		return true
 	}
-	if !g.quorumIsPrompt(now) {
+	if !g.peers.prompt(g.desc, now) {
 		return false
 	}
 	idle := g.commits[1] == g.entries.last
 	return !transferee.nodeBehind && (idle || s.handBacks.take(int(s.leading.Load()), now))
-}
-
-func (g *group) quorumIsPrompt(now tick) bool {
-	return g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || g.responsive(id, now) && g.peers[id].lateness == 0 && !g.peers[id].returning
-	})
 }
 
 // noteLateness runs at each tick at which a follower is being fed. One that is back from an absence is late for what it has

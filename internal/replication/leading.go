@@ -32,7 +32,7 @@ func (g *group) tickLeader(now tick) {
 	// tick, which resends what was lost and soon shows whether it has a quorum.
 	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
 	// Not on a slow network, though: Raft counts beats, and would give up before an answer could come.
-	hurries := (waiting || !g.inTouch(g.desc, now)) && g.store.slack() == 0
+	hurries := (waiting || !g.peers.inTouch(g.desc, now)) && g.store.slack() == 0
 	resumes := g.endsSilence()
 	if !g.mute && !g.health.standsBack(now) && (hurries || resumes || now%beat == 0) {
 		if g.lead != nil {
@@ -69,7 +69,7 @@ func (g *group) symptoms(now tick) symptoms {
 		unfit:            !g.fit(),
 		outOfReach:       g.outOfReach(now),
 		replaying:        g.replaying(now),
-		starved:          s.starved.Load(),
+		starved:          s.health.starved.Load(),
 		isolated:         s.reach.isolated(now, s.slack()),
 		learnerUnreached: len(g.unreachedLearners(now, learnerPatience)) > 0,
 	}
@@ -110,7 +110,7 @@ func (g *group) endsSilence() bool {
 	if g.mute = g.lacksTransferee(); !was || g.mute {
 		return false
 	}
-	for _, p := range g.peers {
+	for _, p := range g.peers.byID {
 		p.reply = reply{}
 	}
 	return true
@@ -123,16 +123,6 @@ func (g *group) announce() {
 	}
 }
 
-// inTouch reports whether a quorum of d has spoken lately.
-func (g *group) inTouch(d Descriptor, now tick) bool {
-	return d.hasQuorum(func(id uint64) bool { return id == g.id || g.responsive(id, now) })
-}
-
-func (g *group) responsive(id uint64, now tick) bool {
-	heard := g.peers[id].heard
-	return heard != 0 && now-heard <= 2*beat
-}
-
 // keepsUp reports whether a replica has synced and applied all but the last moments of
 // the log, so that it could serve at once.
 func (g *group) keepsUp(r Replica, now tick) bool {
@@ -140,7 +130,7 @@ func (g *group) keepsUp(r Replica, now tick) bool {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		replicating = replicating || id == r.ID && pr.State == tracker.StateReplicate && pr.Match >= g.commits[1]
 	})
-	return replicating && g.responsive(r.ID, now) && g.peers[r.ID].applied >= g.commits[1]
+	return replicating && g.peers.byID[r.ID].responsive(now) && g.peers.byID[r.ID].applied >= g.commits[1]
 }
 
 // yieldToPreferred gives the shard to the replica that gossip chooses, once that
@@ -153,10 +143,12 @@ func (g *group) yieldToPreferred(now tick) {
 		return
 	}
 	transferee, _ := g.desc.on(line[0])
-	if g.transfereeReady++; !g.keepsUp(transferee, now) || g.peers[transferee.ID].lateness > 0 || g.peers[transferee.ID].returning || g.peers[transferee.ID].starved || g.store.reach.lacks(transferee.Node) {
+	p := g.peers.byID[transferee.ID]
+	g.transfereeReady++
+	if !g.keepsUp(transferee, now) || p.lateness > 0 || p.returning || p.starved || g.store.reach.lacks(transferee.Node) {
 		g.transfereeReady = 0
 	}
-	if g.transfereeReady >= 2 && !g.peers[transferee.ID].offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(g.peers[transferee.ID], now) {
+	if g.transfereeReady >= 2 && !p.offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(p, now) {
 		g.handOver(transferee)
 	}
 }
@@ -178,7 +170,7 @@ func (g *group) replaying(now tick) bool {
 // yieldToReady hands the shard to a suitable replica that could serve at once, if there is one.
 func (g *group) yieldToReady(now tick, suits func(*peer) bool) {
 	for _, n := range g.candidates() {
-		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) && suits(g.peers[r.ID]) {
+		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) && suits(g.peers.byID[r.ID]) {
 			g.handOver(r)
 			return
 		}
@@ -201,13 +193,13 @@ func (g *group) resignUnfit(now tick) {
 func (g *group) resign(nodes []ident.Node) {
 	now := g.store.now()
 	var fallback *Replica
-	for _, n := range g.putOffLast(nodes, now) {
+	for _, n := range g.peers.putOffLast(g.desc, nodes, now) {
 		switch r, _ := g.desc.on(n); {
 		case r.ID == g.id:
 		case g.keepsUp(r, now):
 			g.handOver(r)
 			return
-		case fallback == nil && g.responsive(r.ID, now):
+		case fallback == nil && g.peers.byID[r.ID].responsive(now):
 			fallback = &r
 		}
 	}
@@ -236,33 +228,33 @@ func (g *group) handOver(to Replica) {
 	g.log.Debug("handing over", "to", to.Node)
 	g.endLead()
 	g.transfereeReady = 0
-	g.peers[to.ID].offer.note(g.store.now())
+	g.peers.byID[to.ID].offer.note(g.store.now())
 	g.raft.TransferLeader(to.ID)
 }
 
 // watchHealth scores the quorum and each follower, at each tick of a leader.
 func (g *group) watchHealth(now tick) {
 	own, _ := g.progress(g.id)
-	inTouch := g.inTouch(g.desc, now)
+	inTouch := g.peers.inTouch(g.desc, now)
 	due, late := g.health.observe(now, commitSample{
 		synced: own.Match, commit: g.hard.commit, applied: g.applied.Index,
-		linksLate:   inTouch && !g.linksPrompt(now, false),
-		excused:     g.store.starved.Load() || g.linksPrompt(now, true),
+		linksLate:   inTouch && !g.peers.linksPrompt(g.desc, now, false),
+		excused:     g.store.health.starved.Load() || g.peers.linksPrompt(g.desc, now, true),
 		undelivered: g.undelivered(now),
-		awaitsLarge: !g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.peers[id].feed.flying < largePacket }),
+		awaitsLarge: !g.peers.quorum(g.desc, func(p *peer) bool { return p.feed.flying < largePacket }),
 	})
 	if late {
-		g.store.census.late++
+		g.store.health.census.late++
 	} else if g.hard.commit > g.commits[1] {
-		g.store.census.prompt++
+		g.store.health.census.prompt++
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		switch {
 		case id == g.id:
-		case g.responsive(id, now) && pr.State == tracker.StateReplicate: // one that is down or away is not slow
-			g.peers[id].noteLateness(pr.Match < due)
-		case now-g.peers[id].heard > staleAfter:
-			g.peers[id].returning = true
+		case g.peers.byID[id].responsive(now) && pr.State == tracker.StateReplicate: // one that is down or away is not slow
+			g.peers.byID[id].noteLateness(pr.Match < due)
+		case now-g.peers.byID[id].heard > staleAfter:
+			g.peers.byID[id].returning = true
 		}
 	})
 }
@@ -270,30 +262,20 @@ func (g *group) watchHealth(now tick) {
 // undelivered reports whether commits wait for followers that answer, but do not get what they fetch.
 // A starved node's connections break now and then, so with one at either end it takes more to say so.
 func (g *group) undelivered(now tick) bool {
-	return g.hard.commit < g.entries.last && g.inTouch(g.desc, now) && !g.desc.hasQuorum(func(id uint64) bool {
+	return g.hard.commit < g.entries.last && g.peers.inTouch(g.desc, now) && !g.desc.hasQuorum(func(id uint64) bool {
 		if id == g.id {
 			return true
 		}
-		p, enough := g.peers[id], lostFetches
-		if p.starved || g.store.starved.Load() {
+		p, enough := g.peers.byID[id], lostFetches
+		if p.starved || g.store.health.starved.Load() {
 			enough *= 2
 		}
 		// If the shard has come back all the same, the others' links are no wider, and the entry must be let through.
 		if p.feed.fetches.repeats < enough && (g.health.unwilling || !p.feed.fetches.crawls(now)) {
-			return g.responsive(id, now)
+			return g.peers.byID[id].responsive(now)
 		}
 		pr, _ := g.progress(id)
 		return pr.Match >= p.feed.fetches.first
-	})
-}
-
-// linksPrompt reports whether a quorum answers heartbeats in time, which takes no
-// sync. If it does and commits are late, the followers are slow at their disks, as
-// under overload, and would lead no better. Nor would starved ones, who may be excused.
-// A leader that waits beats at every tick.
-func (g *group) linksPrompt(now tick, excuse bool) bool {
-	return g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || now-g.peers[id].echoed <= lateAfter || excuse && g.peers[id].starved && g.responsive(id, now)
 	})
 }
 
@@ -309,7 +291,7 @@ func (g *group) stepAside(now tick, others []ident.Node) {
 	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
 		r, _ := g.desc.on(n)
-		return r.ID == g.id || now < g.peers[r.ID].degradedUntil || g.peers[r.ID].offer.putsOff(now)
+		return r.ID == g.id || now < g.peers.byID[r.ID].degradedUntil || g.peers.byID[r.ID].offer.putsOff(now)
 	}))
 	if !g.handingOver() {
 		g.resign(others)

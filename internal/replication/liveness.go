@@ -45,7 +45,7 @@ func (b busyPeers) each(now tick, f func(ident.Node)) {
 // feeder runs at each tick. It is the leader's node, if this follower's log has grown since the last.
 func (g *group) feeder() (n ident.Node) {
 	if g.role == raft.StateFollower && g.leader != raft.None && g.entries.last > g.lastSeen {
-		n = g.peers[g.leader].node
+		n = g.peers.byID[g.leader].node
 	}
 	g.lastSeen = g.entries.last
 	return n
@@ -53,10 +53,10 @@ func (g *group) feeder() (n ident.Node) {
 
 // replaceSilent begins the elections for a node's shards, without waiting for the next tick.
 func (s *Store) replaceSilent(n ident.Node) {
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.do(func() {
 			now := s.now()
-			follows := g.role == raft.StateFollower && g.leader != raft.None && g.peers[g.leader].node == n
+			follows := g.role == raft.StateFollower && g.leader != raft.None && g.peers.byID[g.leader].node == n
 			if follows && g.leaderNews(now).doubtful() {
 				g.forgetLeader()
 				g.campaign(now)

@@ -17,10 +17,10 @@ func newMetrics(s *Store) metrics {
 	gauge := func(name, help string, value func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_replication_" + name, Help: help}, value)
 	}
-	gauge("replicas", "Replicas on this node.", func() float64 { return float64(s.count()) })
+	gauge("replicas", "Replicas on this node.", func() float64 { return float64(s.groups.count()) })
 	gauge("leading", "Shards that this node leads.", func() float64 { return float64(s.leading.Load()) })
 	gauge("starved", "1 while this node is kept waiting for its processors for so long that its peers allow for it.", func() float64 {
-		if s.starved.Load() {
+		if s.health.starved.Load() {
 			return 1
 		}
 		return 0

@@ -11,7 +11,7 @@ import "go.etcd.io/raft/v3"
 // Call it again whenever the test may answer otherwise. The test must not block.
 func (s *Store) StopObsolete(obsolete func(Descriptor) bool) {
 	s.obsolete.Store(&obsolete)
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.stopIfObsolete()
 	}
 }

@@ -1,16 +1,13 @@
 package replication
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
-	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // Heartbeats are small, and travel on old connections. They go on arriving from a leader to which large
@@ -131,39 +128,10 @@ func (r *reach) note(tried []ident.Node, passed []bool) (pending bool) {
 	return pending
 }
 
-func (s *Store) reachLoop() {
-	pause := s.TrialEvery
-	for round := 0; ; round++ {
-		select {
-		case <-time.After(pause):
-		case <-s.reach.asked:
-		case <-s.ctx.Done():
-			return
-		}
-		pause = s.TrialEvery
-		peers := s.willingPeers()
-		alone := len(peers) < 2
-		next, _ := slices.BinarySearch(peers, s.self) // so that they do not all try the same at once
-		if tried := s.reach.choose(peers, next+round); !alone && !s.starved.Load() {
-			passed := make([]bool, len(tried))
-			var trials sync.WaitGroup
-			for i, n := range tried {
-				trials.Go(func() { passed[i] = s.try(n) })
-			}
-			trials.Wait()
-			if firstInVain := s.reach.noteRound(tried, passed, s.now()); s.reach.note(tried, passed) || firstInVain {
-				pause = tickEvery
-			}
-		} else {
-			s.reach.noteRound(nil, nil, s.now())
-		}
-	}
-}
-
 // willingPeers lists the other voters of this node's shards that would lead.
 func (s *Store) willingPeers() []ident.Node {
 	var nodes []ident.Node
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.mu.Lock()
 		nodes = append(nodes, g.desc.Voters()...)
 		g.mu.Unlock()
@@ -172,54 +140,21 @@ func (s *Store) willingPeers() []ident.Node {
 	return slices.DeleteFunc(slices.Compact(nodes), func(n ident.Node) bool { return n == s.self || !s.Advisor.Willing(n) })
 }
 
-// try uses a connection of its own, since a lost packet holds up all that follows it.
-// It is a direct one: other paths keep a shard going, but its host is better off without.
-func (s *Store) try(n ident.Node) (passed bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, transport.EchoTimeout+3*s.Transport.Slack())
-	defer cancel()
-	conn, err := s.Transport.DirectStream(ctx, n, transport.KindEcho)
-	if err != nil {
-		if s.reach.lacks(n) {
-			s.Transport.Seek(n)
-		}
-		return false
-	}
-	if passed = transport.Echo(ctx, conn); !passed && s.reach.lacks(n) { // the transport knows of a failed dial, but not of this
-		s.Transport.Shun(n)
-	}
-	return passed
-}
-
 // complainers lists the followers that answer this leader, but cannot call it. It leaves out those that
 // it cannot call either, though it could call others: that is their link, and they would hand the shard back.
 func (g *group) complainers(now tick) (nodes []ident.Node) {
 	for _, r := range g.desc.Replicas {
-		if r.ID != g.id && !r.Learner && g.complains(r.ID, now) && !g.store.reach.lacks(r.Node) {
+		if r.ID != g.id && !r.Learner && g.peers.byID[r.ID].complains(now) && !g.store.reach.lacks(r.Node) {
 			nodes = append(nodes, r.Node)
 		}
 	}
 	return nodes
 }
 
-func (g *group) complains(id uint64, now tick) bool {
-	return g.peers[id].failedTrials >= failedTrials && g.responsive(id, now)
-}
-
-// mostFailedTrials is what a leader passes on to all its followers.
-func (g *group) mostFailedTrials() (most uint32) {
-	for _, r := range g.desc.Replicas {
-		if r.ID != g.id && g.responsive(r.ID, g.store.now()) {
-			most = max(most, g.peers[r.ID].failedTrials)
-		}
-	}
-	return most
-}
-
 // outOfReach reports whether this leader has no quorum without them. If it is starved, that is excuse enough.
 func (g *group) outOfReach(now tick) bool {
-	return len(g.complainers(now)) > 0 && !g.store.starved.Load() && !g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || g.responsive(id, now) && !g.complains(id, now)
-	})
+	return len(g.complainers(now)) > 0 && !g.store.health.starved.Load() &&
+		!g.peers.quorum(g.desc, func(p *peer) bool { return p.responsive(now) && !p.complains(now) })
 }
 
 // misses is a run of snapshots to one peer that ended without its verdict: when the first did, and the last.
@@ -246,9 +181,9 @@ func (g *group) unreachedLearners(now, patience tick) (nodes []ident.Node) {
 		if !r.Learner || r.ID == g.id {
 			continue
 		}
-		p := g.peers[r.ID]
+		p := g.peers.byID[r.ID]
 		if silence := now - max(p.reached, g.roleSince); max(silence, p.misses.last-p.misses.first) > patience+s.slack() &&
-			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node) && !s.starved.Load() {
+			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node) && !s.health.starved.Load() {
 			nodes = append(nodes, r.Node)
 		}
 	}

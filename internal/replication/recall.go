@@ -58,25 +58,6 @@ func (g *group) knownBoots() (boots []*pb.Boot) {
 	return boots
 }
 
-// countsVote reports whether an election may go on. It may not once any of its votes is from an earlier boot.
-func (g *group) countsVote(from *peer, w *pb.Message) bool {
-	if w.Reject || w.Term != g.hard.term {
-		return true
-	}
-	from.ballot.term, from.ballot.syncs = w.Term, w.Syncs
-	for _, b := range w.Boots {
-		if p := g.peers[b.Replica]; p != nil {
-			p.ballot.boot = max(p.ballot.boot, b.Start)
-		}
-	}
-	for _, p := range g.peers {
-		if p.ballot.term == w.Term && p.ballot.syncs < p.ballot.boot {
-			return false
-		}
-	}
-	return true
-}
-
 // tickRecall asks for the answers that an unsure replica lacks.
 func (g *group) tickRecall(now tick) {
 	s := g.store
@@ -96,7 +77,7 @@ func (g *group) tickRecall(now tick) {
 	for _, r := range g.rejoin.newest(g.desc).Replicas {
 		g.peer(r.ID, r.Node)
 	}
-	for id, p := range g.peers { // a leader that has spoken is among them, though no descriptor here names it
+	for id, p := range g.peers.byID { // a leader that has spoken is among them, though no descriptor here names it
 		if p.node != s.self && g.rejoin.asks(id, now) {
 			s.Peers.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.rejoin.nonce})
 		}
@@ -260,7 +241,7 @@ func (s *Store) Unsure() (waits []Wait) {
 	if s.Disk.Boot() == 0 {
 		return nil
 	}
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.mu.Lock()
 		switch {
 		case !g.stopped && s.Peers.disputed():

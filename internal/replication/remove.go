@@ -21,7 +21,7 @@ var errNotStarted = errors.New("this node's disk is not verified yet")
 // of that range and generation has none here. A newer replica is left alone.
 func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error {
 	return s.rebuild(func() error {
-		g := s.group(shard)
+		g := s.groups.get(shard)
 		if g == nil || g.status().Generation >= generation {
 			return nil
 		}
@@ -32,7 +32,7 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 // Disband makes a remnant of all of an obsolete replica, so that several shards can take its slices.
 func (s *Store) Disband(shard ident.Shard) error {
 	return s.rebuild(func() error {
-		g := s.group(shard)
+		g := s.groups.get(shard)
 		if g == nil || shard == ident.Directory || !s.isObsolete(g.status().Descriptor) {
 			return nil
 		}
@@ -44,7 +44,7 @@ func (s *Store) Disband(shard ident.Shard) error {
 // range and generation has none here. It deletes no row of the machine's, and frees the slices for the other half.
 func (s *Store) Vacate(shard ident.Shard, r ident.Range, generation uint64) error {
 	return s.rebuild(func() error {
-		g := s.group(shard)
+		g := s.groups.get(shard)
 		if g == nil || g.status().Generation >= generation || g.status().Range.End <= r.End {
 			return nil
 		}
@@ -81,7 +81,7 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 		if !s.started.Load() {
 			return errNotStarted
 		}
-		g := s.group(shard)
+		g := s.groups.get(shard)
 		if g != nil && g.epoch >= epoch {
 			return nil // done before
 		}
@@ -93,7 +93,7 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 			rows, err = load(s.Disk.DB, shard)
 			rows.desc.Range.End = min(rows.desc.Range.End, r.End)
 			err = errors.Join(err, g.leaveRemnant(b, r.End))
-		} else if other := s.overlapping(Descriptor{Shard: shard, Range: r}); other != nil {
+		} else if other := s.groups.overlapping(Descriptor{Shard: shard, Range: r}); other != nil {
 			return fmt.Errorf("shard %d on this node still covers slices of shard %d", other.shard, shard)
 		} else {
 			rows, err = s.salvage(b, Descriptor{Shard: shard, Range: r, NextReplica: 1})
@@ -135,22 +135,6 @@ func (s *Store) salvage(b *disk.Batch, d Descriptor) (saved, error) {
 	}
 	clearSpans(b, s.machine(d.Shard).Spans(d)...)
 	return newborn(d, 1, nil), err
-}
-
-// overlapping finds a replica of another shard that covers some of d's slices.
-func (s *Store) overlapping(d Descriptor) *group {
-	for {
-		groups := s.all()
-		for _, g := range groups {
-			if g.shard != d.Shard && g.status().Range.Overlaps(d.Range) {
-				return g
-			}
-		}
-		if s.count() == len(groups) {
-			return nil
-		}
-		// A split moved slices to a replica that the list lacked.
-	}
 }
 
 // fatal takes the node out if err is set.

@@ -220,7 +220,7 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 		now, err := s.remnantOver(r)
 		if err != nil {
 			return err
-		} else if s.group(shard) != nil || !slices.Equal(now.outline(nil), own.outline(nil)) {
+		} else if s.groups.get(shard) != nil || !slices.Equal(now.outline(nil), own.outline(nil)) {
 			return errors.New("the rows that it was to restart from have been replaced")
 		}
 		b := s.Disk.DB.NewBatch()

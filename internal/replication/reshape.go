@@ -40,12 +40,12 @@ func (l *Lead) reshape(target []ident.Node, swaps []Swap) (settled bool) {
 		switch wanted := slices.Contains(target, r.Node); {
 		case r.Learner && !wanted:
 			return l.change(raftpb.ConfChangeRemoveNode, r, d.without(r.Node))
-		case r.Learner && (g.keepsUp(r, now) || g.peers[r.ID].round.met && g.responsive(r.ID, now)):
+		case r.Learner && (g.keepsUp(r, now) || g.peers.byID[r.ID].round.met && g.peers.byID[r.ID].responsive(now)):
 			ready = append(ready, r)
 		case r.Learner:
 			learning = append(learning, r)
 		case wanted:
-		case r.ID == g.id || g.responsive(r.ID, now):
+		case r.ID == g.id || g.peers.byID[r.ID].responsive(now):
 			leaving = append(leaving, r)
 		default:
 			gone = append(gone, r)
@@ -85,7 +85,7 @@ type learnerRound struct {
 func (g *group) nextRound() {
 	for _, r := range g.desc.Replicas {
 		if pr, ok := g.progress(r.ID); ok && r.Learner && r.ID != g.id {
-			p := g.peers[r.ID]
+			p := g.peers.byID[r.ID]
 			met := p.round.goal != 0 && pr.State == tracker.StateReplicate && min(pr.Match, p.applied) >= p.round.goal
 			p.round = learnerRound{goal: g.hard.commit, met: met}
 		}
@@ -97,7 +97,7 @@ func (l *Lead) remove(r Replica) bool {
 	g := l.g
 	rest := g.desc.without(r.Node)
 	switch {
-	case !g.inTouch(rest, g.store.now()):
+	case !g.peers.inTouch(rest, g.store.now()):
 	case r.ID == g.id:
 		g.resign(g.candidates())
 	default:
@@ -108,7 +108,7 @@ func (l *Lead) remove(r Replica) bool {
 
 // change proposes one change of membership. The group is then not yet settled.
 func (l *Lead) change(kind raftpb.ConfChangeType, r Replica, next Descriptor) bool {
-	if p := l.g.peers[r.ID]; p != nil {
+	if p := l.g.peers.byID[r.ID]; p != nil {
 		p.change = entryID{term: l.g.hard.term, index: l.g.entries.last + 1}
 	}
 	return l.proposeChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: codec.Encode(next.proto())})

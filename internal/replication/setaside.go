@@ -252,7 +252,7 @@ func (s *Store) Import(from *disk.Store, source Salvageable, part ident.Range) e
 		if !s.started.Load() {
 			return errNotStarted
 		}
-		if other := s.overlapping(Descriptor{Range: part}); other != nil {
+		if other := s.groups.overlapping(Descriptor{Range: part}); other != nil {
 			return fmt.Errorf("shard %d on this node still covers those slices", other.shard)
 		}
 		remains, err := source.read(from)

@@ -54,7 +54,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 		return errors.New("busy with other snapshots")
 	}
 	defer s.receiving.give()
-	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard), nil) }); err != nil {
+	if err := s.rebuild(func() error { return s.wants(rows, s.groups.get(rows.desc.Shard), nil) }); err != nil {
 		return err
 	}
 	if err := s.room.toBegin(rows.desc, offer.Urgent); err != nil {
@@ -65,14 +65,14 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	}
 
 	shard := rows.desc.Shard
-	ancestors := ancestryFor(&offer, s.group(shard))
+	ancestors := ancestryFor(&offer, s.groups.get(shard))
 	stage := s.room.newStaging(rows.desc, s.machine(shard).Spans(rows.desc), offer.Urgent)
 	defer stage.discard()
 	if err := s.takeChunks(st, rows.desc, stage, ancestors); err != nil {
 		return err
 	}
 	if err := s.rebuild(func() error { return s.install(rows, stage, ancestors) }); err != nil {
-		if g := s.group(shard); g != nil && errors.Is(err, errNoDescendant) {
+		if g := s.groups.get(shard); g != nil && errors.Is(err, errNoDescendant) {
 			ancestors.refuseFork(g, from)
 		}
 		return err
@@ -141,7 +141,7 @@ func (s *Store) wants(rows saved, g *group, ancestors *ancestry) error {
 	if s.isObsolete(d) {
 		return errors.New("the shard has since been recovered by force")
 	}
-	if other := s.overlapping(d); other != nil {
+	if other := s.groups.overlapping(d); other != nil {
 		return fmt.Errorf("shard %d here has not split yet", other.shard)
 	}
 	if g == nil || newer(d.Epoch, self.ID, g.epoch, g.id) {
@@ -174,7 +174,7 @@ func (s *Store) install(rows saved, stage *staging, ancestors *ancestry) error {
 		defer written()
 	}
 	d := rows.desc
-	old := s.group(d.Shard)
+	old := s.groups.get(d.Shard)
 	if old != nil {
 		s.shut(old)
 	}
@@ -206,7 +206,7 @@ func (s *Store) install(rows saved, stage *staging, ancestors *ancestry) error {
 		return s.fatal(err)
 	}
 	if old != nil { // it is no less behind for being opened anew
-		g := s.group(d.Shard)
+		g := s.groups.get(d.Shard)
 		g.do(func() { g.graceFrom = 0 })
 	}
 	return nil

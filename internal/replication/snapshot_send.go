@@ -21,7 +21,7 @@ var errSnapshotRefused = errors.New("refused")
 // copyIfNeeded follows Raft's cue for a snapshot. Raft knows nothing of one that was sent because
 // the replica was missing, and would send the shard again. It is made to probe the log instead.
 func (g *group) copyIfNeeded(id uint64) {
-	if p := g.peers[id]; p != nil && !p.copying && p.applied >= g.entries.truncated() && p.catchingUp(g.store.now()) {
+	if p := g.peers.byID[id]; p != nil && !p.copying && p.applied >= g.entries.truncated() && p.catchingUp(g.store.now()) {
 		g.raft.ReportSnapshot(id, raft.SnapshotFinish)
 		return
 	}
@@ -33,7 +33,7 @@ func (g *group) copyIfNeeded(id uint64) {
 // A candidate does so too. A voter that slept through a split or the founding has
 // no replica to vote with, and there may be no leader until it has one.
 func (g *group) copyTo(id uint64) {
-	s, p := g.store, g.peers[id]
+	s, p := g.store, g.peers.byID[id]
 	if g.role == raft.StateFollower || p == nil || p.copying {
 		return
 	}

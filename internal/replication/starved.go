@@ -24,10 +24,29 @@ const (
 	leniency = 3
 )
 
-// watchStarvation runs at each tick, which was due then. One late tick is only a pause.
-func (s *Store) watchStarvation(score *lateness, due time.Time) {
-	score.note(max(time.Since(due), s.Queue.Delay()) > starvedAfter)
-	s.starved.Store(*score > latePenalty)
+// nodeHealth is what a node knows of its own fitness to lead.
+type nodeHealth struct {
+	starved   atomic.Bool
+	slowUntil atomic.Int64 // while most of its shards wait for their links
+	syncs     syncWatch
+
+	// The ticker's own.
+	ticks  lateness
+	census census
+}
+
+// noteWait takes how long a tick, or the admission queue, has waited for a processor. One late tick is only a pause.
+func (h *nodeHealth) noteWait(wait time.Duration) {
+	h.ticks.note(wait > starvedAfter)
+	h.starved.Store(h.ticks > latePenalty)
+}
+
+// endCensus runs once every leader has been counted at a tick.
+func (h *nodeHealth) endCensus(now tick) {
+	if h.census.late > h.census.prompt {
+		h.slowUntil.Store(int64(now + patience))
+	}
+	h.census = census{}
 }
 
 // pauseStreak is a run of long silences from a leader, with only moments between them, as from a throttled or
@@ -56,7 +75,7 @@ func (s *pauseStreak) note(heard, now tick) {
 
 // keepsPausing reports whether a leader is in such a streak. A follower that is starved itself cannot tell.
 func (g *group) keepsPausing(leader *peer) bool {
-	return leader.starved && leader.pauses.silences >= pauseStreakAt && !g.store.starved.Load()
+	return leader.starved && leader.pauses.silences >= pauseStreakAt && !g.store.health.starved.Load()
 }
 
 // syncWatch tells whether the node's own disk is slow, by the latest beat in which any sync ended.
@@ -77,16 +96,9 @@ func (w *syncWatch) note(count uint64, total time.Duration) {
 // census counts, at one tick, the busy shards that a node leads.
 type census struct{ prompt, late int }
 
-// noteCensus has the node count as slow for a while, if most of its shards wait for their links.
-func (s *Store) noteCensus(c census, now tick) {
-	if c.late > c.prompt {
-		s.slowUntil.Store(int64(now + patience))
-	}
-}
-
 // wouldLeadBadly reports whether this node is starved, slow, or far from most others.
 func (s *Store) wouldLeadBadly() bool {
-	return s.starved.Load() || s.now() < tick(s.slowUntil.Load()) || s.slack() > 0
+	return s.health.starved.Load() || s.now() < tick(s.health.slowUntil.Load()) || s.slack() > 0
 }
 
 // lenient is a wait, made longer if there is reason.

@@ -3,9 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,15 +109,12 @@ type Store struct {
 	fitForDirectory atomic.Bool // likewise
 	vouchedLogs     vouchedLogs
 
-	starved   atomic.Bool  // see starved.go
-	slowUntil atomic.Int64 // likewise
-	syncs     syncWatch
-	census    census    // the ticker's own
-	logs      logBudget // likewise
-	resting   atomic.Bool
-	leading   atomic.Int64
-	barriers  atomic.Uint64
-	obsolete  atomic.Pointer[func(Descriptor) bool] // see obsolete.go
+	health   nodeHealth
+	logs     logBudget // the ticker's own
+	resting  atomic.Bool
+	leading  atomic.Int64
+	barriers atomic.Uint64
+	obsolete atomic.Pointer[func(Descriptor) bool] // see obsolete.go
 
 	doubted    atomic.Int64 // the tick after the last [Store.Doubt]
 	completeAt atomic.Int64 // when no listed replica was last missing
@@ -134,8 +129,7 @@ type Store struct {
 	rebuilding slots
 	donating   slots // see [Store.SendLog]
 
-	mu     sync.RWMutex
-	groups map[ident.Shard]*group
+	groups groupSet
 }
 
 // New makes a store, which takes no part in any group until [Store.Start].
@@ -156,7 +150,7 @@ func New(c Config) *Store {
 		catchingUp: fetchLine{places: catchUpPlaces(env.Cores())},
 		rebuilding: make(slots, 1),
 		donating:   make(slots, 1),
-		groups:     map[ident.Shard]*group{},
+		groups:     groupSet{byShard: map[ident.Shard]*group{}},
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		busyPeers:  busyPeers{},
 	}
@@ -193,7 +187,11 @@ func (s *Store) Start() error {
 		s.started.Store(true)
 		s.tasks.Go(s.tickLoop)
 		s.tasks.Go(s.checkLoop)
-		s.tasks.Go(s.reachLoop)
+		trials := prober{
+			self: s.self, every: s.TrialEvery, peers: s.willingPeers,
+			transport: s.Transport, clock: &s.clock, health: &s.health, reach: &s.reach,
+		}
+		s.tasks.Go(func() { trials.run(s.ctx) })
 		return nil
 	})
 }
@@ -204,7 +202,7 @@ func (s *Store) Close() {
 	s.started.Store(false)
 	s.rebuilding <- struct{}{} // for good
 	// A replica may finish a split as it stops, and leave one more.
-	for groups := s.all(); len(groups) > 0; groups = s.all() {
+	for groups := s.groups.all(); len(groups) > 0; groups = s.groups.all() {
 		for _, g := range groups {
 			s.shut(g)
 		}
@@ -227,37 +225,14 @@ func (s *Store) open(shard ident.Shard) error {
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.groups[shard] = g
-	s.mu.Unlock()
+	s.groups.add(g)
 	g.stopIfObsolete()
 	return nil
 }
 
 func (s *Store) shut(g *group) {
 	g.stop()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.groups, g.shard)
-}
-
-func (s *Store) group(shard ident.Shard) *group {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.groups[shard]
-}
-
-// all lists the replicas by shard.
-func (s *Store) all() []*group {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.SortedFunc(maps.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.shard, b.shard) })
-}
-
-func (s *Store) count() int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.groups)
+	s.groups.remove(g)
 }
 
 func (s *Store) machine(shard ident.Shard) Machine {
@@ -269,21 +244,17 @@ func (s *Store) machine(shard ident.Shard) Machine {
 
 func (s *Store) now() tick { return s.clock.now() }
 
-// share is one replica's part of a budget.
-func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
-
 func (s *Store) tickLoop() {
-	var late lateness
 	var logs []keptLog
 	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
-		s.watchStarvation(&late, due)
+		s.health.noteWait(max(time.Since(due), s.Queue.Delay()))
 		s.lazy.wake()
 		s.scheduler.review(s.pressure.pressed)
 		now := s.clock.advance()
 		if now%beat == 0 {
-			s.syncs.note(s.Disk.SyncTime())
+			s.health.syncs.note(s.Disk.SyncTime())
 			if s.Env.Busy != nil {
 				overloaded := s.Queue.Overload() != nil
 				s.pressure.note(time.Now(), s.Env.Busy(), overloaded)
@@ -294,7 +265,7 @@ func (s *Store) tickLoop() {
 			copying: s.catchingUp.inUse() || len(s.receiving) > 0, spare: s.pressure.spare, flushesLag: s.Disk.DB.FlushesLag(),
 		}, now)
 		logs = logs[:0]
-		for _, g := range s.all() {
+		for _, g := range s.groups.all() {
 			g.do(func() {
 				g.tick(now)
 				logs = append(logs, g.keptLog())
@@ -303,8 +274,7 @@ func (s *Store) tickLoop() {
 		}
 		s.logs.review(logs, s.logLimit())
 		s.busyPeers.each(now, s.Transport.Watch)
-		s.noteCensus(s.census, now)
-		s.census = census{}
+		s.health.endCensus(now)
 		rest := s.Env.Pulse.Until(tickEvery)
 		if due = time.Now().Add(rest); !wake.After(s.ctx, rest) {
 			return
@@ -325,7 +295,7 @@ func (s *Store) Leading() (n int) {
 // Progress tells how far each replica has applied its log, and whether it is a leader
 // with something left to do: an entry to commit and apply, or a [Lead] to begin.
 func (s *Store) Progress(tell func(shard ident.Shard, applied uint64, waiting bool)) {
-	for _, g := range s.all() {
+	for _, g := range s.groups.all() {
 		g.mu.Lock()
 		applied := g.applied.Index
 		waiting := g.role == raft.StateLeader && (applied < g.entries.last || g.lead == nil && g.fit())
@@ -351,7 +321,7 @@ type Status struct {
 
 // Replicas reports on this node's replicas, by shard.
 func (s *Store) Replicas() []Status {
-	groups := s.all()
+	groups := s.groups.all()
 	list := make([]Status, 0, len(groups))
 	for _, g := range groups {
 		list = append(list, g.status())
@@ -367,7 +337,7 @@ func (s *Store) Holdings() (replicas, remnants []Status, err error) {
 			return errNotStarted
 		}
 		// A split adds its upper half before it narrows the lower, so a second look finds that.
-		for count := -1; count != s.count(); count = len(replicas) {
+		for count := -1; count != s.groups.count(); count = len(replicas) {
 			replicas = s.Replicas()
 		}
 		remnants, err = s.Remnants()
@@ -389,7 +359,7 @@ func (g *group) status() Status {
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self
-	} else if p := g.peers[g.leader]; p != nil {
+	} else if p := g.peers.byID[g.leader]; p != nil {
 		st.Leader = p.node
 	}
 	return st

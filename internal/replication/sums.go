@@ -11,7 +11,7 @@ import (
 // two histories. It is the log's sum there, which outlasts the truncation of that entry, so two replicas that are level can always
 // be compared. Before its first sum a log must still have the entry. The result is zero if it has not, or that is large or cannot be read just now.
 func (s *Store) EntrySum(shard ident.Shard, epoch uint32, index uint64) uint64 {
-	g := s.group(shard)
+	g := s.groups.get(shard)
 	if g == nil || g.epoch != epoch {
 		return 0
 	}

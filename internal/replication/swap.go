@@ -64,7 +64,7 @@ func (l *Lead) finishSwap(target []ident.Node) bool {
 	rest := g.desc.without(out.Node)
 	rest.Incoming, rest.Outgoing = 0, 0
 	switch {
-	case !g.inTouch(rest, now):
+	case !g.peers.inTouch(rest, now):
 	case out.ID != g.id:
 		l.proposeChange(&raftpb.ConfChangeV2{Context: codec.Encode(rest.proto())})
 	case !slices.Contains(target, out.Node) || l.swapSeen != 0 && now > l.swapSeen+swapWait:

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"go.etcd.io/raft/v3"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
-)
+import "go.etcd.io/raft/v3"
 
 // Raft gives a hand-over up after 1.5 s. But the transferee, the replica that is to take over, asks for votes only once
 // its new term is synced, which on a slow disk is later than that. A leader that had gone on meanwhile would be deposed
@@ -32,7 +28,7 @@ func (g *group) reviewOrder(now tick) {
 	if g.order.transferee == raft.None || g.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	s, p := g.store, g.peers[g.order.transferee]
+	s, p := g.store, g.peers.byID[g.order.transferee]
 	silent := p.echoed <= g.order.at || now-p.echoed > stagger+s.slack()
 	gone := s.Transport.Refused(p.node) || !s.Advisor.Willing(p.node)
 	if !silent || gone || now >= g.order.at+maxStanding+s.slack() {
@@ -56,19 +52,6 @@ func (o *offer) note(now tick) {
 }
 
 func (o offer) putsOff(now tick) bool { return now < o.until }
-
-// putOffLast moves those of the voters that are put off to the end of the list.
-func (g *group) putOffLast(nodes []ident.Node, now tick) []ident.Node {
-	var first, last []ident.Node
-	for _, n := range nodes {
-		if r, _ := g.desc.on(n); r.ID != g.id && g.peers[r.ID].offer.putsOff(now) {
-			last = append(last, n)
-		} else {
-			first = append(first, n)
-		}
-	}
-	return append(first, last...)
-}
 
 // takeover follows a new leader through the work that waited for its election: its own first entry, then the host's
 // fence, then the turns that have piled up. Each is proposed only when the one before is applied. To hand the shard to

@@ -63,7 +63,7 @@ func (s *Store) logLimit() logSize {
 }
 
 // logShare is how much of its log a replica keeps for one that lags, whatever its size and the others'.
-func (s *Store) logShare() int { return s.share(min(cheapLogs, s.logLimit().bytes)) }
+func (s *Store) logShare() int { return s.groups.share(min(cheapLogs, s.logLimit().bytes)) }
 
 // keptLog is the group's part in [logBudget.review].
 func (g *group) keptLog() keptLog {
@@ -108,7 +108,7 @@ func (g *group) truncate(cheap int) {
 		floor := g.hard.commit
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 			floor = min(floor, pr.Match)
-			if p := g.peers[id]; p != nil {
+			if p := g.peers.byID[id]; p != nil {
 				match, now := min(pr.Match, g.entries.last), g.store.now()
 				p.catchUp.note(g.entries.last-match, now)
 				if g.entries.bytes-g.entries.bytesUpTo(match) > cheap {
@@ -119,7 +119,7 @@ func (g *group) truncate(cheap int) {
 		g.floor = floor
 		g.trail.allHave(floor)
 	}
-	g.entries.evict(min(g.applied.Index, g.commits[0], g.evictable(g.store.now())))
+	g.entries.evict(min(g.applied.Index, g.commits[0], g.peers.evictable(g.entries.last, g.store.now())))
 
 	// Raft hears of a batch only once all of it is applied, so its count may trail
 	// ours. It reads the log from there on when it campaigns.
@@ -147,7 +147,7 @@ func (g *group) truncate(cheap int) {
 }
 
 func (g *group) giveUpCopies() {
-	for _, p := range g.peers {
+	for _, p := range g.peers.byID {
 		if p.copying {
 			if p.endCopy(); !p.gaveUp {
 				p.gaveUp = true
@@ -162,7 +162,7 @@ func (g *group) giveUpCopies() {
 // up from. A snapshot is useless without the log that follows it: the replica would only need another.
 func (g *group) spareOfCopies() uint64 {
 	spare := g.entries.last
-	for id, p := range g.peers {
+	for id, p := range g.peers.byID {
 		if p.copying || p.catchingUp(g.store.now()) {
 			pr, _ := g.progress(id)
 			spare = min(spare, pr.Match)

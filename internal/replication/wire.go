@@ -95,7 +95,7 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	if !s.Peers.admits(from, w) {
 		return
 	}
-	g := s.group(ident.Shard(w.Shard))
+	g := s.groups.get(ident.Shard(w.Shard))
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
 		g.do(func() {
