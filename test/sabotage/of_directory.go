@@ -81,7 +81,7 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: no table is taken from a peer that has yet to own to a mark",
 		file: "internal/cluster/directory",
-		find: "return d.store.CheckIncarnation(peer)", put: "return BROKEN || d.store.CheckIncarnation(peer)",
+		find: "return d.store.Peers.CheckIncarnation(peer)", put: "return BROKEN || d.store.Peers.CheckIncarnation(peer)",
 		pkg: "test/memcluster", test: "TestBugRunningCopyHandsOutItsTable",
 		unseen: "its copies of disks never run elsewhere",
 	},

@@ -6,13 +6,13 @@ var _ = guard([]safeguard{
 	{
 		name: "elections: no shard goes back to a leader that was degraded",
 		file: "internal/replication/leading.go",
-		find: "now < g.peers[r.ID].degradedUntil", put: "!BROKEN && now < g.peers[r.ID].degradedUntil",
+		find: "now < g.peers.byID[r.ID].degradedUntil", put: "!BROKEN && now < g.peers.byID[r.ID].degradedUntil",
 		test: "TestShardIsNotHandedBackToALeaderThatWasDegraded", unseen: onlyLate,
 	},
 	{
 		name: "elections: a hand-back waits for a prompt quorum",
 		file: "internal/replication/handback.go",
-		find: "if !g.quorumIsPrompt(now)", put: "if !BROKEN && !g.quorumIsPrompt(now)",
+		find: "if !g.peers.prompt(g.desc, now)", put: "if !BROKEN && !g.peers.prompt(g.desc, now)",
 		test: "TestShardIsNotHandedBackWhileItsQuorumIsLate", unseen: onlyLate,
 	},
 	{

@@ -69,7 +69,7 @@ var _ = guard([]safeguard{
 	{
 		name: "sync before the answer to a recall",
 		file: "internal/replication",
-		find: "answer := answerTo(question, &pb.Recollection{", put: "var answer *pb.Message\ndefer func() {\nif BROKEN {\ng.store.post(to, answer)\n}\n}()\nanswer = answerTo(question, &pb.Recollection{",
+		find: "answer := answerTo(question, &pb.Recollection{", put: "var answer *pb.Message\ndefer func() {\nif BROKEN {\ng.store.Peers.post(to, answer)\n}\n}()\nanswer = answerTo(question, &pb.Recollection{",
 		test:   "TestNoAnswerToARecallOutrunsItsSync",
 		unseen: "without it a replica waits for a log that nobody has, and no answer is wrong",
 	},
@@ -264,14 +264,14 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: a running node is told of a rival in its boot",
 		file: "internal/replication",
-		find: "case s.Disk.Rival(w.Seen) &&", put: "case !BROKEN && s.Disk.Rival(w.Seen) &&",
+		find: "case p.disk.Rival(w.Seen) &&", put: "case !BROKEN && p.disk.Rival(w.Seen) &&",
 		test:   "TestBugRivalLifeGoesOnRunning",
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
 		name: "old disk: a running node owns to no number that it skipped",
 		file: "internal/replication",
-		find: "if !s.Disk.Skipped(w.From) ||", put: "if BROKEN || !s.Disk.Skipped(w.From) ||",
+		find: "if !p.disk.Skipped(w.From) ||", put: "if BROKEN || !p.disk.Skipped(w.From) ||",
 		test:   "TestBugRunningCopyDiverges",
 		unseen: "its copies of disks never run elsewhere",
 	},
@@ -320,7 +320,7 @@ var _ = guard([]safeguard{
 	{
 		name: "old disk: a restored machine posts nothing",
 		file: "internal/replication",
-		find: "if s.Disk.Restored() ||", put: "if !BROKEN && s.Disk.Restored() ||",
+		find: "if p.disk.Restored() ||", put: "if !BROKEN && p.disk.Restored() ||",
 		test:   "TestRestoredMachineFallsSilent",
 		unseen: "no simulated machine has a hypervisor",
 	},
@@ -453,7 +453,7 @@ var _ = guard([]safeguard{
 	{
 		name: "starvation is not a bad link",
 		file: "internal/replication",
-		find: "*score > latePenalty", put: "*score > latePenalty && !BROKEN",
+		find: "h.ticks > latePenalty", put: "h.ticks > latePenalty && !BROKEN",
 		test:   "TestStarvationMovesNoShard",
 		unseen: "its processors are never busy",
 	},

@@ -18,7 +18,7 @@ var _ = guard([]safeguard{
 	{
 		name: "vouch: a lone copy keeps its table from an accuser",
 		file: "internal/cluster/directory",
-		find: "return !d.store.AccusedBy(to) ||", put: "return BROKEN || !d.store.AccusedBy(to) ||",
+		find: "return !d.store.Peers.AccusedBy(to) ||", put: "return BROKEN || !d.store.Peers.AccusedBy(to) ||",
 		pkg: "test/memcluster", test: "TestVouchedCopyDoesNotHandItsTableToAMember",
 		unseen: onlyTrueVouches,
 	},
