@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,6 +91,53 @@ func TestFollowersApplyWithinATickOfHearingOfACommit(t *testing.T) {
 				if got := w.rows(n)[string(cellKey(1))]; got != string([]byte{i}) {
 					t.Fatalf("%s has %q, and not %d", n.IP, got, i)
 				}
+			}
+		}
+	})
+}
+
+func TestAPressedNodeGathersItsCommitsInLongRounds(t *testing.T) {
+	var pressed atomic.Bool
+	tune := func(c *replication.Config) {
+		var worked time.Duration
+		last := time.Now()
+		c.Env.Busy = func() time.Duration {
+			if pressed.Load() {
+				worked += time.Since(last)
+			}
+			last = time.Now()
+			return worked
+		}
+	}
+	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: tune}, func(t *testing.T, w *world) {
+		l := w.Prefer(w.Nodes[0], rig.Shard)
+		w.syncsTake(8*time.Millisecond, l)
+		period := func() float64 { // after two seconds of too few writes to make a node busy
+			var commits sync.WaitGroup
+			defer commits.Wait()
+			for range 400 {
+				commit := func() { commits.Go(func() { w.timeCommit(l) }) }
+				if l.Gathers() {
+					due := make(chan struct{})
+					l.AtNextRound(func() { close(due) })
+					commits.Go(func() {
+						<-due
+						commit()
+					})
+				} else {
+					commit()
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+			return w.Nodes[0].Metric("keelhaul_replication_round_seconds")
+		}
+		for _, c := range []struct {
+			pressed bool
+			want    float64
+		}{{false, 0}, {true, 0.016}, {false, 0}} {
+			pressed.Store(c.pressed)
+			if got := period(); got != c.want {
+				t.Errorf("pressed %t: rounds of %v s, want %v", c.pressed, got, c.want)
 			}
 		}
 	})

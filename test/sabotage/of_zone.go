@@ -30,6 +30,20 @@ var _ = guard([]safeguard{
 		unseen: "it costs only time",
 	},
 	{
+		name: "pressure: an overloaded node limits its copies",
+		file: "internal/replication/pressure.go",
+		find: "busy || overloaded", put: "busy || overloaded && !BROKEN",
+		test:   "TestCopiesAreLimitedOnlyOnABusyHost",
+		unseen: "it only costs time",
+	},
+	{
+		name: "pressure: a pressed node keeps its rounds",
+		file: "internal/replication/rounds.go",
+		find: "if s.pressed &&", put: "if !BROKEN && s.pressed &&",
+		test:   "TestAPressedNodeGathersItsCommitsInLongRounds",
+		unseen: "it only costs time",
+	},
+	{
 		name: "a returning node catches up on one shard after another",
 		file: "internal/replication/fetchline.go",
 		find: "l.passed%fairEvery == 0 {", put: "BROKEN || l.passed%fairEvery == 0 {",
