@@ -23,6 +23,8 @@ The test in CI has the bound with that one exception, beside the rest after 300 
 | A flood of reads | 21 | 7 |
 | A slow processor | 10 | 7 |
 
+Our first form could also undo a return, which made a third move. 500 drawn cases missed that, and CI found it. To forbid returns for ten minutes mended it too, but kept shards from a node that had recovered. Now a return is final.
+
 The other transcripts are unchanged. Stolen time that comes and goes is news, so this does not lower the moves that it causes. We have not measured it on real machines.
 
 ## The transcripts that were written anew

@@ -182,7 +182,7 @@ func (r *round) move(s *hostedShard, to *hostLoad) {
 	from.work, to.work = from.work-s.weight, to.work+s.weight
 	from.moved, to.moved = true, true
 	s.host, to.hosted = to, append(to.hosted, s)
-	r.stays[s.ID] = stay{since: r.now, from: from.id}
+	r.stays.note(s.ID, from.id, r.now)
 	r.changes[s.ID] = to.id
 	if to.id == s.Replicas[0] {
 		r.changes[s.ID] = 0

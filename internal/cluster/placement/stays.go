@@ -15,7 +15,7 @@ type stays map[ident.Shard]stay
 
 type stay struct {
 	since int        // in samples
-	from  ident.Node // or zero, once its move has been undone
+	from  ident.Node // or zero, if the move is not to be undone
 }
 
 // longestOverloadedStay ends a stay on a host that has turned out to be too slow.
@@ -24,6 +24,15 @@ const longestOverloadedStay = int(15 * time.Minute / SampleEvery)
 func (ss stays) holds(id ident.Shard) bool {
 	_, moved := ss[id]
 	return moved
+}
+
+// note takes a move. One that soon follows another is final. It is an undoing, or a return to a home that has borne the
+// shard: if that overloads the home, what it has been given since goes back instead.
+func (ss stays) note(id ident.Shard, from ident.Node, now int) {
+	if last, moved := ss[id]; moved && now-last.since < firstCeiling {
+		from = 0
+	}
+	ss[id] = stay{since: now, from: from}
 }
 
 // revise ends the stays that have lost their reason.
@@ -53,7 +62,6 @@ func (r *round) undoHarm() {
 			back := r.byID[r.stays[s.ID].from]
 			if r.mayMove(s, back) && !latest[back.id].Overloaded {
 				r.move(s, back)
-				r.stays[s.ID] = stay{since: r.now}
 				break
 			}
 		}
