@@ -32,8 +32,8 @@ paid for a booking that is now cancelled.
 
 Export from each service the idempotency keys that it has had from this cluster
 since the backup, or since the time to which a recovery went back. If calls were
-still held or in doubt at that time, go back to the loss before. Earlier keys do no
-harm. Put one on each line. Check lists those that are of no call in the cluster,
+still held, unsettled or in doubt at that time, go back to the loss before. Earlier keys
+do no harm. Put one on each line. Check lists those that are of no call in the cluster,
 pending or ended, and exits 1 if there are any. It changes nothing.`,
 		Example: "  keelhaul calls check payments.txt carrier.txt",
 		Args:    cobra.MinimumNArgs(1),

@@ -33,7 +33,8 @@ those before. It is refused while mail that may be a repeat is parked.
 With --keys it lists those that the cluster no longer knows, as "calls check" does,
 counts the calls, and asks. With --yes too, it releases only if it knows them all.
 With --yes alone it releases unchecked, and a payment may stay unaccounted for.
-Unless it knows every key, some later calls are parked until "calls settle".
+Unless it knows every key, and this is the cluster's first restore or recovery, some
+later calls are parked until "calls settle".
 
 With --hold it releases only the hold that "calls list" showed under that id, and
 fails if another restore or recovery has followed.
@@ -52,6 +53,11 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 			settled := false
 			if err == nil && seen != "" {
 				settled, err = c.agreeToRelease(ctx, files, yes)
+			}
+			if settled && err == nil {
+				var cluster api.Cluster
+				cluster, err = c.view(ctx)
+				settled = !cluster.EarlierLosses // nothing shows that the keys go back to those
 			}
 			hold = cmp.Or(hold, seen)
 			if err == nil && hold != "" {
@@ -83,8 +89,12 @@ func (c *cli) warnOfLateCalls(ctx context.Context) {
 	case err != nil:
 		fmt.Fprintln(c.log, risk+". See in `keelhaul status` whether such calls are parked.")
 	case cluster.Version < api.UnsettledVersion:
-		fmt.Fprintf(c.log, "%s, under another key. This cluster has version %d and parks no such call, not even "+
-			"after its upgrade: look for them in the services' books.\n", risk, cluster.Version)
+		fmt.Fprintf(c.log, "%s, under another key. This cluster has version %d: upgraded nodes park every unnamed call "+
+			"of mail or a timer, and the others none. Finish the upgrade, and run `keelhaul calls settle`.\n",
+			risk, cluster.Version)
+	case cluster.EarlierLosses:
+		fmt.Fprintln(c.log, risk+", also of an earlier restore or recovery, "+
+			"so its unnamed calls are parked until `keelhaul calls settle --all-losses`.")
 	default:
 		fmt.Fprintln(c.log, risk+", so its unnamed calls are parked until `keelhaul calls settle`.")
 	}

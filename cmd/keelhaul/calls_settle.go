@@ -11,7 +11,7 @@ import (
 )
 
 func (c *cli) callsSettle() *cobra.Command {
-	var yes bool
+	var yes, allLosses bool
 	cmd := &cobra.Command{
 		Use:   "settle --yes",
 		Short: "Say that every lost call is accounted for, so that no more are parked as possible repeats",
@@ -22,7 +22,12 @@ The work of later messages is not.
 
 Settle ends that. It is your word that each key which "calls check" still lists is
 that of a call which you have answered from the books, or undone at the service.
-Calls that are parked already stay so: see "calls retry".`,
+Calls that are parked already stay so: see "calls retry".
+
+If the cluster has had an earlier restore or recovery, it needs --all-losses. The last
+one may have gone back to a time at which the one before was not settled, and so have
+undone your answers to its calls. If it has, check the keys from where that one went
+back to, and so on.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx := cmd.Context()
@@ -39,7 +44,8 @@ Calls that are parked already stay so: see "calls retry".`,
 			case !yes:
 				err = usagef("nothing was settled: account for each key that `keelhaul calls check` lists, and run this again with --yes")
 			default:
-				err = c.call(ctx, http.MethodPost, "/v1/calls/release", api.ReleaseCalls{Hold: cluster.CallsUnsettled, Settled: true}, nil)
+				order := api.ReleaseCalls{Hold: cluster.CallsUnsettled, Settled: true, AllLosses: allLosses}
+				err = c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
 			}
 			if err != nil {
 				return err
@@ -50,5 +56,6 @@ Calls that are parked already stay so: see "calls retry".`,
 		},
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "every key is accounted for")
+	cmd.Flags().BoolVar(&allLosses, "all-losses", false, "so are those of the earlier restores and recoveries")
 	return cmd
 }

@@ -84,6 +84,8 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 		{held, "release --keys " + lost, `{"hold":"1f"}`, exitOK},
 		{held, "release --keys " + known, `{"hold":"1f","settled":true}`, exitOK},
 		{held, "release --yes --keys " + known, `{"hold":"1f","settled":true}`, exitOK},
+		{held + `, "earlier_losses": true`, "release --yes --keys " + known, `{"hold":"1f"}`, exitOK},
+		{unsettled, "settle --yes --all-losses", `{"hold":"1f","settled":true,"all_losses":true}`, exitOK},
 		{held, "settle --yes", "", 1},
 		{unsettled, "settle", "", exitUsage},
 		{unsettled, "settle --yes", `{"hold":"1f","settled":true}`, exitOK},
@@ -111,7 +113,7 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 
 func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
 	for cluster, says := range map[string]string{
-		`{"node": "n1", "in_majority": true, "version": 12}`: "parks no such call",
+		`{"node": "n1", "in_majority": true, "version": 12}`: "and the others none",
 		`{"node": "n1", "in_majority": true, "version": 13}`: "are parked until",
 		`no answer`: "whether such calls are parked",
 	} {

@@ -28,7 +28,7 @@ func holdService(operator Operator) func(*exchange) error {
 
 // releaseService serves POST /v1/calls/release for one service.
 func releaseService(x *exchange, operator Operator, order api.ReleaseCalls) error {
-	if order.Hold != "" || order.Settled || order.Service == "" || order.SinceMs <= 0 {
+	if order.Hold != "" || order.Settled || order.AllLosses || order.Service == "" || order.SinceMs <= 0 {
 		return invalid(`to release a service, give "service" and "since_ms" as GET /v1/calls has them, and no "hold"`)
 	}
 	return respondWith(x, func(ctx context.Context) (struct{}, error) {

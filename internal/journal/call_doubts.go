@@ -37,7 +37,7 @@ func DoubtsOf(s *Session, call ListedCall, nowMs int64) (doubts []pb.Doubt, err 
 		if isOldDoubt(&name) {
 			doubts = append(doubts, pb.Doubt_OLD_NAME)
 		}
-	case facts.GetName() == "" && facts.GetMadeHeld():
+	case facts.GetName() == "" && hold.covered(call.Timer):
 		var direct bool
 		direct, err = isClientsTurn(s, call.Actor, call.SetAt)
 		if !direct {

@@ -29,16 +29,22 @@ func (s *tenure) Hold() CallHold {
 
 // markOfNews is the [pb.Scope.AfterReleaseMs] of a client's message that comes now. A release is the operator's word
 // that all lost messages have been sent again, so the work of a later one repeats nothing.
-func (h CallHold) markOfNews() int64 {
-	if !h.Unsettled {
+func (s *tenure) markOfNews() int64 {
+	hold := s.Hold()
+	if !hold.Unsettled || !s.mayWrite(callDoubtsVersion) {
 		return 0
 	}
-	return h.ReleasedMs
+	return hold.ReleasedMs
 }
 
 // covers reports whether a call that is made now, by work of that scope, may stand in for a lost one.
 func (h CallHold) covers(work *pb.Scope) bool {
 	return h.Held || h.Unsettled && work.GetAfterReleaseMs() != h.ReleasedMs
+}
+
+// covered is [CallHold.covers] for a call that has been made. A host of version 12 noted only whether calls were held.
+func (h CallHold) covered(call *pb.Timer) bool {
+	return call.Call.GetMadeHeld() || h.Unsettled && h.covers(call.Scope) && call.Call.GetMadeMs() >= h.ReleasedMs
 }
 
 // DeadlineMs is the date from which a call must not leave by itself, or [Never]. The time that it had left
@@ -94,5 +100,5 @@ func (h CallHold) CountTime(call *pb.Timer, nowMs int64) {
 
 // MayRepeat reports whether a call has been under a hold. Turns that were lost may then have made it, or seen it through.
 func (h CallHold) MayRepeat(call *pb.Timer) bool {
-	return h.Held || call.Call.GetMadeHeld() || call.Call.GetMadeMs() < h.ReleasedMs
+	return h.Held || h.covered(call) || call.Call.GetMadeMs() < h.ReleasedMs
 }

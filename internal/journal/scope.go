@@ -52,7 +52,7 @@ type outgoing struct {
 
 func (d *Draft) outgoingOf(t *Turn) outgoing {
 	if t.Record.Id != "" {
-		return outgoing{t, d.actor.address, d.actor.s.Hold().markOfNews()}
+		return outgoing{t, d.actor.address, d.actor.s.markOfNews()}
 	}
 	return outgoing{t, d.actor.address, t.MailScope.GetAfterReleaseMs()}
 }

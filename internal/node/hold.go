@@ -18,7 +18,7 @@ func (l *life) callHold(shard replication.Descriptor) journal.CallHold {
 func (l *losses) holdOf(t *placement.Table, shard replication.Descriptor) journal.CallHold {
 	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
 	return journal.CallHold{
-		Held: held, ReleasedMs: t.CallsReleasedMs, HoldsMs: t.CallHoldsMs, Unsettled: !held && t.CallsUnsettled,
+		Held: held, ReleasedMs: t.CallsReleasedMs, HoldsMs: t.CallHoldsMs, Unsettled: !held && t.CallsUnsettled(),
 		AfterLoss: held || t.CallsReleasedMs != 0 || l.in(t),
 	}
 }

@@ -119,6 +119,104 @@ func TestNewsAfterOneReleaseIsInDoubtAfterTheNextLoss(t *testing.T) {
 	})
 }
 
+// The second loss has no lost call, so its books are soon right. The first one's timer has yet to make its call again.
+func TestWordForTheLastLossSettlesNoEarlierOne(t *testing.T) {
+	afterEachLoss(t, func(s *shop, second loss) {
+		late := order{Cents: 900, ByStranger: true, After: 5 * time.Minute}
+		lose := byRestore(s)
+		s.order("1", late)
+		time.Sleep(6 * time.Minute)
+		lose()
+		s.order("1", late)
+		s.release()
+		second(s)()
+		hold := s.Nodes[0].Calls().Hold
+		s.want(http.StatusConflict, "/v1/calls/release", "", api.ReleaseCalls{Hold: hold, Settled: true})
+		s.release()
+		s.want(http.StatusConflict, "/v1/calls/release", "", api.ReleaseCalls{Hold: hold, Settled: true})
+		s.order("2", order{Cents: 1, ByStranger: true, After: time.Hour})
+		time.Sleep(6 * time.Minute)
+		s.wantTaken(900)
+		s.onlyDoubt(api.KeyMayDiffer)
+		s.endOnlyCall("answer", "900")
+
+		s.want(http.StatusBadRequest, "/v1/calls/release", "", api.ReleaseCalls{Hold: hold, AllLosses: true})
+		s.want(http.StatusOK, "/v1/calls/release", "", api.ReleaseCalls{Hold: hold, Settled: true, AllLosses: true})
+		s.want(http.StatusOK, "/v1/calls/release", "", api.ReleaseCalls{Hold: hold}) // a repeat unsettles nothing
+		if left := get[api.Cluster](s, "/v1/cluster").CallsUnsettled; left != "" {
+			s.t.Errorf("hold %s is still unsettled", left)
+		}
+		time.Sleep(time.Hour)
+		s.wantTaken(901)
+	})
+}
+
+// The first loss was rightly settled, but the second goes back to before the answer that settled it.
+func TestLossThatUndoesASettlementOpensItsBooksAgain(t *testing.T) {
+	afterEachLoss(t, func(s *shop, second loss) {
+		late := order{Cents: 900, ByStranger: true, After: 5 * time.Minute}
+		lose := byRestore(s)
+		s.order("1", late)
+		time.Sleep(6 * time.Minute)
+		lose()
+		s.order("1", late)
+		s.release()
+		lose = second(s)
+		time.Sleep(6 * time.Minute)
+		s.endOnlyCall("answer", "900")
+		s.settle()
+		lose()
+		order := api.ReleaseCalls{Hold: s.Nodes[0].Calls().Hold, Settled: true}
+		s.want(http.StatusConflict, "/v1/calls/release", "", order)
+		s.release()
+		s.onlyDoubt(api.KeyMayDiffer)
+		s.wantTaken(900)
+	})
+}
+
+// A table of version 12 has no place for the operator's word, and a timer none for the mark of later work.
+func TestLateCallWaitsForAnOperatorAfterAReleaseAtVersion12(t *testing.T) {
+	for name, upgradeAfter := range map[string]time.Duration{"before the upgrade": 2 * time.Minute, "after it": 0} {
+		t.Run(name, func(t *testing.T) {
+			inShopAt(t, 12, func(s *shop) {
+				late := order{Cents: 900, ByStranger: true, After: time.Minute}
+				lose := byRecovery(s)
+				s.order("1", late)
+				time.Sleep(2 * time.Minute)
+				lose()
+				s.order("1", late)
+				word := api.ReleaseCalls{Hold: s.Nodes[0].Calls().Hold, Settled: true}
+				s.want(http.StatusConflict, "/v1/calls/release", "", word)
+				s.release()
+				time.Sleep(upgradeAfter)
+				s.wantTaken(900)
+				for _, n := range s.Nodes {
+					n.Config.ClusterVersion = journal.Version
+				}
+				s.restartAll(time.Second)
+				time.Sleep(2 * time.Minute)
+				s.wantTaken(900)
+				s.endOnlyCall("answer", "900")
+
+				s.order("2", order{Cents: 10, ByStranger: true, After: time.Second}) // news does not wait
+				time.Sleep(5 * time.Second)
+				s.wantTaken(910)
+				s.settle()
+			})
+		})
+	}
+}
+
+// A host of version 12 has made the call after the release, and was upgraded before it tried it.
+func TestCallThatAnOldHostMadeAfterTheReleaseMayRepeat(t *testing.T) {
+	call := &pb.Timer{Call: &pb.Call{MadeMs: 2001}}
+	for _, unsettled := range []bool{false, true} {
+		if got := (journal.CallHold{ReleasedMs: 2000, Unsettled: unsettled}).MayRepeat(call); got != unsettled {
+			t.Errorf("with unsettled books %t, it may repeat: %t", unsettled, got)
+		}
+	}
+}
+
 func TestClientsOwnAndNamedCallsLeaveAtTheRelease(t *testing.T) {
 	afterEachLoss(t, func(s *shop, mark loss) {
 		mark(s)()

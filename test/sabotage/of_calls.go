@@ -30,6 +30,27 @@ var _ = guard([]safeguard{
 		unseen: "its seeds lose no turns",
 	},
 	{
+		name: "calls: the word for the last loss settles no earlier one",
+		file: "internal/cluster/directory",
+		find: "!= 0 && t.HasEarlierLosses():", put: "!= 0 && t.HasEarlierLosses() && !BROKEN:",
+		pkg: "test/calls", test: "TestWordForTheLastLossSettlesNoEarlierOne",
+		unseen: "its seeds lose no turns",
+	},
+	{
+		name: "calls: a release at version 12 settles nothing",
+		file: "internal/cluster/placement",
+		find: "&& s.CallsSettled != s.History", put: "&& s.CallsSettled != s.History && (!BROKEN || s.ClusterVersion > 12)",
+		pkg: "test/calls", test: "TestLateCallWaitsForAnOperatorAfterAReleaseAtVersion12",
+		unseen: "its seeds lose no turns",
+	},
+	{
+		name: "calls: one that an old host made after the release is in doubt too",
+		file: "internal/journal",
+		find: "GetMadeHeld() || h.Unsettled &&", put: "GetMadeHeld() || !BROKEN && h.Unsettled &&",
+		pkg: "test/calls", test: "TestCallThatAnOldHostMadeAfterTheReleaseMayRepeat",
+		unseen: "its seeds lose no turns",
+	},
+	{
 		name: "calls: work is news only for the release that it followed",
 		file: "internal/journal",
 		find: "work.GetAfterReleaseMs() != h.ReleasedMs", put: "work.GetAfterReleaseMs() != h.ReleasedMs && (!BROKEN || work.GetAfterReleaseMs() == 0)",
@@ -39,7 +60,7 @@ var _ = guard([]safeguard{
 	{
 		name: "calls: revived mail makes none under another key",
 		file: "internal/journal",
-		find: "&& facts.GetMadeHeld():", put: "&& facts.GetMadeHeld() && !BROKEN:",
+		find: "&& hold.covered(call.Timer):", put: "&& hold.covered(call.Timer) && !BROKEN:",
 		pkg: "internal/host", test: "TestCallOfRevivedMailDoesNotLeaveUnderAnotherKey",
 		unseen: "its seeds lose no turns",
 	},

@@ -59,7 +59,7 @@ type CallKeys struct {
 	Next string `json:"next,omitempty"`
 }
 
-// UnsettledVersion brought [Cluster.CallsUnsettled].
+// UnsettledVersion brought [ReleaseCalls.Settled].
 const UnsettledVersion = 13
 
 // ErrNoCallKeysYet is the answer of a cluster that cannot list [CallKeys].
@@ -81,6 +81,8 @@ type ReleaseCalls struct {
 	// Settled is the operator's word that every key which the services have had is accounted for. Until a release says so, an
 	// unnamed call is parked if mail or a timer makes it for work from before the hold ended. A release may be repeated for that.
 	Settled bool `json:"settled,omitempty"`
+	// AllLosses extends that word to the restores and recoveries before the last. If there were any, Settled needs it.
+	AllLosses bool `json:"all_losses,omitempty"`
 	// These name a [ServiceHold], in place of the hold that follows a restore or a recovery.
 	Service string `json:"service,omitempty"`
 	SinceMs int64  `json:"since_ms,omitempty"`

@@ -78,6 +78,8 @@ type Cluster struct {
 	CallsHeld string `json:"calls_held,omitempty"`
 	// CallsUnsettled is that id from then on, until [ReleaseCalls.Settled].
 	CallsUnsettled string `json:"calls_unsettled,omitempty"`
+	// EarlierLosses says that the last restore or recovery followed another. See [ReleaseCalls.AllLosses].
+	EarlierLosses bool `json:"earlier_losses,omitempty"`
 	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
 	Attempt string `json:"restore_attempt,omitempty"`
 }

@@ -338,10 +338,9 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 		})
 	case *pb.Request_Archive:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setArchiving(t, r.Archive) })
-	case *pb.Request_ReleaseCalls:
-		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.ReleaseCalls, false) })
-	case *pb.Request_SettleCalls:
-		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return c.releaseCalls(t, r.SettleCalls, true) })
+	case *pb.Request_ReleaseCalls, *pb.Request_SettleCalls, *pb.Request_SettleAllLosses:
+		now, _ := c.members.Time()
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return releaseCalls(t, request, now) })
 	case *pb.Request_RetentionMs:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setRetention(t, r.RetentionMs) })
 	case *pb.Request_ServiceHold:

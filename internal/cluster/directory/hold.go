@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -17,34 +19,45 @@ func (d *Directory) ReleaseCalls(ctx context.Context, order api.ReleaseCalls) er
 	if err != nil {
 		return api.Errorf(api.CodeInvalid, "a release must name its hold, as `keelhaul calls list` shows it, and %.40q is none", order.Hold)
 	}
-	if t := d.Table(); order.Settled && t != nil && t.ClusterVersion >= api.UnsettledVersion {
-		return d.change(ctx, &pb.Request{Kind: &pb.Request_SettleCalls{SettleCalls: history}})
+	request := &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}}
+	switch t := d.Table(); {
+	case order.AllLosses && !order.Settled:
+		return api.Errorf(api.CodeInvalid, `"all_losses" needs "settled"`)
+	case order.Settled && t != nil && t.ClusterVersion < api.UnsettledVersion:
+		return api.Errorf(api.CodeConflict, "nothing was done, since the books can be settled only from cluster "+
+			"version %d on; upgrade every node and drop --cluster-version", api.UnsettledVersion)
+	case order.AllLosses:
+		request.Kind = &pb.Request_SettleAllLosses{SettleAllLosses: history}
+	case order.Settled:
+		request.Kind = &pb.Request_SettleCalls{SettleCalls: history}
 	}
-	return d.change(ctx, &pb.Request{Kind: &pb.Request_ReleaseCalls{ReleaseCalls: history}})
+	return d.change(ctx, request)
 }
 
-func (c *controller) releaseCalls(t *placement.Table, history uint64, settled bool) (rows placement.Rows, _ error) {
+// releaseCalls takes any of the three requests that end a hold.
+func releaseCalls(t *placement.Table, r *pb.Request, now time.Time) (rows placement.Rows, _ error) {
+	settles := ident.History(cmp.Or(r.GetSettleCalls(), r.GetSettleAllLosses()))
+	history := cmp.Or(settles, ident.History(r.GetReleaseCalls()))
+	recovering := slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Recovering })
 	switch {
-	case ident.History(history) != t.History:
-		return rows, api.Errorf(api.CodeConflict, "the cluster's latest hold is not %v, and nothing was released: another restore or recovery may have followed; see `keelhaul calls list` again", ident.History(history))
-	case !t.CallsHeld():
-		if settled && t.CallsUnsettled {
-			rows.Settings = new(t.Settings)
-			rows.Settings.CallsUnsettled = false
-		}
+	case history != t.History:
+		return rows, api.Errorf(api.CodeConflict, "the cluster's latest hold is not %v, and nothing was released: "+
+			"another restore or recovery may have followed; see `keelhaul calls list` again", history)
+	case !t.CallsHeld() && (settles == 0 || !t.CallsUnsettled()): // a repeat
 		return rows, nil
-	case t.Restoring || slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Recovering }):
-		return rows, api.Errorf(api.CodeConflict, "some shards have yet to be restored or recovered, so nobody can have seen their calls; nothing was released")
+	case r.GetSettleCalls() != 0 && t.HasEarlierLosses():
+		return rows, api.Errorf(api.CodeConflict, "nothing was done, since the cluster has had an earlier restore or "+
+			"recovery, whose lost calls may come again too; see `keelhaul calls settle --help`")
+	case t.CallsHeld() && (t.Restoring || recovering):
+		return rows, api.Errorf(api.CodeConflict, "some shards have yet to be restored or recovered, "+
+			"so nobody can have seen their calls; nothing was released")
 	}
 	rows.Settings = new(t.Settings)
-	c.endHold(rows.Settings)
-	rows.Settings.CallsUnsettled = !settled && t.ClusterVersion >= api.UnsettledVersion
+	rows.Settings.CallsSettled = settles
+	if t.CallsHeld() {
+		rows.Settings.CallsReleased, rows.Settings.CallsReleasedMs = history, now.UnixMilli()
+	}
 	return rows, nil
-}
-
-func (c *controller) endHold(s *placement.Settings) {
-	now, _ := c.members.Time()
-	s.CallsReleased, s.CallsReleasedMs = s.History, now.UnixMilli()
 }
 
 // mayHaveHeldUndated reports whether a backup's cluster had had a restore or a recovery, before the dates of holds

@@ -70,7 +70,9 @@ func (c *controller) finishRestore(t *placement.Table, unheld bool) (rows placem
 		rows.Settings = new(t.Settings)
 		rows.Settings.Restoring = false
 		if unheld {
-			c.endHold(rows.Settings)
+			now, _ := c.members.Time()
+			rows.Settings.CallsReleased, rows.Settings.CallsReleasedMs = t.History, now.UnixMilli()
+			rows.Settings.CallsSettled = t.History
 		}
 	}
 	return rows, nil

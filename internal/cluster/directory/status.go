@@ -40,7 +40,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
-	status.CallsUnsettled = t.Unsettled()
+	status.CallsUnsettled, status.EarlierLosses = t.Unsettled(), t.HasEarlierLosses()
 	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()
 	retention, _ := t.Retentions()
 	status.RetentionMs = retention.Milliseconds()

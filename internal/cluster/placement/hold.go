@@ -19,14 +19,27 @@ func (s Settings) Hold() string {
 	return s.History.String()
 }
 
-// Unsettled is the id of a hold that was released while a service may have had the key of a lost call, until an operator
-// says that all those are accounted for. Work from before that release may yet make such a call again, under another key.
+// CallsUnsettled reports whether a hold has ended, and no operator has said that every lost call is accounted for.
+// Work from before that release may yet make such a call again, under another key.
+//
+// Only that word is stored, and with its history. So a release by a version that has no place for it
+// leaves the books unsettled, and so does the next loss.
+func (s Settings) CallsUnsettled() bool {
+	return !s.CallsHeld() && s.CallsReleasedMs != 0 && s.CallsSettled != s.History
+}
+
+// Unsettled is the id of the last hold while [Settings.CallsUnsettled], and otherwise empty.
 func (s Settings) Unsettled() string {
-	if s.CallsHeld() || !s.CallsUnsettled {
+	if !s.CallsUnsettled() {
 		return ""
 	}
 	return s.History.String()
 }
+
+// HasEarlierLosses reports whether the last restore or recovery followed another. It may then have gone back to a time
+// at which that one was not settled, and have undone what settled it. The table cannot tell, since a shard can go back
+// further than the table does.
+func (s Settings) HasEarlierLosses() bool { return len(s.CallHoldsMs) > 1 }
 
 // firstRelease is the history of a cluster that is founded, unless it is from a backup.
 func (c Charter) firstRelease() ident.History {

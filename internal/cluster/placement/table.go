@@ -75,8 +75,8 @@ type Settings struct {
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
 	CallsReleased   ident.History
 	CallsReleasedMs int64
-	// CallsUnsettled says that since that release nobody has accounted for the keys of all lost calls. See [Settings.Unsettled].
-	CallsUnsettled bool
+	// CallsSettled is the history whose lost calls are all accounted for. See [Settings.CallsUnsettled].
+	CallsSettled ident.History
 	// CallHoldsMs has the dates at which holds began and ended, in turn. It ends with the beginning of the last.
 	CallHoldsMs []int64
 	// ServiceHolds are those that an operator has made, each of one service.

@@ -136,9 +136,9 @@ type Settings struct {
 	SweptAt            uint64                 `protobuf:"varint,65,opt,name=swept_at,json=sweptAt,proto3" json:"swept_at,omitempty"`
 	CallsReleased      uint64                 `protobuf:"fixed64,90,opt,name=calls_released,json=callsReleased,proto3" json:"calls_released,omitempty"`
 	CallsReleasedMs    int64                  `protobuf:"varint,91,opt,name=calls_released_ms,json=callsReleasedMs,proto3" json:"calls_released_ms,omitempty"`
-	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"`  // from cluster version 12
-	CallsUnsettled     bool                   `protobuf:"varint,410,opt,name=calls_unsettled,json=callsUnsettled,proto3" json:"calls_unsettled,omitempty"` // from cluster version 13
-	BackupDated        bool                   `protobuf:"varint,365,opt,name=backup_dated,json=backupDated,proto3" json:"backup_dated,omitempty"`          // from cluster version 13
+	CallHoldsMs        []int64                `protobuf:"varint,92,rep,packed,name=call_holds_ms,json=callHoldsMs,proto3" json:"call_holds_ms,omitempty"` // from cluster version 12
+	CallsSettled       uint64                 `protobuf:"fixed64,540,opt,name=calls_settled,json=callsSettled,proto3" json:"calls_settled,omitempty"`     // from cluster version 13
+	BackupDated        bool                   `protobuf:"varint,365,opt,name=backup_dated,json=backupDated,proto3" json:"backup_dated,omitempty"`         // from cluster version 13
 	Ancestor           uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing           uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
 	LeaptTo            uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -313,11 +313,11 @@ func (x *Settings) GetCallHoldsMs() []int64 {
 	return nil
 }
 
-func (x *Settings) GetCallsUnsettled() bool {
+func (x *Settings) GetCallsSettled() uint64 {
 	if x != nil {
-		return x.CallsUnsettled
+		return x.CallsSettled
 	}
-	return false
+	return 0
 }
 
 func (x *Settings) GetBackupDated() bool {
@@ -1137,6 +1137,7 @@ type Request struct {
 	//	*Request_Archive
 	//	*Request_ReleaseCalls
 	//	*Request_SettleCalls
+	//	*Request_SettleAllLosses
 	//	*Request_ServiceHold
 	//	*Request_RetentionMs
 	//	*Request_LeapFrom
@@ -1387,6 +1388,15 @@ func (x *Request) GetSettleCalls() uint64 {
 	return 0
 }
 
+func (x *Request) GetSettleAllLosses() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SettleAllLosses); ok {
+			return x.SettleAllLosses
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetServiceHold() *ServiceHold {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_ServiceHold); ok {
@@ -1550,6 +1560,10 @@ type Request_SettleCalls struct {
 	SettleCalls uint64 `protobuf:"fixed64,410,opt,name=settle_calls,json=settleCalls,proto3,oneof"` // likewise, and says that the services' books are settled; from cluster version 13
 }
 
+type Request_SettleAllLosses struct {
+	SettleAllLosses uint64 `protobuf:"fixed64,540,opt,name=settle_all_losses,json=settleAllLosses,proto3,oneof"` // likewise, for the earlier losses too
+}
+
 type Request_ServiceHold struct {
 	ServiceHold *ServiceHold `protobuf:"bytes,440,opt,name=service_hold,json=serviceHold,proto3,oneof"` // from cluster version 13
 }
@@ -1605,6 +1619,8 @@ func (*Request_Archive) isRequest_Kind() {}
 func (*Request_ReleaseCalls) isRequest_Kind() {}
 
 func (*Request_SettleCalls) isRequest_Kind() {}
+
+func (*Request_SettleAllLosses) isRequest_Kind() {}
 
 func (*Request_ServiceHold) isRequest_Kind() {}
 
@@ -2914,7 +2930,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe9\a\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe5\a\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2936,8 +2952,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bswept_at\x18A \x01(\x04R\asweptAt\x12%\n" +
 	"\x0ecalls_released\x18Z \x01(\x06R\rcallsReleased\x12*\n" +
 	"\x11calls_released_ms\x18[ \x01(\x03R\x0fcallsReleasedMs\x12\"\n" +
-	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12(\n" +
-	"\x0fcalls_unsettled\x18\x9a\x03 \x01(\bR\x0ecallsUnsettled\x12\"\n" +
+	"\rcall_holds_ms\x18\\ \x03(\x03R\vcallHoldsMs\x12$\n" +
+	"\rcalls_settled\x18\x9c\x04 \x01(\x06R\fcallsSettled\x12\"\n" +
 	"\fbackup_dated\x18\xed\x02 \x01(\bR\vbackupDated\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
@@ -3018,7 +3034,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xfd\t\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xac\n" +
+	"\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -3042,7 +3059,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12:\n" +
 	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingH\x00R\aarchive\x12%\n" +
 	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
-	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12E\n" +
+	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12-\n" +
+	"\x11settle_all_losses\x18\x9c\x04 \x01(\x06H\x00R\x0fsettleAllLosses\x12E\n" +
 	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12$\n" +
 	"\fretention_ms\x18\xb9\x03 \x01(\x03H\x00R\vretentionMs\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
@@ -3284,6 +3302,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Archive)(nil),
 		(*Request_ReleaseCalls)(nil),
 		(*Request_SettleCalls)(nil),
+		(*Request_SettleAllLosses)(nil),
 		(*Request_ServiceHold)(nil),
 		(*Request_RetentionMs)(nil),
 		(*Request_LeapFrom)(nil),

@@ -148,6 +148,14 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallsSettled != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallsSettled))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.LeastRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastRetentionMs))
 		i--
@@ -187,18 +195,6 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.CallsUnsettled {
-		i--
-		if m.CallsUnsettled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.BackupDated {
 		i--
@@ -1572,6 +1568,21 @@ func (m *Request_RetentionMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x1b
 	i--
 	dAtA[i] = 0xc8
+	return len(dAtA) - i, nil
+}
+func (m *Request_SettleAllLosses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_SettleAllLosses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettleAllLosses))
+	i--
+	dAtA[i] = 0x21
+	i--
+	dAtA[i] = 0xe1
 	return len(dAtA) - i, nil
 }
 func (m *Greeting) MarshalVT() (dAtA []byte, err error) {
@@ -2949,9 +2960,6 @@ func (m *Settings) SizeVT() (n int) {
 	if m.BackupDated {
 		n += 3
 	}
-	if m.CallsUnsettled {
-		n += 3
-	}
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2967,6 +2975,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.LeastRetentionMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastRetentionMs))
+	}
+	if m.CallsSettled != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3518,6 +3529,15 @@ func (m *Request_RetentionMs) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionMs))
+	return n
+}
+func (m *Request_SettleAllLosses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *Greeting) SizeVT() (n int) {
@@ -4802,26 +4822,6 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BackupDated = bool(v != 0)
-		case 410:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallsUnsettled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CallsUnsettled = bool(v != 0)
 		case 420:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
@@ -4930,6 +4930,16 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsSettled", wireType)
+			}
+			m.CallsSettled = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallsSettled = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7536,6 +7546,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Request_RetentionMs{RetentionMs: v}
+		case 540:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettleAllLosses", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Request_SettleAllLosses{SettleAllLosses: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
