@@ -54,10 +54,9 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 			if err == nil && seen != "" {
 				settled, err = c.agreeToRelease(ctx, files, yes)
 			}
-			if settled && err == nil {
-				var cluster api.Cluster
-				cluster, err = c.view(ctx)
-				settled = !cluster.EarlierLosses // nothing shows that the keys go back to those
+			if settled { // nothing shows that the keys go back to an earlier loss
+				cluster, err := c.view(ctx)
+				settled = err == nil && !cluster.EarlierLosses
 			}
 			hold = cmp.Or(hold, seen)
 			if err == nil && hold != "" {
