@@ -111,6 +111,10 @@ func (f *fake) Recover(context.Context, api.Recover) (api.Recovery, error) {
 
 func (f *fake) Record(context.Context) (json.RawMessage, error) { return []byte("{}"), nil }
 
+func (*fake) Gated() bool { return true }
+
+func (*fake) GatedFrom(context.Context, ident.Slice) (ident.Token, error) { return 1, nil }
+
 func (f *fake) Forget(ctx context.Context, _ api.Forget) (json.RawMessage, error) {
 	return f.Record(ctx)
 }

@@ -1,18 +1,20 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
-	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
 // route is one operation of the API. An error from serve becomes the response.
@@ -98,7 +100,7 @@ func (g *Gateway) newRoutes() routes {
 			"/metrics":              get("metrics", g.scrape).to(scrapers),
 			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(scrapers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
-			members.Path:            get("outlines", outlines(g.Types, g.Speaks)).to(anyToken),
+			members.Path:            get("outlines", outlines(g.Types, g.Schemas)).to(anyToken),
 			"/v1/schemas":           get("schemas", g.schemas).to(readers),
 			"/v1/schemas/forget":    post("schemas_forget", g.forgetSchema),
 			"/v1/keys":              get("keys", g.keys),
@@ -225,12 +227,22 @@ func describe(types app.Registry) func(*exchange) error {
 }
 
 // outlines serves GET /v1/outlines.
-func outlines(types app.Registry, speaks func(version uint32) bool) func(*exchange) error {
+func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
 	return func(x *exchange) error {
 		p := program()
-		p.Gated = speaks == nil || speaks(gate.ClientsVersion)
-		return x.respond(p)
+		p.Gated = schemas.Gated()
+		asked := x.r.URL.Query().Get("slice")
+		slice, err := strconv.ParseUint(asked, 10, 16)
+		if asked != "" && (err != nil || slice >= ident.Slices) {
+			return invalid(`"slice" must be a number below %d`, ident.Slices)
+		} else if asked == "" || !p.Gated {
+			return x.respond(p)
+		}
+		return respondWith(x, func(ctx context.Context) (members.Program, error) {
+			p.GatedFrom, err = schemas.GatedFrom(ctx, ident.Slice(slice))
+			return p, err
+		})
 	}
 }
 

@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Schemas is the cluster's record of schemas. Each method returns it as it then stands. Its errors are [*api.Error].
 type Schemas interface {
 	Record(context.Context) (json.RawMessage, error)
 	Forget(context.Context, api.Forget) (json.RawMessage, error)
+	// Gated and GatedFrom are those of [members.Program].
+	Gated() bool
+	GatedFrom(context.Context, ident.Slice) (ident.Token, error)
 }
 
 // schemas serves GET /v1/schemas.

@@ -32,3 +32,12 @@ func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message strin
 	ack.Duplicate = true
 	return ack, err
 }
+
+// GatedFrom is the token from which a slice's first answers are of releases whose replies the gate has recorded.
+func (h *Host) GatedFrom(slice ident.Slice) (ident.Token, error) {
+	sh := h.shardOf(slice)
+	if sh == nil {
+		return 0, ErrNotHost
+	}
+	return sh.session.FirstTokenAtVersion13(), nil
+}

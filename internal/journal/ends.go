@@ -146,7 +146,7 @@ func forgetIDs(a *Actor, rows []sweptRow, v *Visit) (Aside, error) {
 
 // idsToForget lists one visit's receipts, from an id on, and returns the id at which the next must go on, or nil.
 func (a *Actor) idsToForget(from string) (found []rowName, next []byte, err error) {
-	markedFrom := cmp.Or(a.s.meta.Load().ErasuresMarkedFrom, uint64(a.s.token))
+	markedFrom := uint64(a.s.FirstTokenAtVersion13())
 	walkErr := a.walkIDs(func(ids *idIterator) {
 		for ok, rows, size := ids.seek(from), 0, 0; ok && err == nil; ok, rows = ids.next(), rows+1 {
 			k, id := kind(ids.at.Key()[0]), string(ids.id())
@@ -173,6 +173,11 @@ func outlastsEnd(id string, r *pb.Receipt, markedFrom uint64) bool {
 
 // markedErasuresVersion brought the note of the token from which receipts say if their turns erased.
 const markedErasuresVersion = 13
+
+// FirstTokenAtVersion13 is the token in that note. Until the shard has one, no earlier host has written at that version.
+func (s *tenure) FirstTokenAtVersion13() ident.Token {
+	return cmp.Or(ident.Token(s.meta.Load().ErasuresMarkedFrom), s.token)
+}
 
 // noteMarkedErasures applies an entry's part in that note, once the entry's token is the shard's.
 func noteMarkedErasures(meta *pb.Meta, e *pb.Entry) {

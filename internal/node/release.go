@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
@@ -43,7 +44,7 @@ func (s schemas) mayJoin(t *placement.Table) error {
 	return s.life.gate.MayJoin(t.Schemas.Record, t.Swept())
 }
 
-// Record and Forget serve the API.
+// Record, Forget, Gated and GatedFrom serve the API.
 func (s schemas) Record(ctx context.Context) (json.RawMessage, error) {
 	return documentOf(s.life.gate.Record(ctx))
 }
@@ -54,6 +55,14 @@ func (s schemas) Forget(ctx context.Context, f api.Forget) (json.RawMessage, err
 		census = nil
 	}
 	return documentOf(s.life.gate.Forget(ctx, f.Schema, census))
+}
+
+func (s schemas) Gated() bool {
+	return s.life.router.Speaks(gate.ClientsVersion) && s.life.gate.GuardsReplies()
+}
+
+func (s schemas) GatedFrom(ctx context.Context, slice ident.Slice) (ident.Token, error) {
+	return s.life.router.GatedFrom(ctx, slice)
 }
 
 func documentOf(r gate.Record, err error) (json.RawMessage, error) { return r.File(), err }

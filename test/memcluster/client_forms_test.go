@@ -158,3 +158,61 @@ func TestClientDoesNotMisreadAReplyThatChangedBeforeVersion13(t *testing.T) {
 		}
 	})
 }
+
+// askMode is the name of the mode in a reply, or empty if the client cannot read that.
+func askMode[N modeNames](t *testing.T, c *memcluster.Cluster, id string) string {
+	t.Helper()
+	got, err := client.Ask(t.Context(), c.Client, id, actor.Key[quay]("a"), bookBerth[int, omittedMode[N]]{})
+	if errors.Is(err, client.ErrBadReply) {
+		return ""
+	}
+	c.Must(err)
+	return string(must.Get(got.Mode.MarshalText()))
+}
+
+// Before version 13 the gate has no record of replies, and a receipt does not say which release wrote its reply.
+func TestOmittedEnumIsReadOnlyFromRepliesOfVersion13(t *testing.T) {
+	type draft = omittedMode[draftFirst]
+	memcluster.Run(t, quays[int, draft](), func(t *testing.T, c *memcluster.Cluster) {
+		for range 3 {
+			c.Add().Config.Types = must.Get(actor.Registry(quays[int, omittedMode[bookedFirst]]()...))
+		}
+		foundAtVersion12(c)
+		old := must.Get(client.EncodeQuestion(c.Client, "1", "a", bookBerth[int, draft]{}))
+		must.Get(c.Client.Send(t.Context(), old))
+		deploy := func() {
+			for _, n := range c.Nodes {
+				restartWith(n, quays[int, draft]())
+			}
+		}
+		want := func(id, want string) {
+			t.Helper()
+			if got := askMode[draftFirst](t, c, id); got != want {
+				t.Errorf("the reply to %s is read as %q, and not %q", id, got, want)
+			}
+		}
+		deploy()
+		want("1", "")
+		raiseVersion(c)
+		want("1", "")
+		want("2", "draft")
+		deploy()
+		want("1", "")
+		want("2", "draft")
+		if ack := must.Get(c.Client.Send(t.Context(), old)); !ack.Duplicate || string(ack.Reply) != "{}" {
+			t.Errorf("a repeat that reads no reply gets %+v", ack)
+		}
+	})
+}
+
+// Two releases run side by side as the version rises, so the gate records both.
+func TestOmittedEnumIsNotReadWhileRecordedRepliesDisagree(t *testing.T) {
+	memcluster.Run(t, quays[int, omittedMode[bookedFirst]](), func(t *testing.T, c *memcluster.Cluster) {
+		foundAtVersion12(c)
+		restartWith(c.Nodes[1], quays[int, omittedMode[draftFirst]]())
+		raiseVersion(c)
+		if got := askMode[bookedFirst](t, c, "1"); got != "" {
+			t.Errorf("either release may have written the reply, and it is read as %s", got)
+		}
+	})
+}

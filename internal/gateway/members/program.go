@@ -1,6 +1,9 @@
 package members
 
-import "github.com/keelhaul/keelhaul/internal/base/app"
+import (
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
 
 // Path is the route at which a node gives its [Program].
 const Path = "/v1/outlines"
@@ -10,6 +13,9 @@ type Program struct {
 	Outlines map[string]Outline `json:"outlines"` // by [State], [Reply] and [Item]
 	// Gated says that the gate on deploys admits no later release in which what these replies omit has another meaning.
 	Gated bool `json:"gated,omitempty"`
+	// GatedFrom extends that to the past, for the replies that one slice has given under this token or a later one.
+	// Nothing says which release wrote an earlier reply. It is given with Gated, if the request has a "slice".
+	GatedFrom ident.Token `json:"gated_from,omitempty"`
 }
 
 // State names the outline of an actor type's state.

@@ -51,6 +51,22 @@ func (r *Reading) Suspect() bool {
 	return r.mayLack && !r.shown.within(r.known) || !r.again.within(r.shown)
 }
 
+// OmittedEnum names an enum that the answer has left out, or that a marshaler may have. The 0 that was
+// read for it is right only if the writer had the same one.
+func (r *Reading) OmittedEnum() string {
+	if !slices.ContainsFunc(r.own, func(p Part) bool { return p.Zero != nil }) {
+		return ""
+	} else if name := walk(r.data, r.own, r.own).omitted; name != "" {
+		return name
+	}
+	for _, at := range r.own.meetings(r.own) {
+		if at.marshaled && r.own.part(at.mine).Zero != nil {
+			return cmp.Or(at.name, "the whole")
+		}
+	}
+	return ""
+}
+
 // ErrOtherWriter means that an outline does not account for the JSON. It may be another release's than the writer's.
 var ErrOtherWriter = errors.New("it has a member that neither this program's type nor the node's has, and so a field that is " +
 	"zero may have been renamed: build this program with the nodes' types, whose MarshalJSON must write the same members here as on a node")

@@ -24,7 +24,8 @@ type walker struct {
 	foreign         bool   // some member is not the writer's either
 	moved           string // an absent field that the writer lacks
 	vacated         string // such a field behind a nil pointer, or in an empty list or map
-	renumbered      string // an absent enum whose 0 is another value for the writer
+	omitted         string // an absent enum
+	renumbered      string // one whose 0 is another value for the writer
 }
 
 func walk(data []byte, reader, writer Outline) *walker {
@@ -118,6 +119,9 @@ func (w *walker) enter(at gap) {
 	}
 	w.entered[at] = true
 	mine, theirs := w.reader.part(at.mine), w.writer.part(at.theirs)
+	if !at.vacant && mine.Zero != nil {
+		least(&w.omitted, at.name)
+	}
 	if !at.vacant && mine.renumbers(theirs) {
 		least(&w.renumbered, at.name)
 	}

@@ -61,10 +61,20 @@ func (r *Router) Leftovers(ctx context.Context, after string) (api.Leftovers, er
 	return list, err
 }
 
+// GatedFrom is the first token that a slice's shard has had at cluster version 13, which the cluster must have reached.
+func (r *Router) GatedFrom(ctx context.Context, slice ident.Slice) (from ident.Token, err error) {
+	request := atSlice(slice)
+	request.Work = &pb.Request_Values{Values: &pb.Values{GatedFrom: true}}
+	_, err = r.fetch(ctx, request, &from)
+	return from, err
+}
+
 func (r *Router) serveValues(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	from, work := sliceOf(request), request.GetValues()
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-		if work.Leftovers {
+		if work.GatedFrom {
+			return document(r.Host.GatedFrom(from))
+		} else if work.Leftovers {
 			found, next, err := r.Host.Leftovers(ctx, from, work.From)
 			answer := document(found, err)
 			answer.Next = next
