@@ -19,8 +19,8 @@ func callsHold(c *cli) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "hold --service NAME",
 		Short: "Keep one service's calls from leaving, until they are released",
-		Long: `Once this has succeeded, no node begins an attempt at the service, except those that it
-names as not reached. Attempts that are under way go on.
+		Long: `Once this has succeeded, no node begins an attempt at the service. If one cannot be
+reached, that takes 4 s. Attempts that are under way go on, also on a node that is paused.
 
 Actors keep taking turns; their calls wait on the disk, and their deadlines stop.
 The hold outlasts restarts, deploys and backups.
@@ -38,7 +38,7 @@ End the wrong calls with "calls skip", and then run "calls release --service NAM
 			return c.print(held, func(w io.Writer) {
 				writeServiceHold(w, held.ServiceHold)
 				if len(held.Unreached) > 0 {
-					fmt.Fprintf(w, "Not reached: %s. A node that is only paused or cut off may yet make calls, unless you stop it.\n",
+					fmt.Fprintf(w, "Not reached: %s. They begin no attempt either.\n",
 						printable(strings.Join(held.Unreached, ", ")))
 				}
 			})

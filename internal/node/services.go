@@ -59,3 +59,8 @@ func newCallRates(l *life) *callrate.Pacer {
 		},
 	})
 }
+
+// knowsHolds reports whether this node can have missed no hold of a service that an operator has been told is in force.
+func knowsHolds(l *life) func() bool {
+	return func() bool { return l.members.LeasedWith(l.directory.Table().Version) }
+}

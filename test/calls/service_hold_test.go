@@ -3,12 +3,15 @@ package calls_test
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 func (s *shop) holdService(name string) (hold api.ServiceHold) {
@@ -152,6 +155,42 @@ func TestNodeThatMissedTheHoldMakesNoCall(t *testing.T) {
 		s.wantNoAttempts(time.Minute)
 		s.wantTaken(0)
 	})
+}
+
+// Two nodes of five are a majority of some shards' replicas. They go on hosting those until their leases end,
+// which is after the others have taken them for dead.
+func TestNodesThatAreCutOffBeginNoAttemptAfterTheHold(t *testing.T) {
+	inShopOf(t, 5, 16, journal.Version, 0, func(s *shop) {
+		s.be(unreachable)
+		eager := order{Cents: 1, ByStranger: true, Retry: actor.Retry{FirstWait: time.Millisecond, LongestWait: time.Millisecond}}
+		s.order("1", order{Also: slices.Repeat([]order{eager}, 100)})
+		for i := 1; i < len(s.Nodes)-1; i++ {
+			cutOff, rest := s.Nodes[i:i+2], slices.Concat(s.Nodes[:i], s.Nodes[i+2:])
+			s.Net.Cut(ipsOf(cutOff), ipsOf(rest))
+			status, answer := 0, ""
+			for range 3 { // the directory may have no majority here
+				if status, answer = s.post("/v1/calls/hold", "", api.ServiceHold{Service: "bank"}); status == http.StatusOK {
+					time.Sleep(10 * time.Millisecond)
+					s.wantNoAttempts(10 * time.Second)
+					s.Net.Heal()
+					s.wantNoAttempts(20 * time.Second)
+					return
+				}
+			}
+			s.t.Log(answer)
+			s.Net.Heal()
+			time.Sleep(20 * time.Second)
+			s.releaseService(s.holdService("bank"))
+		}
+		s.t.Fatal("no hold has succeeded")
+	})
+}
+
+func ipsOf(nodes []*memcluster.Node) (ips []string) {
+	for _, n := range nodes {
+		ips = append(ips, n.IP)
+	}
+	return ips
 }
 
 func strangers(n int) (orders []order) {

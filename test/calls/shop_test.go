@@ -231,6 +231,10 @@ func inShopAt(t *testing.T, clusterVersion uint32, story func(*shop)) {
 }
 
 func inPacedShop(t *testing.T, clusterVersion uint32, perSecond int, story func(*shop)) {
+	inShopOf(t, 3, 3, clusterVersion, perSecond, story)
+}
+
+func inShopOf(t *testing.T, nodes, shards int, clusterVersion uint32, perSecond int, story func(*shop)) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		s := &shop{c, &bank{taken: map[string]int{}}, t}
 		services, err := actor.Services(
@@ -244,11 +248,11 @@ func inPacedShop(t *testing.T, clusterVersion uint32, perSecond int, story func(
 			}, actor.Limits{}),
 		)
 		c.Must(err)
-		for range 3 {
+		for range nodes {
 			n := c.Add()
 			n.Config.Services, n.Config.ClusterVersion = services, clusterVersion
 		}
-		c.Found(3, `"shards": 3`)
+		c.Found(nodes, fmt.Sprintf(`"shards": %d`, shards))
 		story(s)
 	})
 }

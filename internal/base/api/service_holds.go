@@ -28,7 +28,7 @@ type ServiceHold struct {
 // HeldService answers POST /v1/calls/hold.
 type HeldService struct {
 	ServiceHold
-	// Unreached names the members that seemed down, and so were not told. One that was only paused or cut off may yet call.
+	// Unreached names the members that were not told. They begin no attempt until they have been.
 	Unreached []string `json:"unreached,omitempty"`
 }
 

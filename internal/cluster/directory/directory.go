@@ -101,6 +101,7 @@ type Directory struct {
 	confirming atomic.Int32 // how many plans this node is carrying out; see [Directory.checkSoleCoordinator]
 
 	leapRequest leapRequest
+	holdSaved   quorumSave
 
 	rumour     rumour
 	absences   absences

@@ -31,6 +31,31 @@ const (
 // reads the clock itself, so it is right in the first instant after a pause.
 func (m *Membership) InMajority() bool { return m.clock.now() < instant(m.leaseEnd.Load()) }
 
+// LeaseOutlasted is longer than a lease, also by a clock that runs slow.
+const LeaseOutlasted = leaseTerm + leaseTerm/50
+
+// A requirement holds within one history, since the versions of two do not compare.
+type requirement struct {
+	history ident.History
+	table   uint64
+}
+
+// requiredNow needs mu.
+func (m *Membership) requiredNow() uint64 {
+	if m.required.history != m.self.History {
+		return 0
+	}
+	return m.required.table
+}
+
+// LeasedWith reports whether this node has the lease, and none of the contacts on which that rests has required a later
+// table than this. So once a quorum has had a [Stamp.Required] for [LeaseOutlasted], it is false wherever that is lacking.
+func (m *Membership) LeasedWith(table uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.InMajority() && table >= m.requiredNow()
+}
+
 // LeaseSpell counts how often the lease has been gained. Read after [Membership.InMajority], it shows a lapse that is over already.
 func (m *Membership) LeaseSpell() uint64 { return m.leaseSpell.Load() }
 
@@ -242,6 +267,8 @@ func (m *Membership) receive(packet []byte) {
 	estranged := m.self.History.Differs(stamp.History)
 	if estranged {
 		b.Note, b.Echo, stamp.Syncs = nil, 0, 0
+	} else if m.self.History != 0 {
+		m.required = requirement{m.self.History, max(m.requiredNow(), b.Required)}
 	}
 	if m.self.History != 0 && stamp.History != m.self.History {
 		stamp.Table = 0
@@ -294,6 +321,8 @@ func (m *Membership) newBeat() *membershippb.Beat {
 		Halted:  m.withheld,
 		Addr:    m.addr.String(),
 		Census:  m.census.digest,
+
+		Required: m.requiredNow(),
 	}
 }
 
@@ -312,6 +341,6 @@ func (m *Membership) send(b *membershippb.Beat, to ...netip.AddrPort) {
 func (m *Membership) stamp(b *membershippb.Beat) {
 	if m.cfg.Stamp != nil {
 		s := m.cfg.Stamp()
-		b.Table, b.Syncs = s.Table, s.Syncs
+		b.Table, b.Syncs, b.Required = s.Table, s.Syncs, max(b.Required, s.Required)
 	}
 }

@@ -82,6 +82,9 @@ type Config struct {
 type Stamp struct {
 	Table uint64 // the version of the sender's copy of the directory's table
 	Syncs uint64 // the sync number of the sender's disk
+	// Required is a version of the table which other nodes must have before they act on their leases, or zero.
+	// Unlike the rest it is passed on, along with the contacts. See [Membership.LeasedWith].
+	Required uint64
 
 	// Membership fills these in. From another history they are all that comes.
 	History ident.History
@@ -131,6 +134,7 @@ type Membership struct {
 	roundTrip time.Duration // of our questions, smoothed
 	held      bool          // the lease, as last signalled
 	withheld  bool          // see [Membership.WithholdLease]
+	required  requirement   // the highest [Stamp.Required] that has been heard
 	atOdds    instant       // since when every peer's census has differed from ours, or never
 
 	stirred   chan struct{}       // wakes run, for a rumour

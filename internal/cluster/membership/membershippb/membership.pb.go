@@ -256,7 +256,9 @@ type Beat struct {
 	// A question, on a beat of its own: which set of shards has this digest?
 	AskShards []byte `protobuf:"bytes,145,opt,name=ask_shards,json=askShards,proto3" json:"ask_shards,omitempty"`
 	// The answer, likewise.
-	Shards        []byte `protobuf:"bytes,146,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards []byte `protobuf:"bytes,146,opt,name=shards,proto3" json:"shards,omitempty"`
+	// From cluster version 13: the highest Stamp.Required that the sender has, or has heard of in its history.
+	Required      uint64 `protobuf:"varint,540,opt,name=required,proto3" json:"required,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *Beat) GetShards() []byte {
 	return nil
 }
 
+func (x *Beat) GetRequired() uint64 {
+	if x != nil {
+		return x.Required
+	}
+	return 0
+}
+
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
@@ -501,7 +510,7 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x10\vJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x99\x05\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb6\x05\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -532,7 +541,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\tforwarded\x18\x1d \x01(\bR\tforwarded\x12\x1e\n" +
 	"\n" +
 	"ask_shards\x18\x91\x01 \x01(\fR\taskShards\x12\x17\n" +
-	"\x06shards\x18\x92\x01 \x01(\fR\x06shardsBGZEgithub.com/keelhaul/keelhaul/internal/cluster/membership/membershippbb\x06proto3"
+	"\x06shards\x18\x92\x01 \x01(\fR\x06shards\x12\x1b\n" +
+	"\brequired\x18\x9c\x04 \x01(\x04R\brequiredBGZEgithub.com/keelhaul/keelhaul/internal/cluster/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_cluster_membership_membershippb_membership_proto_rawDescOnce sync.Once

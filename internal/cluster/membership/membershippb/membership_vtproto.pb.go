@@ -208,6 +208,13 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Required != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Required))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Shards) > 0 {
 		i -= len(m.Shards)
 		copy(dAtA[i:], m.Shards)
@@ -590,6 +597,9 @@ func (m *Beat) SizeVT() (n int) {
 	l = len(m.Shards)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Required != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Required))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1658,6 +1668,25 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				m.Shards = []byte{}
 			}
 			iNdEx = postIndex
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Required", wireType)
+			}
+			m.Required = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Required |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
