@@ -46,6 +46,9 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 			if err := c.print(plan, func(w io.Writer) { writeRecovery(w, plan) }); err != nil || c.json || plan.Done || plan.Confirm == "" {
 				return err
 			}
+			if err := request.CheckForgone(plan); err != nil { // the node would, but only once the code is typed
+				return err
+			}
 			if err := c.askFor(cmd.Context(), plan.Confirm); err != nil {
 				return err
 			}
@@ -61,6 +64,7 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 	cmd.Flags().BoolVar(&request.OldFolders, "old-folders", false, "the running nodes' folders were put back from copies on purpose; give up what was written since")
 	cmd.Flags().BoolVar(&request.MembersGone, "members-gone", false, "the node was removed, and the members that removed it are gone for good, or were copies")
 	cmd.Flags().StringArrayVar(&request.Overwrite, "overwrite", nil, "a `node` whose replicas have only fallen behind, too far for their logs to show it; may be repeated")
+	cmd.Flags().BoolVar(&request.DropLaterTurns, "drop-later-turns", false, "let a damaged disk's unreadable slices go back to a replica that is behind")
 	cmd.Flags().Uint64Var((*uint64)(&request.TokensAbove), "tokens-above", 0, "a `token` for the new ones to exceed, if a clock may be wrong")
 	return cmd
 }

@@ -1,6 +1,11 @@
 package api
 
-import "github.com/keelhaul/keelhaul/internal/base/ident"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
 
 // NodeAction is something that an operator does to a member.
 type NodeAction string
@@ -26,6 +31,8 @@ type Recover struct {
 	MembersGone bool `json:"members_gone,omitempty"`
 	// Overwrite names the nodes whose replicas may be replaced although nothing shows that the keeper has their committed turns.
 	Overwrite []string `json:"overwrite,omitempty"`
+	// DropLaterTurns allows a plan that has [ShardRecovery.Forgone] entries.
+	DropLaterTurns bool `json:"drop_later_turns,omitempty"`
 	// TokensAbove is the highest token known from elsewhere, such as a recovery of which no survivor knows.
 	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 	Confirm     string      `json:"confirm,omitempty"`
@@ -97,4 +104,21 @@ type Salvaged struct {
 	// Of the shard's Slices, so many are Unreadable. Their actors start afresh.
 	Slices     int `json:"slices"`
 	Unreadable int `json:"unreadable"`
+}
+
+// CheckForgone refuses a plan that gives up turns which a surviving disk has had, unless the request allows that.
+// Any recovery loses what only the lost disks had. This loses more: actors go back because others in their slice must.
+func (r Recover) CheckForgone(plan Recovery) error {
+	var slices []string
+	for _, s := range plan.Shards {
+		if s.Forgone > 0 {
+			slices = append(slices, fmt.Sprintf("%d-%d", s.Start, s.End-1))
+		}
+	}
+	if len(slices) == 0 || r.DropLaterTurns {
+		return nil
+	}
+	return Errorf(CodeConflict, "nothing was done, since all actors of the slices %.300s would go back to a replica that is "+
+		"behind, even those whose later turns a damaged disk's log still has. Bring another disk back, or restore a later "+
+		"backup or the archive. If you can only send their messages again, pass --drop-later-turns", strings.Join(slices, ", "))
 }

@@ -66,6 +66,9 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	case request.Confirm != told.Confirm:
 		return told, api.Errorf(api.CodeConflict, "that plan no longer fits the cluster, and nothing was done; ask for a new one")
 	}
+	if err := request.CheckForgone(told); err != nil {
+		return told, err
+	}
 
 	d.Env.Log.Warn("recovering by force", "history", history, "shards", len(told.Shards), "directory", told.Directory, "retiring", nameList(t, plan.Retire), "giving_up", told.GivesUp)
 	if history != t.History {

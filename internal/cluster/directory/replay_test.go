@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -251,4 +252,35 @@ func TestGapIsCrossedForJustTheSlicesThatItLeftAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gap in the log wrote one row of a slice in the bad block. The log has the only write to another row there.
+func TestRecoveryThatWouldDropOtherActorsTurnsIsRefused(t *testing.T) {
+	lost, kept := append(markKey(600), 'a'), append(markKey(600), 'b')
+	withMishapAfter(t, nothing, [][]byte{lost, kept}, func(m mishap) {
+		m.loseEntries(2) // a leader's first entry is empty
+		before := m.keeper.Table().History
+		plan, err := m.keeper.Recover(m.Context(), api.Recover{})
+		m.must(err)
+		_, err = m.keeper.Recover(m.Context(), api.Recover{Confirm: plan.Confirm})
+		if !api.HasCode(err, api.CodeConflict) || !strings.Contains(err.Error(), "slices 600-600 ") {
+			t.Fatalf("the recovery has ended with %v", err)
+		}
+		time.Sleep(time.Minute)
+		if m.keeper.Table().History != before || slices.Contains(m.donor.superseded(), true) {
+			t.Fatal("the refusal has changed the cluster")
+		}
+
+		m.lost.start() // so nothing is lost
+		m.await(3*time.Minute, func() error {
+			for _, key := range [][]byte{lost, kept} {
+				_, closer, err := m.keeper.Disk.DB.Get(key)
+				if err != nil {
+					return err
+				}
+				closer.Close()
+			}
+			return nil
+		})
+	})
 }

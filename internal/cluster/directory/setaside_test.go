@@ -33,7 +33,7 @@ func (c *testCluster) salvage(n *testNode) api.Recovery {
 	if len(plan.Shards) == 0 || slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Empty }) {
 		c.Fatalf("the plan is %+v", plan)
 	}
-	_, err = n.Recover(c.Context(), api.Recover{Confirm: plan.Confirm})
+	_, err = n.Recover(c.Context(), api.Recover{Confirm: plan.Confirm, DropLaterTurns: true})
 	c.must(err)
 	return plan
 }
