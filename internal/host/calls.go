@@ -265,7 +265,7 @@ func (sh *shard) mayLeave(call *pb.Timer) bool {
 // lastLook is mayLeave by all that any host has saved: a successor may have cancelled the call while this node was paused.
 // The call must already be among those under way.
 func (sh *shard) lastLook(actor ident.Actor, timer string, setAt uint64) bool {
-	if !sh.stillHosts() {
+	if !sh.stillHosts() || sh.KnowsHolds != nil && !sh.KnowsHolds() {
 		return false
 	}
 	call, _ := sh.session.Timer(actor, timer) // an error ends the session

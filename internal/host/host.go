@@ -78,6 +78,8 @@ type Config struct {
 	CallHold func(replication.Descriptor) journal.CallHold
 	// ServiceHolds, unless nil, gives the holds that an operator has put on single services.
 	ServiceHolds func() api.ServiceHolds
+	// KnowsHolds, unless nil, reports whether ServiceHolds surely has every hold that has been answered.
+	KnowsHolds func() bool
 	// AwaitCallRate waits until a service's rate allows an attempt, unless ctx ends first. If it is nil, rates are ignored.
 	AwaitCallRate func(ctx context.Context, service string, perSecond int) bool
 	// Deliver gets a batch of one kind of mail to its receivers' hosts. It never blocks.

@@ -152,6 +152,7 @@ func begin(cfg Config) (*life, error) {
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		CallHold:       l.callHold,
 		ServiceHolds:   serviceHolds(l.directory),
+		KnowsHolds:     knowsHolds(l),
 		AwaitCallRate:  newCallRates(l).Await,
 		TokenFloor:     l.directory.TokenFloor,
 		SameDigests:    l.gate.SameDigests,
@@ -390,11 +391,12 @@ func (l *life) alive() map[ident.Node]string {
 }
 
 func (l *life) stamp() (s membership.Stamp) {
+	s.Required = directory.RequiredForCalls(l.directory.Table()) // with the very first answer that can give a lease
 	if !l.wired.Load() {
 		return s
 	}
 	if t := l.directory.Table(); t != nil {
-		s = membership.Stamp{Table: t.Version, Syncs: l.witness.Stamp()}
+		s.Table, s.Syncs = t.Version, l.witness.Stamp()
 	}
 	return s
 }
