@@ -15,4 +15,11 @@ var _ = guard([]safeguard{
 		pkg: "internal/cluster/directory", test: "TestGapIsCrossedForJustTheSlicesThatItLeftAlone",
 		unseen: "its disks do not damage what is synced",
 	},
+	{
+		name: "a recovery that drops other actors' later turns is refused",
+		file: "internal/cluster/directory",
+		find: "request.CheckForgone(told); err != nil {", put: "request.CheckForgone(told); err != nil && !BROKEN {",
+		pkg: "internal/cluster/directory", test: "TestRecoveryThatWouldDropOtherActorsTurnsIsRefused",
+		unseen: "its disks do not damage what is synced",
+	},
 })

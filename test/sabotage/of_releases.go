@@ -29,4 +29,25 @@ var _ = guard([]safeguard{
 		pkg: "test/calls", test: "TestServiceGetsItsRateAndNoMore",
 		unseen: "its seeds have no rate",
 	},
+	{
+		name: "releases: a hold's answer outlasts the leases",
+		file: "internal/cluster/directory",
+		find: "time.Since(q.at) >= membership.LeaseOutlasted", put: "BROKEN || time.Since(q.at) >= membership.LeaseOutlasted",
+		pkg: "test/calls", test: "TestNodesThatAreCutOffBeginNoAttemptAfterTheHold",
+		unseen: "only a test of its own holds a service",
+	},
+	{
+		name: "releases: a hold's table is required of a node that calls",
+		file: "internal/host",
+		find: "&& !sh.KnowsHolds() {", put: "&& !sh.KnowsHolds() && !BROKEN {",
+		pkg: "test/calls", test: "TestNodesThatAreCutOffBeginNoAttemptAfterTheHold",
+		unseen: "only a test of its own holds a service",
+	},
+	{
+		name: "releases: a hold's table is required through other nodes",
+		file: "internal/cluster/membership",
+		find: "max(b.Required, s.Required)", put: "map[bool]uint64{false: max(b.Required, s.Required), true: s.Required}[BROKEN]",
+		pkg: "internal/cluster/membership", test: "TestLeaseCarriesWhatItsContactsRequire",
+		unseen: "only a test of its own holds a service",
+	},
 })
