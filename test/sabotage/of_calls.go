@@ -123,7 +123,7 @@ var _ = guard([]safeguard{
 	{
 		name: "calls: a release names its hold",
 		file: "internal/cluster/directory",
-		find: "ident.History(history) != t.History:", put: "ident.History(history) != t.History && !BROKEN:",
+		find: "history != t.History:", put: "history != t.History && !BROKEN:",
 		pkg: "test/calls", test: "TestReleaseOfOneHoldNeverReleasesALaterOne",
 		unseen: "its seeds lose no turns",
 	},
