@@ -128,4 +128,18 @@ var _ = guard([]safeguard{
 		test:   "TestDecimalKeepsItsLastZeros",
 		unseen: oneRelease,
 	},
+	{
+		name: "gate: an enum that a reply from before version 13 omits is not read",
+		file: "client",
+		find: "} else if token < from {", put: "} else if token < from && !BROKEN {",
+		pkg: "test/memcluster", test: "TestOmittedEnumIsReadOnlyFromRepliesOfVersion13",
+		unseen: "its clients read no enum",
+	},
+	{
+		name: "gate: replies that disagree guard no omitted enum",
+		file: "internal/values/gate",
+		find: "return own.Renumbers(recorded.Form) != nil }", put: "return own.Renumbers(recorded.Form) != nil && !BROKEN }",
+		pkg: "test/memcluster", test: "TestOmittedEnumIsNotReadWhileRecordedRepliesDisagree",
+		unseen: "its clients read no enum",
+	},
 })
