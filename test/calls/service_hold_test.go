@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 func (s *shop) holdService(name string) (hold api.ServiceHold) {
@@ -173,6 +174,8 @@ func TestNodesThatAreCutOffBeginNoAttemptAfterTheHold(t *testing.T) {
 					time.Sleep(10 * time.Millisecond)
 					s.wantNoAttempts(10 * time.Second)
 					s.Net.Heal()
+					slow := memnet.Conditions{Delay: 800 * time.Millisecond} // so their leases are back before their tables
+					s.Net.Degrade(ipsOf(rest), ipsOf(cutOff), slow)
 					s.wantNoAttempts(20 * time.Second)
 					return
 				}

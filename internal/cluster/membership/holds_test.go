@@ -11,6 +11,7 @@ func TestLeaseCarriesWhatItsContactsRequire(t *testing.T) {
 	var required atomic.Uint64
 	stamped := func(cfg *Config) {
 		cfg.Self.History = 1
+		cfg.Stamp = func() Stamp { return Stamp{} }
 		if name := cfg.Self.Name; name != "node3" && name != "node4" {
 			cfg.Stamp = func() Stamp { return Stamp{Required: required.Load()} }
 		}
