@@ -406,3 +406,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
 - [511](511-a-collection-that-no-test-can-see.md) A collection that no test can see.
+- [540](540-settling-the-books-for-every-loss.md) The books are settled only by a word that covers every loss.
+- [541](541-an-omitted-enum-needs-a-recorded-writer.md) An omitted enum is read only from a recorded writer.
+- [542](542-a-checksum-in-the-memtable.md) A checksum in the memtable, and what no check can do.
+- [543](543-refusing-to-drop-later-turns.md) A recovery does not drop other actors' later turns unasked.
+- [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.

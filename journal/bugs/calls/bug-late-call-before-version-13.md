@@ -1,6 +1,6 @@
 # After a release at version 12, a late call is paid twice
 
-`late_call_before_version_13`. Open.
+`late_call_before_version_13`. Both bugs of this entry have since been fixed: see [decision 540](../../decisions/540-settling-the-books-for-every-loss.md).
 
 **Who found it.** A trial of [decision 410](../../decisions/410-late-calls-wait-until-the-books-are-settled.md) on real nodes.
 
