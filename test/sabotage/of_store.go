@@ -51,6 +51,27 @@ var _ = guard([]safeguard{
 		test: "TestCopyAndFetchDoNotBothGetTheLastRoom", unseen: "its disks are never full",
 	},
 	{
+		name: "memtable: a read without a lock heeds deleted spans",
+		file: "internal/storage/memtable",
+		find: "|| w.spanned.has(p.kind())", put: "|| !BROKEN && w.spanned.has(p.kind())",
+		pkg: "internal/storage/disk", test: "TestRowsAreThoseOfAPlainMap",
+		unseen: "it seldom reads a row of a span that is deleted in memory alone",
+	},
+	{
+		name: "memtable: a scan first puts all rows in order",
+		file: "internal/storage/memtable",
+		find: "rows.orderUpTo(end)", put: "if !BROKEN || rows.order.count == 0 { rows.orderUpTo(end) }",
+		pkg: "internal/storage/disk", test: "TestRowsAreThoseOfAPlainMap",
+		unseen: "nothing starts",
+	},
+	{
+		name: "memtable: whoever has seen part of a batch waits for the rest",
+		file: "internal/storage/memtable",
+		find: "t.exposed.Store(allSliced)", put: "if !BROKEN { t.exposed.Store(allSliced) }",
+		test:   "TestWhoeverHasSeenPartOfABatchGetsTheRest",
+		unseen: "no read comes in the midst of a batch there",
+	},
+	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
 		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",

@@ -66,7 +66,10 @@ func NewMemoryStore() (*Store, io.Closer, error) {
 }
 
 // Get implements [Reader].
-func (s *Store) Get(key []byte) ([]byte, io.Closer, error) {
+func (s *Store) Get(key []byte) ([]byte, io.Closer, error) { return s.get(key, runs.AtOnce) }
+
+// get calls wait before it may read a file.
+func (s *Store) get(key []byte, wait func()) ([]byte, io.Closer, error) {
 	value, closer, known := s.recent.Get(key)
 	switch {
 	case closer != nil:
@@ -74,7 +77,7 @@ func (s *Store) Get(key []byte) ([]byte, io.Closer, error) {
 	case known:
 		return nil, nil, ErrNotFound
 	}
-	return s.tree.Get(key)
+	return s.tree.get(key, wait)
 }
 
 // NewIter implements [Reader].

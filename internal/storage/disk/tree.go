@@ -51,13 +51,15 @@ func (t *tree) ingest(tables []*Table, replaces bool) error {
 // A row that is adopted enters a new view of the runs, and only then leaves Pebble. So these three
 // take the view first, and begin again if it is no longer the latest once they have asked Pebble.
 
-func (t *tree) Get(key []byte) ([]byte, io.Closer, error) {
+// get calls wait before it may read a file.
+func (t *tree) get(key []byte, wait func()) ([]byte, io.Closer, error) {
 	if !inRuns(key) {
+		wait()
 		return t.latest.Get(key)
 	}
 	for {
 		r := treeReader{t.latest, t.runs.View()}
-		value, closer, err := r.Get(key)
+		value, closer, err := r.get(key, wait)
 		if r.runs.Release(); err == nil || !t.mayHaveAdoptedSince(r.runs) {
 			return value, closer, err
 		}
@@ -98,9 +100,9 @@ type treeReader struct {
 
 var nothingToClose = io.NopCloser(nil)
 
-func (r treeReader) Get(key []byte) ([]byte, io.Closer, error) {
+func (r treeReader) get(key []byte, wait func()) ([]byte, io.Closer, error) {
 	if inRuns(key) {
-		switch value, is, err := r.runs.Get(key); {
+		switch value, is, err := r.runs.GetAfter(wait, key); {
 		case err != nil:
 			return nil, nil, err
 		case is == runs.Present:
@@ -109,6 +111,7 @@ func (r treeReader) Get(key []byte) ([]byte, io.Closer, error) {
 			return nil, nil, ErrNotFound
 		}
 	}
+	wait()
 	return r.rows.Get(key)
 }
 

@@ -72,7 +72,7 @@ type stack []*run
 
 // get finds each run's filter before it looks in any, so that the processor can fetch several at once.
 // It says that a key is absent only on the word of pages that have passed their checksums.
-func (st stack) get(key []byte) ([]byte, Presence, error) {
+func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
 	type section struct {
 		file  *file
 		root  *page
@@ -82,6 +82,9 @@ func (st stack) get(key []byte) ([]byte, Presence, error) {
 	var unread error // of the run below those
 	for _, r := range slices.Backward(st) {
 		if i := r.find(key); i < len(r.pieces) && bytes.Compare(r.pieces[i].Start, key) <= 0 {
+			if r.pieces[i].file.rootPage.Load() == nil {
+				wait()
+			}
 			root, err := r.pieces[i].file.root()
 			if unread = err; err != nil {
 				break
@@ -91,11 +94,15 @@ func (st stack) get(key []byte) ([]byte, Presence, error) {
 	}
 	hash := keyHash{key: key}
 	for _, s := range sections {
+		if s.root.below[s.index].filter.Load() == nil {
+			wait()
+		}
 		filter, err := s.file.filter(s.root, s.index)
 		if err != nil {
 			return nil, Absent, err
 		}
 		if mayHave(filter.data, hash.under(s.file.seed)) {
+			wait()
 			if value, is, err := s.file.get(s.root, s.index, key); is != Absent || err != nil {
 				return value, is, err
 			}
