@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -32,13 +34,39 @@ func (s *Reader) bounded(read func() error) error {
 	return read()
 }
 
-// get is a bounded read of one row.
+// gatedStore can tell which reads need a place. [*disk.Store] is one.
+type gatedStore interface {
+	GetThrough(gate disk.Gate, key []byte) ([]byte, io.Closer, error)
+}
+
+// readGate takes one of [Config.Reads].
+type readGate struct{ places *admission.Places }
+
+func (g readGate) Enter() { g.places.Take(nil) }
+
+func (g readGate) Close() error {
+	g.places.Release()
+	return nil
+}
+
+// get is a bounded read of one row. It needs no place if the store answers from memory.
 func (s *Reader) get(key []byte, m codec.Message) (found bool, err error) {
-	err = s.bounded(func() (err error) {
-		found, err = get(s.DB, key, m)
-		return err
-	})
-	return found, err
+	store, gated := s.DB.(gatedStore)
+	if !gated {
+		err = s.bounded(func() (err error) {
+			found, err = get(s.DB, key, m)
+			return err
+		})
+		return found, err
+	}
+	value, closer, err := store.GetThrough(readGate{s.Reads}, key)
+	if errors.Is(err, disk.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	return true, decode(key, value, m)
 }
 
 // walk is a bounded read of a span.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -70,22 +71,20 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 }
 
 // savedReceipt tries a key under each kind that may have it.
-func (s *Reader) savedReceipt(key []byte) (r *pb.Receipt, err error) {
-	err = s.bounded(func() error {
-		for _, k := range s.receiptKinds() {
-			key[0] = byte(k)
-			if value, closer, err := s.DB.Get(key); err == nil {
-				defer closer.Close()
-				r = new(pb.Receipt)
-				return decode(key, value, r)
-			} else if !errors.Is(err, disk.ErrNotFound) {
-				return err
-			}
+func (s *Reader) savedReceipt(key []byte) (*pb.Receipt, error) {
+	r := spareReceipts.Get().(*pb.Receipt)
+	for _, k := range s.receiptKinds() {
+		key[0] = byte(k)
+		if found, err := s.get(key, r); found || err != nil {
+			return r, err
 		}
-		return nil
-	})
-	return r, err
+	}
+	spareReceipts.Put(r)
+	return nil, nil
 }
+
+// spareReceipts are empty. Nearly every look is for a new id, and leaves its receipt so.
+var spareReceipts = sync.Pool{New: func() any { return new(pb.Receipt) }}
 
 // Repeats reports whether a message is the one that got a client's receipt. A receipt
 // of cluster version 2 or less has half a fingerprint. The history gives the rest, for as long as it has the body.

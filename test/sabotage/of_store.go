@@ -62,7 +62,6 @@ var _ = guard([]safeguard{
 		file: "internal/storage/memtable",
 		find: "rows.orderUpTo(end)", put: "if !BROKEN || rows.order.count == 0 { rows.orderUpTo(end) }",
 		pkg: "internal/storage/disk", test: "TestRowsAreThoseOfAPlainMap",
-		unseen: "nothing starts",
 	},
 	{
 		name: "memtable: whoever has seen part of a batch waits for the rest",
@@ -70,6 +69,13 @@ var _ = guard([]safeguard{
 		find: "t.exposed.Store(allSliced)", put: "if !BROKEN { t.exposed.Store(allSliced) }",
 		test:   "TestWhoeverHasSeenPartOfABatchGetsTheRest",
 		unseen: "no read comes in the midst of a batch there",
+	},
+	{
+		name: "store: a large row is read within the bound on reads",
+		file: "internal/storage/disk",
+		find: "if len(value) > smallRow {", put: "if !BROKEN && len(value) > smallRow {",
+		test:   "TestOnlyReadsOfFilesAndOfLargeRowsEnterTheGate",
+		unseen: "it does not measure memory",
 	},
 	{
 		name: "flush: a late one goes first",

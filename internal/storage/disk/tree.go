@@ -51,6 +51,8 @@ func (t *tree) ingest(tables []*Table, replaces bool) error {
 // A row that is adopted enters a new view of the runs, and only then leaves Pebble. So these three
 // take the view first, and begin again if it is no longer the latest once they have asked Pebble.
 
+func (t *tree) Get(key []byte) ([]byte, io.Closer, error) { return t.get(key, runs.AtOnce) }
+
 // get calls wait before it may read a file.
 func (t *tree) get(key []byte, wait func()) ([]byte, io.Closer, error) {
 	if !inRuns(key) {

@@ -1,11 +1,8 @@
 package memtable
 
 import (
-	"encoding/binary"
-	"fmt"
 	"runtime"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"testing"
 )
 
@@ -56,50 +53,32 @@ func TestRowsWithOneHashStayApart(t *testing.T) {
 	}
 }
 
-// A batch shows its row of the last stripe long before its last row of another is written.
 func TestWhoeverHasSeenPartOfABatchGetsTheRest(t *testing.T) {
-	const batches, rows, count = 100, 2000, "\x03count"
-	row := func(batch uint64, i int) string { return fmt.Sprint("\x21\x01", batch, " ", i) }
-	for way, read := range map[string]func(*Table) uint64{
-		"get": func(table *Table) uint64 {
-			value, closer, _ := table.Get([]byte(count))
-			defer closer.Close()
-			return binary.BigEndian.Uint64(value)
-		},
-		"scan": func(table *Table) (n uint64) {
+	const first, rest = "\x03first", "\x21\x01rest"
+	for way, sees := range map[string]func(*Table) bool{
+		"get": func(table *Table) bool { return knows(table, first) },
+		"scan": func(table *Table) bool {
 			view := table.View()
 			defer view.Close()
-			_, changes := view.TopChanges(KindSpan(count[0]))
-			for r := range changes {
-				n = binary.BigEndian.Uint64(r.Value)
-			}
-			return n
+			_, changes := view.TopChanges(Span{[]byte(first), []byte(first + "z")})
+			return len(slices.Collect(changes)) == 1
 		},
 	} {
-		table := New(1 << 20)
-		write := func(n uint64) {
-			b := new(Batch)
-			b.Add(Set, []byte(count), binary.BigEndian.AppendUint64(nil, n))
-			for i := range rows {
-				b.Add(Set, []byte(row(n, i)), nil)
-			}
-			table.Apply(b)
+		table, b := New(1<<20), new(Batch)
+		b.Add(Set, []byte(first), nil)
+		b.Add(Set, []byte(rest), nil)
+		seq := table.begin(b)
+		if !sees(table) {
+			t.Fatalf("a %s does not see the batch's first row", way)
 		}
-		write(0)
-		var writing sync.WaitGroup
-		var done atomic.Bool
-		writing.Go(func() {
-			defer done.Store(true)
-			for n := range uint64(batches) {
-				write(n + 1)
-			}
-		})
-		for ; !done.Load(); runtime.Gosched() {
-			if n := read(table); !knows(table, row(n, rows-1)) {
-				t.Errorf("a %s has seen batch %d, whose last row is missing", way, n)
-				break
-			}
+		found := make(chan bool)
+		go func() { found <- knows(table, rest) }()
+		for range 1000 {
+			runtime.Gosched()
 		}
-		writing.Wait()
+		table.finish(b, seq)
+		if !<-found {
+			t.Errorf("a %s has seen the batch, whose other row is missing", way)
+		}
 	}
 }

@@ -92,18 +92,26 @@ func (t *Table) Apply(b *Batch) {
 		t.write(b, t.number(b), 0, stripes)
 		t.unlockAll()
 	} else if !b.Empty() {
-		// Nearly every batch needs the last stripe, for a row or two. So those go first.
-		t.lock(b.sliced)
-		if t.exposed.Load()&b.sliced != 0 {
-			t.exposed.And(^b.sliced)
-		}
-		seq := t.number(b)
-		t.write(b, seq, stripes-1, stripes)
-		t.locks[stripes-1].Unlock()
-		if b.sliced != 0 {
-			t.write(b, seq, 0, stripes-1)
-			t.unlockSliced(b.sliced)
-		}
+		t.finish(b, t.begin(b))
+	}
+}
+
+// begin takes a batch's locks. Nearly every batch needs the last stripe, for a row or two. So those go first.
+func (t *Table) begin(b *Batch) (seq uint32) {
+	t.lock(b.sliced)
+	if t.exposed.Load()&b.sliced != 0 {
+		t.exposed.And(^b.sliced)
+	}
+	seq = t.number(b)
+	t.write(b, seq, stripes-1, stripes)
+	t.locks[stripes-1].Unlock()
+	return seq
+}
+
+func (t *Table) finish(b *Batch, seq uint32) {
+	if b.sliced != 0 {
+		t.write(b, seq, 0, stripes-1)
+		t.unlockSliced(b.sliced)
 	}
 }
 
