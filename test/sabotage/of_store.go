@@ -61,7 +61,7 @@ var _ = guard([]safeguard{
 		name: "memtable: a scan first puts all rows in order",
 		file: "internal/storage/memtable",
 		find: "rows.orderUpTo(end)", put: "if !BROKEN || rows.order.count == 0 { rows.orderUpTo(end) }",
-		pkg: "internal/storage/disk", test: "TestRowsAreThoseOfAPlainMap",
+		test: "TestFlushAndScansGiveRowsInOrder",
 	},
 	{
 		name: "memtable: whoever has seen part of a batch waits for the rest",

@@ -105,10 +105,10 @@ func (w *Window) Rows(kind byte) iter.Seq[Row] {
 			}
 			for some := range rows.sorted() {
 				for _, k := range some {
-					v := rows.version(k.id())
-					v.check()
-					row := Row{v.key(), v.value(), v.deleted(), v.flags()&flagWasSet != 0}
-					if !w.deleted.hide(row.Key, v.seq()) && !yield(row) {
+					latest := rows.version(k.id())
+					latest.check()
+					row := Row{latest.key(), latest.value(), latest.deleted(), latest.flags()&flagWasSet != 0}
+					if !w.deleted.hide(row.Key, latest.seq()) && !yield(row) {
 						return
 					}
 				}
