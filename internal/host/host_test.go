@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -132,6 +134,15 @@ func inOnlyWorld(t *testing.T, storeMemory int64, test func(*testing.T, *world))
 	})
 }
 
+// coldStore has every read wait for a place, as if its row were in a file. The tests' rows are all in memory.
+type coldStore struct{ *disk.Store }
+
+func (s coldStore) GetThrough(gate disk.Gate, key []byte) ([]byte, io.Closer, error) {
+	gate.Enter()
+	_ = gate.Close()
+	return s.Store.GetThrough(gate, key)
+}
+
 // moveTo makes n the host. It can be that once for each start.
 func (w *world) moveTo(n *rig.Node) {
 	types, err := actor.Registry(append(w.moreTypes, actor.Define("diary", actor.On[note]("note"), actor.OnQuestion[query]("query"), actor.OnAnswer[sequel]("sequel")))...)
@@ -163,7 +174,7 @@ func (w *world) moveTo(n *rig.Node) {
 	}
 	retention, version := cmp.Or(w.retention, time.Hour), w.version
 	h := host.New(host.Config{
-		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Unpacked: w.unpacked, Memory: memory, Workspace: w.workspace, Queue: w.queue,
+		Env: e, Name: n.IP, Types: types, Services: services, DB: coldStore{n.Disk.DB}, Fail: n.Disk.Fail, MemoryBudget: w.budget, Unpacked: w.unpacked, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
 		RoomFor:        func(ident.Shard) host.Room { return host.Room{Level: ident.Room(w.room.Load())} },

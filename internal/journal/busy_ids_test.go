@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -183,4 +184,21 @@ func (r *countingReader) Get(key []byte) ([]byte, io.Closer, error) {
 		r.gets++
 	}
 	return r.Reader.Get(key)
+}
+
+func TestReadsFromMemoryPassTheLineForReads(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		b := &busyActor{world: w, id: idOrders["random"]}
+		b.takeOver()
+		b.send(300) // the last 50 are in the memtable
+		b.s.DB, b.s.Reads = w.Nodes[0].Disk.DB, admission.NewPlaces(1)
+		b.s.Reads.Take(nil) // for good, so a read that needed it would never end
+		if receipt, err := b.a.Receipt("new"); receipt != nil || err != nil {
+			t.Errorf("a new id has the receipt %v: %v", receipt, err)
+		}
+		if receipt, err := b.a.Receipt(b.id(299)); receipt == nil || err != nil {
+			t.Errorf("a recent id has no receipt: %v", err)
+		}
+		b.s.Reads.Release()
+	})
 }

@@ -78,6 +78,13 @@ var _ = guard([]safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "store: a read that needs no file takes no place",
+		file: "internal/storage/disk",
+		find: "value, closer, err := s.get(key, enter)", put: "if BROKEN { enter() }\nvalue, closer, err := s.get(key, enter)",
+		test:   "TestOnlyReadsOfFilesAndOfLargeRowsEnterTheGate",
+		unseen: "it costs only time",
+	},
+	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
 		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",
