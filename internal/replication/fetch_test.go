@@ -4,6 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -89,5 +96,63 @@ func TestNeededReplicaAppliesOnlyOnceItHasTheLog(t *testing.T) {
 			t.Errorf("it has still applied only %d entries of %d", st.Applied, st.LastIndex)
 		}
 		back.DelaySyncs(0)
+	})
+}
+
+// Messages that are not for Raft are spared its checks, so none may pass for an answer to a fetch.
+func TestBugRefusalAnswersAFetch(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		leader, follower := w.Nodes[0], w.Nodes[1]
+		w.Prefer(leader, rig.Shard)
+		time.Sleep(time.Second)
+		for _, story := range []struct {
+			answer *pb.Message
+			taken  bool
+		}{
+			{answer: &pb.Message{Type: int32(raftpb.MsgApp)}, taken: true},
+			{answer: &pb.Message{Type: int32(raftpb.MsgProp), Refused: true}},
+			{answer: &pb.Message{Type: int32(raftpb.MsgProp), Missing: true}},
+			{answer: &pb.Message{Type: int32(raftpb.MsgProp), Recall: 1}},
+		} {
+			story.answer.From, story.answer.To, story.answer.Term = 1, 2, 3
+			payload := codec.Encode(story.answer)
+			leader.Store.Transport.HandleBulkCall(transport.KindFetch, time.Second, func(_ ident.Node, _ []byte, answer func([]byte, func())) {
+				answer(payload, func() {})
+			})
+			if got := follower.Store.Call(leader.ID, &pb.Fetch{From: 2, Term: 3}); (got != nil) != story.taken {
+				t.Errorf("of the answer %v it takes %v", story.answer, got)
+			}
+		}
+	})
+}
+
+// The replica that is needed for a majority has missed several pieces of the log, which take a minute to apply.
+func TestBugReturnedNodeReplaysLargeStates(t *testing.T) {
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Actors = largeStateCells{} }}
+	inBothStores(t, config, func(t *testing.T, w *world) {
+		returner, leader, other := w.Nodes[0], w.Nodes[1], w.Nodes[2]
+		l := w.Prefer(leader, rig.Shard)
+		returner.Crash()
+		for i := range 6000 {
+			w.set(l, ident.Slice(1+i%4), make([]byte, 500))
+		}
+		returner.Restart()
+		time.Sleep(3 * time.Second)
+
+		leader.Crash()
+		began := time.Now()
+		_, l = w.Leader(rig.Shard, other)
+		if w.set(l, 1, []byte("next")); time.Since(began) > 5*time.Second {
+			t.Errorf("the shard committed nothing for %v", time.Since(began))
+		}
+
+		backlog := func() uint64 { st := statusOf(returner, rig.Shard); return st.LastIndex - st.Applied }
+		before := backlog()
+		for range 100 {
+			w.set(l, 1, make([]byte, 500))
+		}
+		if backlog() > before+2 {
+			t.Errorf("its backlog has grown from %d entries to %d", before, backlog())
+		}
 	})
 }

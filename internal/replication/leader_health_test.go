@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -184,6 +185,133 @@ func degradeInTwos(t *testing.T, draws int, delay time.Duration) {
 		leader, _ := w.Leader(rig.Shard, rest...)
 		if elections := statusOf(leader, rig.Shard).Term - term; elections != 2 {
 			t.Errorf("the shard left the two after %v, and %d elections", time.Since(began), elections)
+		}
+	})
+}
+
+// pausing holds up a node's ticks, since each asks whether the node is fit.
+type pausing struct {
+	replication.Advisor
+	until *atomic.Int64
+}
+
+func (p pausing) Fit() bool {
+	time.Sleep(time.Until(time.Unix(0, p.until.Load())))
+	return true
+}
+
+// A leader runs for 30 ms between pauses. It says that it is starved, and each pause is shorter
+// than its followers then bear. But it is longer than its callers do, so they must elect another.
+func TestBugHostThatKeepsPausing(t *testing.T) { hostKeepsPausing(t, 0, 12*time.Second) }
+
+// The followers begin to count at different times, so the first to give up is refused.
+func TestHostThatKeepsPausingIsReplacedThoughOneFollowerNoticesLate(t *testing.T) {
+	hostKeepsPausing(t, 2, 15*time.Second)
+}
+
+// hostKeepsPausing hides that many of the first pauses from one follower.
+func hostKeepsPausing(t *testing.T, hidden int, within time.Duration) {
+	for _, pause := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			var until atomic.Int64
+			var spared atomic.Uint64 // a follower that hears of no pause
+			opened := 0
+			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) {
+				if opened++; opened == 1 {
+					c.Advisor = pausing{c.Advisor, &until}
+					c.MayPost = func(to ident.Node) bool { return uint64(to) == spared.Load() || time.Now().UnixNano() >= until.Load() }
+				}
+			}}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				host := w.Nodes[0]
+				w.Prefer(host, rig.Shard)
+				defer w.keepProposing()()
+				for range 10 { // so that it is starved from the start
+					until.Store(time.Now().Add(200 * time.Millisecond).UnixNano())
+					time.Sleep(230 * time.Millisecond)
+				}
+				keepPausing := func(d time.Duration) {
+					for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(30 * time.Millisecond) {
+						until.Store(time.Now().Add(pause).UnixNano())
+						time.Sleep(pause)
+					}
+				}
+
+				if hidden > 0 {
+					spared.Store(uint64(w.Nodes[2].ID))
+					time.AfterFunc(time.Duration(hidden)*pause, func() { spared.Store(0) })
+				}
+				keepPausing(within)
+				successor := w.Nodes[1].Lead(rig.Shard)
+				if successor == nil {
+					successor = w.Nodes[2].Lead(rig.Shard)
+				}
+				if successor == nil {
+					t.Fatal("the followers have not replaced a leader that keeps pausing")
+				}
+				if keepPausing(30 * time.Second); successor.Over() {
+					t.Error("the shard moved again")
+				}
+				w.Leader(rig.Shard, host)
+			})
+		})
+	}
+}
+
+// The leader's writes wait for its disk. Its followers commit its entries, and apply them.
+func TestBugLeaderThatCannotApplyKeepsItsShard(t *testing.T) {
+	var held atomic.Bool
+	opened := 0
+	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) {
+		if opened++; opened == 1 {
+			c.Actors = lateApplier{held: &held}
+		}
+	}}, func(t *testing.T, w *world) {
+		slow := w.Nodes[0]
+		l := w.Prefer(slow, rig.Shard)
+		held.Store(true)
+		defer held.Store(false)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := l.Commit(ctx, cellKey(1)); err != replication.ErrLeadOver {
+			t.Fatalf("after 5 s the command has got %v", err)
+		}
+		_, successor := w.Leader(rig.Shard, w.Nodes[1:]...)
+		w.set(successor, 2, []byte("served"))
+
+		// With no work it looks as well as any, and must not have the shard straight back.
+		held.Store(false)
+		if time.Sleep(10 * time.Second); successor.Over() {
+			t.Error("the shard has gone back at once")
+		}
+		time.Sleep(30 * time.Second)
+		w.Leader(rig.Shard, slow)
+	})
+}
+
+// The leader's last entries are neither in memory nor synced, so no transferee can fetch them.
+func TestBugStalledHostKeepsItsShards(t *testing.T) {
+	var unfit bench
+	config := rig.Config{Nodes: 3, Replicas: 3, StoreMemory: 256 << 20, Tune: func(c *replication.Config) {
+		c.Advisor, c.Memory = benchAdvisor{c.Advisor, &unfit, c.Disk.Node()}, 2<<20
+	}}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		stalled := w.Nodes[0]
+		l := w.Prefer(stalled, rig.Shard)
+		time.Sleep(time.Second)
+		stalled.DelaySyncs(40 * time.Second)
+		defer stalled.DelaySyncs(0)
+		for range 40 {
+			l.Propose(append(cellKey(1), make([]byte, 100<<10)...), func(any, error) {})
+		}
+		time.Sleep(2 * time.Second)
+		if has, all := statusOf(w.Nodes[1], rig.Shard).LastIndex, statusOf(stalled, rig.Shard).LastIndex; has == all {
+			t.Fatal("a follower has the whole log")
+		}
+		unfit.node.Store(uint64(stalled.ID))
+		began := time.Now()
+		if w.Leader(rig.Shard, w.Nodes[1:]...); time.Since(began) > 5*time.Second {
+			t.Errorf("the shard had no leader for %v", time.Since(began))
 		}
 	})
 }

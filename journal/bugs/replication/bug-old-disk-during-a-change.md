@@ -9,7 +9,7 @@ It ignored the log of a replica that could not be elected, since to insist on th
 | A voter that knew of its removal. | It answers for what it knows to be committed, and is sent no entry beyond its removal. |
 | A voter whose removal a new leader inherited, and committed along with later entries. | That leader commits one more entry, with the remaining voters, before it serves. |
 
-The tests are in `internal/replication/bug_old_disk_during_a_change_test.go`. Without the fix each elects a leader that lacks an acknowledged write.
+The tests are in `internal/replication/old_disk_test.go`. Without the fix each elects a leader that lacks an acknowledged write.
 
 **The cost.** For one round trip of each move, the replica that comes or goes gets no new entries. A failover in the middle of a move or a split takes
 one more commit. The answer to a recall has lost a field.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -171,5 +172,64 @@ func TestNewerDiskIsKeptIfNobodyWentOnWithoutIt(t *testing.T) {
 		w.Nodes[1].Restart()
 		w.Nodes[2].Restart()
 		w.goesOn()
+	})
+}
+
+// The shard splits in the history that is given up, and again after the vouch. The lower half's log is soon
+// truncated, so a snapshot mends that on the node that returns, and only the upper half can tell.
+func TestBugSplitAfterAVouchForks(t *testing.T) {
+	const upper, at = rig.Shard + 1, ident.Slice(2000)
+	for name, afterSplit := range map[string]int{"written to": 3, "just born": 0} {
+		t.Run(name, func(t *testing.T) {
+			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 2 << 10 }}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				first, newer := w.Nodes[0], w.Nodes[2]
+				copies := w.copyAll()
+				w.write(1, at+100, "given up")
+				w.Must(w.Prefer(first, rig.Shard).Split(t.Context(), at, upper))
+				if afterSplit == 0 { // it applies the split, and hears nothing of the upper half
+					w.Await("the split", func() bool { return len(newer.Store.Replicas()) == len(first.Store.Replicas()) })
+					w.Isolate(newer)
+				}
+				for i := range afterSplit {
+					w.set(w.Prefer(first, upper), at+200+ident.Slice(i), []byte("given up"))
+				}
+				w.write(0, 0, "")
+				newer.Crash()
+				w.Net.Heal()
+
+				w.putBack(copies[:2])
+				w.write(1, at+1, "since")
+				w.Must(w.Prefer(first, rig.Shard).Split(t.Context(), at, upper))
+				for i := range 3 {
+					w.set(w.Prefer(first, upper), at+2+ident.Slice(i), []byte("since"))
+				}
+				w.write(200, 1, "since")
+				newer.Restart()
+				w.givesWay(newer, w.Nodes[:2]...)
+				if err := newer.Disk.Err(); strings.Contains(err.Error(), "in some other way") {
+					t.Errorf("only the logs' sums showed it, and not the vouch: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// All nodes are vouched for, and are copied with their memory afterwards. The vouch must not let such a copy in.
+func TestBugVouchExcusesLaterCopies(t *testing.T) {
+	withAndWithoutBackstops(t, three, func(t *testing.T, w *world) {
+		var memories []func(*replication.Store)
+		w.each(func(n *rig.Node) {
+			n.Store.Vouch()
+			memories = append(memories, n.Store.CopyVouch())
+		})
+		w.outrun()
+		for i, n := range w.Nodes {
+			n.Restart()
+			memories[i](n.Store)
+		}
+		w.isSetAside(w.Nodes[2])
+		time.Sleep(10 * time.Second)
+		w.keepReal(w.Nodes[:2]...)
 	})
 }

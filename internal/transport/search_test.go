@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,5 +28,31 @@ func TestBugSpareGoBetweenWaitsForASearch(t *testing.T) {
 		m.block(func(from, to ident.Node) bool { return from+to == 3 || to == lost })
 		m.net.Reset(meshIP(lost))
 		m.wantAnswer(t, 1, 2, 6*time.Second)
+	})
+}
+
+// The odd and the even of 300 nodes cannot dial each other, but for one that reaches all.
+func TestBugLoneGoBetweenIsFoundLate(t *testing.T) {
+	for _, lone := range []ident.Node{3, 100, 201, 300} {
+		t.Run(fmt.Sprint(int(lone)), func(t *testing.T) {
+			withMesh(t, 300, func(t *testing.T, m *mesh) {
+				m.block(func(from, to ident.Node) bool { return from%2 != to%2 && from != lone && to != lone })
+				m.wantAnswer(t, 1, 2, 15*time.Second)
+			})
+		})
+	}
+}
+
+func TestBugSpareGoBetweenIsNeverTriedAgain(t *testing.T) {
+	withMesh(t, 4, func(t *testing.T, m *mesh) {
+		a := m.nodes[1]
+		m.block(func(from, to ident.Node) bool { return from+to == 1+2 })
+		m.wantAnswer(t, 1, 2, 7*time.Second)
+		time.Sleep(time.Second)
+		via := a.Indirect()[0].Via
+		m.block(func(from, to ident.Node) bool { return (from == 2 || to == 2) && from != via && to != via })
+		if time.Sleep(time.Second); !a.Reliant() {
+			t.Error("a spare that has lost its link still counts")
+		}
 	})
 }
